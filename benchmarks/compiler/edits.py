@@ -21,8 +21,8 @@ from statistics import median
 import numpy as np
 
 from benchmarks.compiler.families import print_table
-from tasuki.control.builds import compile_version, decode_split
-from tasuki.control.request import read_sent_request
+from tasuki.control.compiling.builds import compile_version, decode_split
+from tasuki.control.compiling.request import read_sent_request
 from tasuki.emulator.engine import Segment
 from tasuki.emulator.traffic import Version, read_versions
 from tasuki.fabric import Refusal, load_fabric

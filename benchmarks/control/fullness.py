@@ -25,8 +25,8 @@ from types import SimpleNamespace
 from benchmarks.creep.cluster import Cluster
 from benchmarks.main_job.summary import quantile
 from tasuki.client.files import read_deployment
-from tasuki.control.builds import compile_version
-from tasuki.control.request import Request, read_request
+from tasuki.control.compiling.builds import compile_version
+from tasuki.control.compiling.request import Request, read_request
 from tasuki.fabric import Refusal, load_fabric
 from tasuki.forwarding import NodeConfig
 from tasuki.rollout import (
@@ -37,12 +37,12 @@ from tasuki.rollout import (
     Receipt,
     State,
     Submission,
-    intent,
     maintenance_progress,
     reconciler,
 )
-from tasuki.rollout.phases import phases_of
-from tasuki.rollout.shortening import mean_hops
+from tasuki.rollout.background.shortening import mean_hops
+from tasuki.rollout.routing.phases import phases_of
+from tasuki.rollout.wishes import intent
 
 SLOWEST_SHOWN = 5
 NODE_S = 0.1

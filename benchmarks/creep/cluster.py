@@ -15,8 +15,8 @@ from itertools import count
 
 from benchmarks.creep.nodes import InstantNodes
 from benchmarks.creep.workers import Worker
-from tasuki.control import ledger
-from tasuki.control.workers import MOST_ROUTERS
+from tasuki.control.persistence import ledger
+from tasuki.control.pool.workers import MOST_ROUTERS
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.place import Network, Placement
@@ -35,10 +35,10 @@ from tasuki.rollout import (
     Situation,
     State,
     Submission,
-    intent,
     reconciler,
 )
-from tasuki.rollout.place_jobs import place_job
+from tasuki.rollout.admitting.place_jobs import place_job
+from tasuki.rollout.wishes import intent
 
 SAVE_S = 0.009
 """What a commit to etcd takes."""

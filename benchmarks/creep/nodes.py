@@ -11,7 +11,7 @@ from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport, Phase, Progress
 from tasuki.forwarding.terms import Holding, Standing, Vote
 from tasuki.rollout import State
-from tasuki.rollout.state import Generation
+from tasuki.rollout.model.generation_records import Generation
 
 Later = Callable[[float, Callable[[], None]], None]
 

@@ -5,14 +5,14 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import cycle, islice
 
-from tasuki.control.builds import compile_version
-from tasuki.control.request import Request, read_request
+from tasuki.control.compiling.builds import compile_version
+from tasuki.control.compiling.request import Request, read_request
 from tasuki.emulator.engine import Segment
 from tasuki.emulator.traffic import Version
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Network, first_limits
 from tasuki.rollout import DEFAULT_POLICY, Build, Compiled, CompileJob
-from tasuki.rollout.searches import gain
+from tasuki.rollout.background.searches import gain
 
 
 @dataclass(frozen=True, slots=True)

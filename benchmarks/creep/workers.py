@@ -10,7 +10,7 @@ from functools import partial
 from multiprocessing import get_context
 from multiprocessing.reduction import ForkingPickler
 
-from tasuki.control.mirrors import Changes, Mirror, Sent, Update
+from tasuki.control.pool.mirrors import Changes, Mirror, Sent, Update
 from tasuki.fabric import Fabric
 from tasuki.place import Network
 from tasuki.rollout import RouteBatch, RouteJob, Situation, SituationJob, reconciler

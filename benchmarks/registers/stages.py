@@ -11,9 +11,9 @@ import msgspec
 from benchmarks.promises.record import Note, Recorder
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import StateFolder
-from tasuki.control.ledger import load_state
+from tasuki.control.persistence.ledger import load_state
 from tasuki.errors import UnavailableError
-from tasuki.rollout.state import Generation, Stage
+from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.store import ledger, open_store, records
 from tasuki.store.backends.interface import KeyRange
 

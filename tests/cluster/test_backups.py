@@ -19,14 +19,15 @@ from tasuki.cluster.etcd import find_etcd
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.layout.machines import with_new_secrets
 from tasuki.cluster.state import Role
-from tasuki.control import ledger, lineage, recovery, schema
+from tasuki.control import recovery
+from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.digests import digest
 from tasuki.errors import TasukiError
 from tasuki.fabric import dump_fabric, load_fabric
 from tasuki.place import Network
 from tasuki.rollout import Observed, Situation, State
 from tasuki.rollout.hardware import changes
-from tasuki.rollout.hardware.records import FabricChange, Home, Machine, Step, Topology, pack
+from tasuki.rollout.model.records import FabricChange, Home, Machine, Step, Topology, pack
 from tasuki.software import THIS_SOFTWARE
 from tasuki.store import Backup, read_backup
 from tasuki.workload import clos

@@ -9,7 +9,7 @@ import pytest
 
 from tasuki import api, p4
 from tasuki.cluster.state import Role
-from tasuki.control import ledger, schema
+from tasuki.control.persistence import ledger, schema
 from tasuki.errors import ConflictError
 from tasuki.p4 import Const, Field, op
 from tests.support.cluster import FABRIC, RACKS, body, deployment, running_rig

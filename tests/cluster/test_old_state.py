@@ -14,10 +14,10 @@ import pytest
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
-from tasuki.control import schema
+from tasuki.control.persistence import schema
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Deliver, Entry, Forward, Run
-from tasuki.rollout.state import Wait
+from tasuki.rollout.model.generation_records import Wait
 from tests.support.cluster import FABRIC, Rig, body, entries
 from tests.support.programs import samples
 from tests.support.waiting import eventually

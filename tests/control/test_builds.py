@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from tasuki import p4
-from tasuki.control.builds import _counter_epoch, blobs_needed, compile_version, decode_split
-from tasuki.control.request import read_request
+from tasuki.control.compiling.builds import _counter_epoch, blobs_needed, compile_version, decode_split
+from tasuki.control.compiling.request import read_request
 from tasuki.emulator.engine import Segment
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason
@@ -183,7 +183,7 @@ def test_presets_that_a_register_is_given_while_it_is_only_declared_start_it():
 
 
 def test_the_cells_that_unused_registers_keep_are_bounded(monkeypatch):
-    monkeypatch.setattr("tasuki.control.inheritance.MOST_UNUSED_REGISTER_BYTES", 8)
+    monkeypatch.setattr("tasuki.control.compiling.inheritance.MOST_UNUSED_REGISTER_BYTES", 8)
     (reason,) = compiled(only_declaring(), compiled(deployment(10))).reasons
     assert reason.subjects == ("ingress.latest",)
 

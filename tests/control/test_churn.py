@@ -1,7 +1,8 @@
 """The leader's counters of generations, reprogrammings and detours, on a simulated cluster."""
 
-from tasuki.control.churn import Churn
-from tasuki.rollout import State, intent
+from tasuki.control.leading.churn import Churn
+from tasuki.rollout import State
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 
 

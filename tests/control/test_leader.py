@@ -8,13 +8,13 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
-from tasuki.control import ledger
 from tasuki.control.health import Health
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
+from tasuki.control.persistence import ledger
+from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
-from tasuki.control.workers import Workers
 from tasuki.emulator.engine import Segment
 from tasuki.place import Network
 from tasuki.rollout import Freshness, RouteBatch, State, reconciler
@@ -58,7 +58,7 @@ async def http(server):
 async def test_with_no_controller_counts_are_given_only_to_a_caller_who_allows_stale_ones(
     server, http, monkeypatch
 ):
-    monkeypatch.setattr("tasuki.control.leader.LONGEST_READ_WAIT_S", 0)
+    monkeypatch.setattr("tasuki.control.leading.leader.LONGEST_READ_WAIT_S", 0)
     began_s = time.monotonic() - 60
     server.leader._freshness = Freshness(began_s, server.leader.fleet.heard_until_s, server.leader._damage)
     assert (await http.get("/v1/deployments")).status_code == 503

@@ -10,12 +10,12 @@ from types import SimpleNamespace
 import pytest
 
 from tasuki import api
-from tasuki.control.gates import Gates
 from tasuki.control.inspection import arrays
 from tasuki.control.p4runtime.batches import MOST_COUNTER_CELLS
+from tasuki.control.tenants.gates import Gates
 from tasuki.emulator.device import reads
 from tasuki.rollout import Totals
-from tasuki.rollout.counters import CopyId, set_counters
+from tasuki.rollout.counts.counters import CopyId, set_counters
 from tasuki.wire.p4runtime.externs import CountersQuery
 from tests.rollout.test_custody import counting_cluster
 

@@ -15,9 +15,9 @@ from uuid import uuid4
 import pytest
 
 from tasuki import p4
-from tasuki.control.builds import compile_version
-from tasuki.control.request import read_request
-from tasuki.control.workers import Workers
+from tasuki.control.compiling.builds import compile_version
+from tasuki.control.compiling.request import read_request
+from tasuki.control.pool.workers import Workers
 from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError
 from tasuki.fabric import dump_service

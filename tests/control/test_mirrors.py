@@ -4,7 +4,7 @@ import pickle
 from dataclasses import fields
 from multiprocessing.reduction import ForkingPickler
 
-from tasuki.control.mirrors import Mirror, Sent
+from tasuki.control.pool.mirrors import Mirror, Sent
 from tasuki.rollout import OUTLINED_TABLES, Situation, State
 from tests.rollout.scenario import Scenario, small_clos
 

@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from tasuki.control import ledger, old_entries, schema
+from tasuki.control.persistence import ledger, old_entries, schema
 from tasuki.entries import Catalog
 from tests.control.test_submitting import app  # noqa: F401
 

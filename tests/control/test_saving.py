@@ -1,6 +1,6 @@
 """Counters are stored many deployments at a time."""
 
-from tasuki.control.saving import CELLS_IN_A_BATCH, in_batches
+from tasuki.control.tenants.saving import CELLS_IN_A_BATCH, in_batches
 
 
 def test_small_deployments_are_read_together_and_a_large_or_unknown_one_alone():

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.control.store_room import require_room, require_room_for_version
+from tasuki.control.persistence.store_room import require_room, require_room_for_version
 from tasuki.digests import digest
 from tasuki.errors import QuotaError
 from tasuki.rollout import Version, version_key

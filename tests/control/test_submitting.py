@@ -15,23 +15,24 @@ from finsy.proto import p4r
 from grpclib.exceptions import GRPCError
 
 from tasuki import p4
-from tasuki.control import entries
-from tasuki.control.builds import compile_version
+from tasuki.control.compiling.builds import compile_version
 from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.inspection import arrays
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Switch
+from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
-from tasuki.control.workers import Workers
+from tasuki.control.tenants import entries
 from tasuki.digests import digest
 from tasuki.emulator.engine import Segment
 from tasuki.entries import TableEntry, Update, Verb
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
-from tasuki.rollout import CompileJob, State, intent
+from tasuki.rollout import CompileJob, State
+from tasuki.rollout.wishes import intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
 from tasuki.writes import DeploymentWrites, Repeatable, Write, compact

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tasuki.control.http.queues import SERVED_AT_ONCE, TenantQueues
-from tasuki.control.watches import Watches
+from tasuki.control.leading.watches import Watches
 
 
 async def test_a_watch_ends_with_the_state_that_it_awaits():

@@ -11,8 +11,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from tasuki.control.worker import Worker
-from tasuki.control.workers import Workers
+from tasuki.control.pool.worker import Worker
+from tasuki.control.pool.workers import Workers
 from tasuki.errors import UnavailableError
 from tests.support.cluster import FABRIC
 from tests.support.waiting import PATIENCE_S, until

@@ -12,12 +12,12 @@ from types import SimpleNamespace
 import pytest
 
 from tasuki.control.p4runtime.switch import Pipelines
-from tasuki.control.worker import send_interim
-from tasuki.control.workers import Workers
+from tasuki.control.pool.worker import send_interim
+from tasuki.control.pool.workers import Workers
 from tasuki.errors import UnavailableError
 from tasuki.place import Network, Occupancy, Outage, Route
 from tasuki.rollout import Observed, RouteBatch, RouteJob, Situation, SituationJob, State
-from tasuki.rollout.sums import still_fits
+from tasuki.rollout.model.sums import still_fits
 from tasuki.workload import clos
 from tests.place.chains import chain_of, graph_fabric, segment
 from tests.support.p4runtime import document

@@ -9,7 +9,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.client.chunks import with_chunks_named
-from tasuki.control.file_rows import list_chunks, load_chunked_entries
+from tasuki.control.compiling.file_rows import list_chunks, load_chunked_entries
 from tasuki.emulator.engine import Segment
 from tasuki.entries import Catalog, Contents, Kind, Schema, Space, banks, items
 from tasuki.entries.large_files import Stored, as_sent, chunks_in, take_chunks_out, to_store, with_texts

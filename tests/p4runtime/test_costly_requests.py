@@ -14,13 +14,13 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
-from tasuki.control.entries import Reading
+from tasuki.control.compiling.pipeline_configs import load_config
 from tasuki.control.http.routes.entries import _as_json
 from tasuki.control.inspection import splits, traces
 from tasuki.control.p4runtime import batches
 from tasuki.control.p4runtime.kinds import kind_of
 from tasuki.control.p4runtime.switch import Pipelines
-from tasuki.control.pipeline_configs import load_config
+from tasuki.control.tenants.entries import Reading
 from tasuki.entries import Contents, Kind, Schema, Space, TableEntry, Verb, View, items
 from tasuki.entries.contents import Columns
 from tasuki.entries.excerpts import Excerpt

@@ -7,7 +7,7 @@ import grpc
 import pytest
 from finsy.proto import p4r
 
-from tasuki.rollout import counters
+from tasuki.rollout.counts import counters
 from tests.p4runtime.test_one_switch import TO_HOST
 from tests.support.p4runtime import IDS, INSERT, MODIFY, frame
 from tests.support.store import stored_state

@@ -4,7 +4,7 @@ import json
 
 from finsy.proto import p4r
 
-from tasuki.control.forgetting import SPARE_CELLS
+from tasuki.control.leading.forgetting import SPARE_CELLS
 from tests.support.cluster import RACKS
 from tests.support.p4runtime import DELETE, INSERT, MODIFY, PROGRAM, action, document, exact, frame
 from tests.support.waiting import eventually

@@ -2,8 +2,10 @@
 
 from dataclasses import replace
 
-from tasuki.rollout import AdminState, claims, intent
-from tasuki.rollout.jobs import run_here
+from tasuki.rollout import AdminState
+from tasuki.rollout.draining import claims
+from tasuki.rollout.view.jobs import run_here
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import is_live, progress

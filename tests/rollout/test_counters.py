@@ -6,10 +6,11 @@ import msgspec
 import pytest
 from msgspec import structs
 
-from tasuki.control import ledger, schema
+from tasuki.control.persistence import ledger, schema
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.place import Network
-from tasuki.rollout import Deployment, Observed, Situation, State, Totals, accounts, counters
+from tasuki.rollout import Deployment, Observed, Situation, State, Totals
+from tasuki.rollout.counts import accounts, counters
 from tests.rollout.scenario import Scenario, small_clos
 
 SEGMENT = "a:x"

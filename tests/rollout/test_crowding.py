@@ -9,7 +9,8 @@ from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
 from tasuki.place.hosts import Site
 from tasuki.place.reserve import memory_faults
 from tasuki.place.scraps import plan_carving
-from tasuki.rollout import RoomJob, SituationJob, intent
+from tasuki.rollout import RoomJob, SituationJob
+from tasuki.rollout.wishes import intent
 from tasuki.split import split
 from tasuki.workload import clos
 from tests.rollout.scenario import Scenario, small_clos

@@ -6,20 +6,15 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from tasuki.control import ledger, lineage, recovery, schema
+from tasuki.control import recovery
+from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import (
-    AdminState,
-    State,
-    Totals,
-    custody,
-    intent,
-    maintenance_progress,
-    reconciler,
-    restoring,
-)
-from tasuki.rollout.accounts import packet_counts
-from tasuki.rollout.totals import add_to_totals
+from tasuki.rollout import AdminState, State, Totals, maintenance_progress, reconciler
+from tasuki.rollout.counts.accounts import packet_counts
+from tasuki.rollout.model.totals import add_to_totals
+from tasuki.rollout.operations import restoring
+from tasuki.rollout.routing import custody
+from tasuki.rollout.wishes import intent
 from tasuki.store import Backup
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive

@@ -7,7 +7,8 @@ from itertools import product
 import pytest
 
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
-from tasuki.rollout import AdminState, intent
+from tasuki.rollout import AdminState
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses, rest
 from tests.rollout.test_dead_links import all_arrive

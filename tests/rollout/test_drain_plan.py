@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
-from tasuki.rollout import AdminState, intent, maintenance_progress
+from tasuki.rollout import AdminState, maintenance_progress
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_maintenance import drain
 

@@ -6,16 +6,8 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Batch
-from tasuki.rollout import (
-    AdminState,
-    Damage,
-    Tenant,
-    hosts_of,
-    intent,
-    packet_counts,
-    tenancy,
-    waiting_for,
-)
+from tasuki.rollout import AdminState, Damage, Tenant, hosts_of, packet_counts, waiting_for
+from tasuki.rollout.wishes import intent, tenancy
 from tests.rollout.scenario import Scenario, small_clos
 
 

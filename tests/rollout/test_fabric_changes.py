@@ -7,11 +7,14 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Endpoint, Fabric
-from tasuki.rollout import AdminState, CallJob, RouteBatch, custody, intent, maintenance_progress, reconciler
-from tasuki.rollout.hardware import changes, machines, restarts, trial
-from tasuki.rollout.hardware.records import RESTART, Machine, Step, unpack
-from tasuki.rollout.hardware.trial import Verdict
-from tasuki.rollout.jobs import run_here
+from tasuki.rollout import AdminState, CallJob, RouteBatch, maintenance_progress, reconciler
+from tasuki.rollout.hardware import changes, machines, restarts
+from tasuki.rollout.model.records import RESTART, Machine, Step, unpack
+from tasuki.rollout.operations import trial
+from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.routing import custody
+from tasuki.rollout.view.jobs import run_here
+from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric

@@ -1,7 +1,8 @@
 """One tenant's flood of edits does not hold up another's."""
 
 from tasuki.place import Placement
-from tasuki.rollout import Tenant, tenancy
+from tasuki.rollout import Tenant
+from tasuki.rollout.wishes import tenancy
 from tests.rollout.scenario import Scenario
 
 LETTERS = "abcdefghijklmnopqrstuvwxyz"

@@ -6,9 +6,9 @@ import random
 import pytest
 
 from tasuki.place import TOLERANCE_MBPS, Occupancy
-from tasuki.rollout import indexed
-from tasuki.rollout.indexed import IndexedTable, differences, inverted, keys_where, mapped
-from tasuki.rollout.sums import others_of
+from tasuki.rollout.model import indexed
+from tasuki.rollout.model.indexed import IndexedTable, differences, inverted, keys_where, mapped
+from tasuki.rollout.model.sums import others_of
 
 
 def versions(rng, draw_record, count):

@@ -7,7 +7,9 @@ import pytest
 from msgspec import structs
 
 from tasuki.fabric import Fabric, StageUse
-from tasuki.rollout import AdminState, Totals, intent, standbys
+from tasuki.rollout import AdminState, Totals
+from tasuki.rollout.routing import standbys
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with
 from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_full_links import fabric

@@ -5,7 +5,7 @@ from msgspec import structs
 
 from tasuki.forwarding import Phase, Progress
 from tasuki.rollout import Observer
-from tasuki.rollout.lifecycle import Cause
+from tasuki.rollout.model.lifecycle import Cause
 from tests.rollout.scenario import Scenario
 
 

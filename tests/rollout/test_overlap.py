@@ -6,8 +6,11 @@ import pytest
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
-from tasuki.rollout import AdminState, Generation, candidates, forecast, intent
-from tasuki.rollout.walkthrough import Obstacle
+from tasuki.rollout import AdminState, Generation
+from tasuki.rollout.admitting import candidates
+from tasuki.rollout.operations import forecast
+from tasuki.rollout.wishes import intent
+from tasuki.rollout.wishes.walkthrough import Obstacle
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.tenants import MODEL
 

@@ -3,9 +3,10 @@
 import pytest
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import AdminState, Policy, place_jobs, placing
-from tasuki.rollout.frequent_editors import kept_switches
-from tasuki.rollout.place_jobs import place_job
+from tasuki.rollout import AdminState, Policy
+from tasuki.rollout.admitting import place_jobs, placing
+from tasuki.rollout.admitting.place_jobs import place_job
+from tasuki.rollout.view.frequent_editors import kept_switches
 from tests.rollout.scenario import Scenario
 from tests.simulator.backbone import FABRIC
 from tests.simulator.drafts import draft_of

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tasuki.rollout import AdminState, intent
+from tasuki.rollout import AdminState
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle

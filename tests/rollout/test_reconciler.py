@@ -6,8 +6,9 @@ from functools import partial
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.rollout import AdminState, Caller, Compiled, Reconciler, State, Submission, intent, reconciler
-from tasuki.rollout.lifecycle import Cause, next_state
+from tasuki.rollout import AdminState, Caller, Compiled, Reconciler, State, Submission, reconciler
+from tasuki.rollout.model.lifecycle import Cause, next_state
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.simulator.control import Leader
 

@@ -1,7 +1,7 @@
 """The stored events are shared by all tenants, and none can push out another's."""
 
 from tasuki.rollout import KEPT_EVENTS, State
-from tasuki.rollout.state import Event
+from tasuki.rollout.model.state import Event
 
 
 def test_a_flood_of_events_pushes_out_only_its_own_oldest():

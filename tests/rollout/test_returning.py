@@ -6,7 +6,7 @@ import pytest
 
 from tasuki.forwarding import Resume, SenderRule
 from tasuki.rollout import packet_counts
-from tasuki.rollout.state import Tenant
+from tasuki.rollout.model.state import Tenant
 from tests.rollout.scenario import Scenario, small_clos
 
 each_end = pytest.mark.parametrize("rack", [0, 1], ids=["sender", "receiver"])

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from tasuki.rollout import DEFAULT_POLICY, State
-from tasuki.rollout.searches import Searches
+from tasuki.rollout.background.searches import Searches
 from tests.rollout.scenario import Scenario
 
 

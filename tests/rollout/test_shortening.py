@@ -1,8 +1,9 @@
 """Routes that have been lengthened are shortened again, once all is quiet."""
 
 from tasuki.place import place
-from tasuki.rollout import DEFAULT_POLICY, Release, intent, occupancy
-from tasuki.rollout.shortening import mean_hops, release_at_rest, shortening
+from tasuki.rollout import DEFAULT_POLICY, Release, occupancy
+from tasuki.rollout.background.shortening import mean_hops, release_at_rest, shortening
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 
 

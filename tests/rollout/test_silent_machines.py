@@ -2,9 +2,11 @@
 
 import pytest
 
-from tasuki.rollout import AdminState, SituationJob, intent, packet_counts, rehearsal
-from tasuki.rollout.accounts import inside
+from tasuki.rollout import AdminState, SituationJob, packet_counts
+from tasuki.rollout.counts.accounts import inside
+from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.hardware import outages
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live

@@ -12,15 +12,14 @@ from tasuki.rollout import (
     Receipt,
     RouteBatch,
     SituationJob,
-    candidates,
     focus,
-    place_jobs,
     planner,
     reconciler,
 )
-from tasuki.rollout.route_orders import RouteOrders
-from tasuki.rollout.router import route_job
+from tasuki.rollout.admitting import candidates, place_jobs
+from tasuki.rollout.routing.router import route_job
 from tasuki.rollout.step_timing import StepTiming
+from tasuki.rollout.view.route_orders import RouteOrders
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_maintenance import drain

@@ -5,21 +5,13 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.control import ledger
+from tasuki.control.persistence import ledger
 from tasuki.errors import InputError, UnavailableError
 from tasuki.forwarding.node import SHED_EXCESS
-from tasuki.rollout import (
-    State,
-    Totals,
-    intent,
-    maintenance_progress,
-    packet_counts,
-    reconciler,
-    restoring,
-    stopping,
-    waiting_for,
-)
-from tasuki.rollout.totals import add_to_totals
+from tasuki.rollout import State, Totals, maintenance_progress, packet_counts, reconciler, waiting_for
+from tasuki.rollout.model.totals import add_to_totals
+from tasuki.rollout.operations import restoring, stopping
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.simulator.tenants import MODEL

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 import pytest
 
-from tasuki.control import ledger, schema
+from tasuki.control.persistence import ledger, schema
 from tasuki.rollout import Totals, packet_counts
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import counting_cluster, expect_counting_to_go_on, losses

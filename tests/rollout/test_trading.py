@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from tasuki.rollout import intent
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.simulator.tenants import MODEL

@@ -11,10 +11,10 @@ from collections.abc import Callable
 from functools import partial
 from typing import TYPE_CHECKING
 
-from tasuki.control import ledger
 from tasuki.control.domain import messages
 from tasuki.control.domain.assignments import Assignments
 from tasuki.control.domain.holdings import Holdings, Wanted
+from tasuki.control.persistence import ledger
 from tasuki.emulator.device.arbitration import Client
 from tasuki.errors import NotFoundError, TasukiError
 from tasuki.forwarding import NodeConfig, NodeReport, Page
@@ -36,9 +36,9 @@ from tasuki.rollout import (
     Situation,
     SituationJob,
     State,
-    custody,
     reconciler,
 )
+from tasuki.rollout.routing import custody
 from tasuki.wire.p4runtime.externs import DeviceConfig
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.simulator.nodes import Process

@@ -12,7 +12,8 @@ from dataclasses import replace
 
 from tasuki.errors import UnavailableError
 from tasuki.place import Occupancy
-from tasuki.rollout import RouteBatch, RouteJob, State, intent, maintenance_progress, reconciler, waiting_for
+from tasuki.rollout import RouteBatch, RouteJob, State, maintenance_progress, reconciler, waiting_for
+from tasuki.rollout.wishes import intent
 from tests.simulator import tenants
 from tests.simulator.control import Leader
 from tests.simulator.promises import NO_DROPS, expect

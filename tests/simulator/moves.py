@@ -2,12 +2,12 @@
 
 from functools import partial
 
-from tasuki.control import ledger
+from tasuki.control.persistence import ledger
 from tasuki.errors import ConflictError
 from tasuki.place import Network
 from tasuki.rollout import State, reconciler
 from tasuki.rollout.hardware import moves
-from tasuki.rollout.hardware.records import NodeMove
+from tasuki.rollout.model.records import NodeMove
 from tests.simulator.refits import MACHINES, RefittingLeader, RefittingWorld
 
 MOVES, CANCELS = 0.08, 0.01

@@ -11,7 +11,7 @@ from tasuki.fabric import Fabric, Port, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
 from tasuki.forwarding.packets import MARKER, Records, record, split_records
 from tasuki.rollout import Build, Deployment, Generation, Stage, State, packet_counts
-from tasuki.rollout.state import Totals
+from tasuki.rollout.model.count_records import Totals
 from tasuki.wire.p4runtime.externs import BankKey
 from tests.simulator import verdicts
 from tests.simulator.histories import Histories, Write

@@ -8,15 +8,16 @@ import random
 from dataclasses import replace
 from functools import partial
 
-from tasuki.control import ledger
+from tasuki.control.persistence import ledger
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.fabric.changes import limits_of, links_of
 from tasuki.place import Network
-from tasuki.rollout import State, intent, maintenance_progress, reconciler
+from tasuki.rollout import State, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines
-from tasuki.rollout.hardware.records import Home, unpack
-from tasuki.rollout.hardware.trial import Verdict
+from tasuki.rollout.model.records import Home, unpack
+from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError

@@ -6,10 +6,11 @@ cluster may lose packets and registers, as a failure may. It must count the firs
 
 from functools import partial
 
-from tasuki.control import ledger
+from tasuki.control.persistence import ledger
 from tasuki.errors import UnavailableError
-from tasuki.rollout import State, Totals, reconciler, restoring, stopping
-from tasuki.rollout.run_states import RunState
+from tasuki.rollout import State, Totals, reconciler
+from tasuki.rollout.model.run_states import RunState
+from tasuki.rollout.operations import restoring, stopping
 from tests.simulator.control import Leader
 from tests.simulator.promises import ALL_OR_NOTHING, NO_DROPS, expect
 from tests.simulator.world import World

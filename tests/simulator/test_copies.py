@@ -2,7 +2,7 @@
 
 import pytest
 
-from tasuki.rollout import losses
+from tasuki.rollout.counts import losses
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.promises import NO_DROPS, BrokenPromiseError
 

@@ -9,18 +9,11 @@ from tasuki.control.domain.assignments import Assignments
 from tasuki.fabric import Refusal
 from tasuki.forwarding import Phase
 from tasuki.place import Occupancy
-from tasuki.rollout import (
-    AdminState,
-    Deployment,
-    fitting,
-    harms,
-    intent,
-    place_jobs,
-    reconciler,
-    rehearsal,
-    router,
-    routes,
-)
+from tasuki.rollout import AdminState, Deployment, reconciler
+from tasuki.rollout.admitting import fitting, place_jobs
+from tasuki.rollout.draining import rehearsal
+from tasuki.rollout.routing import harms, router, routes
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_full_links import fabric

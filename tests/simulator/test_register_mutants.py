@@ -9,7 +9,8 @@ from tasuki.forwarding.machine.custody.relays import Voter
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.messages import Broken
 from tasuki.forwarding.terms import Conclusion, Vote
-from tasuki.rollout import accounts, custody
+from tasuki.rollout.counts import accounts
+from tasuki.rollout.routing import custody
 from tests.simulator.promises import BrokenPromiseError
 from tests.simulator.registers import RegisterWorld
 from tests.simulator.verdicts import FORK, REORDER, UNDONE

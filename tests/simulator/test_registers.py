@@ -2,7 +2,8 @@
 
 import pytest
 
-from tasuki.rollout import reconciler, stopping
+from tasuki.rollout import reconciler
+from tasuki.rollout.operations import stopping
 from tests.simulator.world import Weather, World
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tasuki.rollout import generations
+from tasuki.rollout.routing import generations
 from tasuki.writes import feeding
 from tests.rollout.test_silent_machines import edited_on_a_silent_machine
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError

@@ -21,12 +21,12 @@ from tasuki.rollout import (
     Stage,
     State,
     Submission,
-    custody,
-    intent,
     maintenance_progress,
     reconciler,
     waiting_for,
 )
+from tasuki.rollout.routing import custody
+from tasuki.rollout.wishes import intent
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError, Store
 from tests.simulator.histories import Death, LossReport, Write

@@ -5,7 +5,7 @@ import asyncio
 from tasuki import store
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.store_access import reach_store
-from tasuki.control import ledger
+from tasuki.control.persistence import ledger
 from tasuki.rollout import State
 from tests.support.cluster import Rig
 

@@ -1,11 +1,9 @@
 """Orchestrator, domain controllers and the HTTP server.
 
 ```
-p4runtime ┐
-          ▼
-http ─▶ leader ─▶ ledger, blobs ─▶ store
-          ├─────▶ workers ─▶ request, builds, mirrors
-          └─────▶ domain ─▶ nodes
+p4runtime ─▶ http ─▶ inspection, views ─▶ leading ─▶ tenants, persistence ─▶ store
+                                             ├─────▶ pool, which runs compiling
+                                             └─────▶ domain ─▶ nodes
 ```
 
 The decisions are all in `rollout`. A domain controller needs none of the rest, so this file imports nothing.

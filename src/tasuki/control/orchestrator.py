@@ -12,23 +12,23 @@ import structlog
 import uvloop
 
 from tasuki.addresses import host_and_port
-from tasuki.control import ledger, lineage, old_entries, schema
-from tasuki.control.builds import compile_version
 from tasuki.control.collecting import collect_garbage
+from tasuki.control.compiling.builds import compile_version
 from tasuki.control.domain.fleet import RollCall, reaches_a_controller
-from tasuki.control.forgetting import forget_counts
 from tasuki.control.hangs import die_if_hung
 from tasuki.control.health import Health, record_silent_machines
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
-from tasuki.control.leader import FabricChangedError, Leader
+from tasuki.control.leading.forgetting import forget_counts
+from tasuki.control.leading.leader import FabricChangedError, Leader
 from tasuki.control.p4runtime import P4RuntimeServer, expire_unheard_packet_ins
+from tasuki.control.persistence import ledger, lineage, old_entries, schema
+from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
-from tasuki.control.workers import Workers
 from tasuki.errors import DamagedError, DeposedError, IncompatibleError
 from tasuki.fabric import Fabric
 from tasuki.place import Network
-from tasuki.rollout.hardware.records import Home
+from tasuki.rollout.model.records import Home
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import Term, campaign, open_store
 from tasuki.store.election import DEFAULT_TIMING

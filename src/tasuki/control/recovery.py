@@ -5,10 +5,11 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import api
-from tasuki.control import ledger, lineage, schema
+from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.fabric import Fabric
-from tasuki.rollout import State, restoring
-from tasuki.rollout.hardware.records import Home, Topology, pack
+from tasuki.rollout import State
+from tasuki.rollout.model.records import Home, Topology, pack
+from tasuki.rollout.operations import restoring
 from tasuki.store import Backup
 from tasuki.wire.directory import NodeAddresses
 

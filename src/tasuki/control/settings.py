@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from tasuki.control.builds import TargetCompiler
+from tasuki.control.compiling.builds import TargetCompiler
 from tasuki.fabric import Fabric
 from tasuki.wire.directory import Directory
 

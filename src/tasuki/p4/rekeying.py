@@ -4,7 +4,8 @@
 kept under the row's `state_id`. For that number the row is converted back through each change of its table's
 keys, for as long as it has a counterpart there, and the oldest counterpart is hashed. Each step is one to
 one, so two rows never share a number. No state is ever moved, and versions that serve side by side use the
-same. `control/key_changes.py` records changes under which each row that outlasts an edit keeps its number.
+same. `control/compiling/key_changes.py` records changes under which each row that outlasts an edit keeps its
+number.
 """
 
 from collections.abc import Iterable, Mapping, Sequence

@@ -1,42 +1,65 @@
-"""Every decision of the leader, with no I/O. Read it in this order. Files in brackets can wait.
+"""Every decision of the leader, with no I/O. Each part imports only those before it.
 
-What a decision is made on
- 1. `state`        all that is stored: deployments, releases, generations and nodes  [indexed, retention]
- 2. `lifecycle`    a switch's admin states, as one table
- 3. `situation`    that state, the nodes' reports, and what has been tried  [policy, clock, room]
-
-What runs the decisions
- 4. `jobs`         procedures, which yield what they wait for
- 5. `reconciler`   the state machine: an event goes in, and what to save, send, solve and answer comes out
-
-From a request to its acknowledgement
- 6. `admission`    check an edit, and have it split (`fitting`) and placed (`placing`)  [tenancy, fairness]
- 7. `intent`       the gate, and every other change of what is wanted
- 8. `rehearsal`    can its rollout finish?  [walkthrough, schedule, candidates, rest]
-
-From there until it is live
- 9. `planner`      one step, which calls the next three
-10. `claims`       drain and reprogram  [switches, detours, necessities, recalls, garbage, drain_plan]
-11. `routes`       who needs new routes, and which  [buffering, links]
-12. `generations`  install, commit and close them  [configs, custody, losses, accounts, counters, totals]
-
-The others build on those twelve. `upkeep` moves copies unasked, and `hardware/` changes the fabric or the
-software. `stopping` and `restoring` take a cluster down and up, through the states in `run_states`.
-`status`, `forecast`, `phases` and `freshness` only report.
+part          what it is for                                       read first
+`model`       all that is stored                                   `state`, `lifecycle`
+`view`        that, the nodes' reports, and what has been tried    `situation`, `jobs`
+`counts`      packets counted across restarts and failures         `accounts`, `losses`
+`routing`     who needs new routes, and their way until they close `routes`, `generations`
+`wishes`      the gate, and every other change of what is wanted   `intent`
+`hardware`    changes of the fabric, the machines or the software  `changes`
+`draining`    taking switches out of service, and back             `claims`, `switches`, `rehearsal`
+`admitting`   from a request to its acknowledgement                `admission`, `fitting`, `placing`
+`background`  moves that nobody asked for                          `upkeep`
+`operations`  stops, restores, dry runs and statuses               `stopping`, `status`
+`planner`     one step, for the deployments in its `focus`
+`reconciler`  the state machine: an event goes in, and what to save, send, solve and answer comes out
 """
 
-from tasuki.rollout import custody, forecast, intent, reconciler, restoring, stopping, tenancy
-from tasuki.rollout.accounts import packet_counts
-from tasuki.rollout.buffering import buffers_begun_packets
-from tasuki.rollout.clock import SteadyClock
-from tasuki.rollout.freshness import (
-    Freshness,
-    WaitForDrops,
-    counts_age_s,
-    has_overdue_drops,
+from tasuki.rollout import reconciler
+from tasuki.rollout.admitting.making_room import PlannedMove
+from tasuki.rollout.admitting.submissions import Caller, Proposal, Submission
+from tasuki.rollout.counts.accounts import packet_counts
+from tasuki.rollout.counts.losses import Damage
+from tasuki.rollout.model.count_records import Totals
+from tasuki.rollout.model.deployment_records import (
+    Build,
+    Deployment,
+    ExplicitRoutes,
+    Receipt,
+    Release,
+    Version,
 )
-from tasuki.rollout.generations import admitting_racks, is_cut_off, ports_at, still_carrying
-from tasuki.rollout.jobs import (
+from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.model.state import (
+    KEPT_EVENTS,
+    OUTLINED_TABLES,
+    TABLES,
+    Event,
+    Maintenance,
+    Node,
+    State,
+    Tenant,
+    version_key,
+)
+from tasuki.rollout.model.totals import add_cells, owner_of
+from tasuki.rollout.operations import forecast, restoring, stopping
+from tasuki.rollout.operations.freshness import Freshness, WaitForDrops, counts_age_s, has_overdue_drops
+from tasuki.rollout.operations.status import (
+    MaintenanceProgress,
+    hosts_of,
+    lost_copies,
+    maintenance_progress,
+    waiting_for,
+)
+from tasuki.rollout.reconciler import Reconciler
+from tasuki.rollout.routing import custody
+from tasuki.rollout.routing.buffering import buffers_begun_packets
+from tasuki.rollout.routing.generations import admitting_racks, is_cut_off, ports_at, still_carrying
+from tasuki.rollout.routing.phases import phases_of
+from tasuki.rollout.view.clock import SteadyClock
+from tasuki.rollout.view.jobs import (
     CallJob,
     CellsRead,
     Compiled,
@@ -46,44 +69,12 @@ from tasuki.rollout.jobs import (
     RoomJob,
     SituationJob,
 )
-from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.losses import Damage
-from tasuki.rollout.making_room import PlannedMove
-from tasuki.rollout.occupancies import occupancy
-from tasuki.rollout.phases import phases_of
-from tasuki.rollout.policy import DEFAULT_POLICY, Policy
-from tasuki.rollout.reconciler import Reconciler
-from tasuki.rollout.route_jobs import RouteBatch, RouteJob
-from tasuki.rollout.situation import Memory, Observed, Observer, Situation
-from tasuki.rollout.state import (
-    KEPT_EVENTS,
-    OUTLINED_TABLES,
-    TABLES,
-    Build,
-    Deployment,
-    Event,
-    ExplicitRoutes,
-    Generation,
-    Maintenance,
-    Node,
-    Receipt,
-    Release,
-    Stage,
-    State,
-    Tenant,
-    Totals,
-    Version,
-    version_key,
-)
-from tasuki.rollout.status import (
-    MaintenanceProgress,
-    hosts_of,
-    lost_copies,
-    maintenance_progress,
-    waiting_for,
-)
-from tasuki.rollout.submissions import Caller, Proposal, Submission
-from tasuki.rollout.totals import add_cells, owner_of
+from tasuki.rollout.view.memory import Memory
+from tasuki.rollout.view.observed import Observed, Observer
+from tasuki.rollout.view.occupancies import occupancy
+from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import intent, tenancy
 
 __all__ = [
     "DEFAULT_POLICY",

@@ -10,10 +10,10 @@ to act that this file does not know of therefore costs only time.
 import math
 from collections.abc import Mapping
 
-from tasuki.rollout.indexed import differences
-from tasuki.rollout.plans import Plan, plans_of, unsettled
-from tasuki.rollout.room import wanting
-from tasuki.rollout.situation import Situation
+from tasuki.rollout.model.indexed import differences
+from tasuki.rollout.model.plans import Plan, plans_of, unsettled
+from tasuki.rollout.model.room import wanting
+from tasuki.rollout.view.situation import Situation
 
 
 def changing(situation: Situation) -> frozenset[str]:

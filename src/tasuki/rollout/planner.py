@@ -8,37 +8,28 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from tasuki.forwarding import Pipeline
-from tasuki.rollout import (
-    accounts,
-    clock,
-    counters,
-    custody,
-    drain_plan,
-    generations,
-    giving_up,
-    links,
-    losses,
-    restoring,
-    routes,
-    settlement,
-    stopping,
-    switches,
-)
-from tasuki.rollout.claims import Claims, claim, is_a_drain_overdue
+from tasuki.rollout.background.wanted_moves import forget_what_is_unstuck
+from tasuki.rollout.counts import accounts, counters, losses, settlement
+from tasuki.rollout.draining import switches
+from tasuki.rollout.draining.claims import Claims, claim, is_a_drain_overdue
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts
-from tasuki.rollout.harms import NO_ROUTES, gives_paths_back
-from tasuki.rollout.indexed import differences, mapped
-from tasuki.rollout.jobs import Procedure
-from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.plans import unsettled_deployments, unused_releases
-from tasuki.rollout.router import Router
-from tasuki.rollout.routes import Need
-from tasuki.rollout.schedule import Schedule
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Release, Stage, State, link_ends
-from tasuki.rollout.sweeps import sweep
-from tasuki.rollout.walkthrough import unfinished
-from tasuki.rollout.wanted_moves import forget_what_is_unstuck
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.indexed import differences, mapped
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
+from tasuki.rollout.model.state import State, link_ends
+from tasuki.rollout.operations import restoring, stopping
+from tasuki.rollout.routing import custody, drain_plan, generations, links, routes
+from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
+from tasuki.rollout.routing.router import Router
+from tasuki.rollout.routing.routes import Need
+from tasuki.rollout.routing.schedule import Schedule
+from tasuki.rollout.routing.sweeps import sweep
+from tasuki.rollout.view import clock, giving_up
+from tasuki.rollout.view.jobs import Procedure
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.walkthrough import unfinished
 
 
 def step(given: Situation) -> Procedure[State]:

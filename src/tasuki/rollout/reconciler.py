@@ -1,7 +1,7 @@
 """The leader as one state machine: an event goes in, and what to save, send, solve and answer comes out.
 
-It does no I/O and has no clock. `control/leader.py` drives it with sockets and a store, and the simulator
-drives the same object with neither.
+It does no I/O and has no clock. `control/leading/leader.py` drives it with sockets and a store, and the
+simulator drives the same object with neither.
 
 Its safety rests on one rule: **nobody hears of a state before it is durable.** One `Save` is under way at a
 time, and nothing else is decided meanwhile. Only `Saved` puts that state in force, sends the nodes their
@@ -22,19 +22,22 @@ from tasuki.errors import TasukiError, TooLateError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeConfig
 from tasuki.place import Network, Routing
-from tasuki.rollout import accounts, forecast, planner, stopping
-from tasuki.rollout.admission import Admission
-from tasuki.rollout.configs import NodeConfigs, changed_nodes
-from tasuki.rollout.hardware import trial
-from tasuki.rollout.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
-from tasuki.rollout.losses import Damage
-from tasuki.rollout.policy import DEFAULT_POLICY, Policy
-from tasuki.rollout.route_orders import Order
-from tasuki.rollout.situation import Counted, Memory, Observed, Situation
-from tasuki.rollout.state import State
+from tasuki.rollout import planner
+from tasuki.rollout.admitting.admission import Admission
+from tasuki.rollout.admitting.submissions import Submission
+from tasuki.rollout.background.upkeep import Upkeep
+from tasuki.rollout.counts import accounts
+from tasuki.rollout.counts.losses import Damage
+from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.model.state import State
+from tasuki.rollout.operations import forecast, stopping, trial
+from tasuki.rollout.routing.configs import NodeConfigs, changed_nodes
 from tasuki.rollout.step_timing import StepTiming
-from tasuki.rollout.submissions import Submission
-from tasuki.rollout.upkeep import Upkeep
+from tasuki.rollout.view.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
+from tasuki.rollout.view.memory import Counted, Memory
+from tasuki.rollout.view.observed import Observed
+from tasuki.rollout.view.route_orders import Order
+from tasuki.rollout.view.situation import Situation
 
 # What a client can ask for
 

@@ -1,9 +1,9 @@
 """When the planner takes its next step: at once on any news, and otherwise every tick."""
 
+from tasuki.rollout.counts.losses import Damage
 from tasuki.rollout.focus import Focus
-from tasuki.rollout.losses import Damage
-from tasuki.rollout.policy import Policy
-from tasuki.rollout.situation import Situation
+from tasuki.rollout.model.policy import Policy
+from tasuki.rollout.view.situation import Situation
 
 
 class StepTiming:

@@ -1,7 +1,7 @@
 """The leader's writes as one state machine, beside the reconciler and never waiting for it.
 
-It does no I/O and has no clock. `control/writing.py` drives it with a store and sockets, and the simulator
-with neither. Call its methods as things happen, and then `advance`.
+It does no I/O and has no clock. `control/tenants/writing.py` drives it with a store and sockets, and the
+simulator with neither. Call its methods as things happen, and then `advance`.
 
 One `Save` is under way at a time, and takes in all that any tenant has written since the last. No switch and
 no client hears of a write before its save has returned. Even a rejection waits for one, since it may rest on
@@ -16,8 +16,8 @@ from dataclasses import dataclass, replace
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
 from tasuki.rollout import Generation, Situation, Stage, buffers_begun_packets
-from tasuki.rollout.indexed import differences
-from tasuki.rollout.plans import Plan, plans_of
+from tasuki.rollout.model.indexed import differences
+from tasuki.rollout.model.plans import Plan, plans_of
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, StoreChanges
 from tasuki.writes.log import Log

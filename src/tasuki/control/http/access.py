@@ -20,14 +20,15 @@ from starlette.types import Message, Receive, Scope, Send
 
 from tasuki.control.callers import require_token
 from tasuki.control.http.context import ServerContext
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.control.views import Counts
 from tasuki.digests import digest
 from tasuki.errors import EndedTokenError, ForbiddenError, NotFoundError, UnavailableError
 from tasuki.json_text import as_utf8, reject_repeated_keys
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
-from tasuki.rollout import Caller, Deployment, Situation, State, intent, repeats, tenancy, version_key
-from tasuki.rollout.state import Version
+from tasuki.rollout import Caller, Deployment, Situation, State, version_key
+from tasuki.rollout.model.deployment_records import Version
+from tasuki.rollout.wishes import intent, repeats, tenancy
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
 

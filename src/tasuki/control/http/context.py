@@ -9,7 +9,7 @@ from tasuki.control.health import Health
 from tasuki.control.http.metrics import RequestMetrics
 from tasuki.control.http.polls import Polls
 from tasuki.control.http.queues import TenantQueues
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.rollout import State
 from tasuki.store import Store

@@ -9,7 +9,7 @@ import math
 from cachetools import TTLCache
 
 from tasuki.rollout import Deployment, Situation
-from tasuki.rollout.indexed import mapped
+from tasuki.rollout.model.indexed import mapped
 
 LONGEST_POLL_S = 0.5
 

@@ -9,10 +9,10 @@ from starlette.routing import BaseRoute
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from tasuki import api
-from tasuki.control.entries import LARGEST_INLINE_BYTES
 from tasuki.control.http import access, problems
 from tasuki.control.http.routes import deployments, entries
 from tasuki.control.http.routes.submissions import LONGEST_KEY
+from tasuki.control.tenants.entries import LARGEST_INLINE_BYTES
 from tasuki.errors import TasukiError
 
 _FOLDER = deployments.router.prefix + "/"

@@ -23,20 +23,12 @@ from typing import TypeVar
 
 import msgspec
 
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding.epochs import in_epoch, of_epoch
-from tasuki.rollout import (
-    AdminState,
-    Deployment,
-    Situation,
-    State,
-    Totals,
-    owner_of,
-    repeats,
-)
-from tasuki.rollout.counters import (
+from tasuki.rollout import AdminState, Deployment, Situation, State, Totals, owner_of
+from tasuki.rollout.counts.counters import (
     CopyId,
     adopt_counts,
     counting_copies,
@@ -44,6 +36,7 @@ from tasuki.rollout.counters import (
     last_known,
     set_counters,
 )
+from tasuki.rollout.wishes import repeats
 
 MOST_ATTEMPTS = 20
 LONGEST_WAIT_FOR_A_COPY_S = 3.0

@@ -11,11 +11,11 @@ from itertools import islice
 import msgspec
 
 from tasuki import api, p4, trial
-from tasuki.control.builds import TargetCompiler, load_version
+from tasuki.control.compiling.builds import TargetCompiler, load_version
+from tasuki.control.compiling.request import Request, read_request
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
 from tasuki.control.inspection.traces import MOST_COPIES, PagedCells, Snapshot, narrated
-from tasuki.control.request import Request, read_request
 from tasuki.entries import View
 from tasuki.errors import ConflictError, InputError, UnsupportedError
 from tasuki.fabric import Refusal

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from tasuki import api
 from tasuki.control.inspection.splits import split_of
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.errors import NotFoundError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Hop, Ingress, Run

@@ -11,6 +11,7 @@ from itertools import islice
 import msgspec
 
 from tasuki import api, p4
+from tasuki.control.compiling.request import read_request
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
 from tasuki.control.inspection.traces import (
@@ -21,8 +22,7 @@ from tasuki.control.inspection.traces import (
     port_of,
     serving,
 )
-from tasuki.control.leader import Leader
-from tasuki.control.request import read_request
+from tasuki.control.leading.leader import Leader
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.sampling import DroppedPacket, SegmentRun, dropped_packets
 from tasuki.rollout import Deployment, Situation

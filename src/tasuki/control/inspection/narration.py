@@ -8,8 +8,8 @@ from collections.abc import Container, Iterator, Mapping, Sequence
 from ipaddress import IPv4Address
 
 from tasuki import api, p4
+from tasuki.control.compiling.request import Request
 from tasuki.control.inspection.sources import SourceNames
-from tasuki.control.request import Request
 from tasuki.p4.rekeying import with_key_changes
 
 

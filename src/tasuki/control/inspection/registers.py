@@ -22,19 +22,14 @@ from typing import TypeVar
 
 from tasuki import api
 from tasuki.control.callers import commit_guard
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.forwarding.pages import changed_presets, presets_of
 from tasuki.p4 import presets_in_bank
-from tasuki.rollout import (
-    Build,
-    Deployment,
-    Situation,
-    State,
-    stopping,
-)
-from tasuki.rollout.router import holders_of
+from tasuki.rollout import Build, Deployment, Situation, State
+from tasuki.rollout.operations import stopping
+from tasuki.rollout.routing.router import holders_of
 from tasuki.shards import Sharding, Slice
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, OwnerQuery
 

@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import replace
 
 from tasuki import p4
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.rollout import Deployment, State, version_key
 from tasuki.split import CarriedValue, Split, names_of_array_users, stable_names, tables_left_out
 

@@ -6,10 +6,10 @@ from functools import partial
 
 from tasuki import api, p4
 from tasuki.control import views
-from tasuki.control.builds import decode_split
+from tasuki.control.compiling.builds import decode_split
+from tasuki.control.compiling.request import read_request
 from tasuki.control.inspection.sources import SourceNames, document_of, sessions_left_out
-from tasuki.control.leader import Leader
-from tasuki.control.request import read_request
+from tasuki.control.leading.leader import Leader
 from tasuki.errors import InputError, NotFoundError
 from tasuki.rollout import Deployment, Proposal, Release, Situation
 from tasuki.split import Edge, Split, dependency_graph

@@ -17,13 +17,13 @@ from typing import Any
 from msgspec import structs
 
 from tasuki import api, p4
+from tasuki.control.compiling.request import read_request
 from tasuki.control.inspection import answers
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.registers import clock_lag_us, read_pages
 from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
-from tasuki.control.leader import Leader
-from tasuki.control.request import read_request
+from tasuki.control.leading.leader import Leader
 from tasuki.entries import View
 from tasuki.entries.excerpts import Excerpt, Lookup
 from tasuki.errors import ConflictError, InputError, UnavailableError

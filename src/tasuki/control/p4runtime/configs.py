@@ -11,13 +11,14 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki import p4
+from tasuki.control.compiling.pipeline_configs import program_in, with_config, with_settings
 from tasuki.control.http.routes import submissions
 from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.switch import Switch
-from tasuki.control.pipeline_configs import program_in, with_config, with_settings
 from tasuki.errors import ConflictError
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout import Situation, State, intent, repeats, version_key
+from tasuki.rollout import Situation, State, version_key
+from tasuki.rollout.wishes import intent, repeats
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.writes import Repeatable

@@ -10,7 +10,7 @@ import contextlib
 import contextvars
 from collections.abc import Callable
 
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime.outbox import Outbox
 from tasuki.control.p4runtime.reading import Reader
 from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch

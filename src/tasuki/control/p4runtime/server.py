@@ -16,13 +16,13 @@ from grpclib.exceptions import GRPCError
 from tasuki import api, errors
 from tasuki.control.http import access
 from tasuki.control.http.context import ServerContext
-from tasuki.control.leader import Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime import batches, configs, ports, streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout import tenancy
+from tasuki.rollout.wishes import tenancy
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
 from tasuki.wire.p4runtime.relay import Relay

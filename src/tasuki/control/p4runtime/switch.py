@@ -17,9 +17,9 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.control.callers import require_token
+from tasuki.control.compiling.pipeline_configs import Config, load_config
 from tasuki.control.http.access import RequestContext
-from tasuki.control.leader import Leader
-from tasuki.control.pipeline_configs import Config, load_config
+from tasuki.control.leading.leader import Leader
 from tasuki.entries import View
 from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, DeposedError, NotFoundError, UnavailableError

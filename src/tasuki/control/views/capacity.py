@@ -9,7 +9,8 @@ from typing import Literal, TypeVar
 from tasuki import api
 from tasuki.fabric import Fabric, StageUse, pack, stage_use, sum_stage_use
 from tasuki.place import Bookings, ChainSegment, Placed, Placement, each_copy, reserve, single_failures
-from tasuki.rollout import Situation, growth
+from tasuki.rollout import Situation
+from tasuki.rollout.wishes import growth
 
 _RESOURCES: tuple[api.Resource, ...] = ("table_slots", "sram_blocks", "tcam_blocks", "registers")
 _USUAL_COPIES = 2

@@ -26,11 +26,11 @@ from tasuki.rollout import (
     lost_copies,
     packet_counts,
     phases_of,
-    tenancy,
     version_key,
     waiting_for,
 )
-from tasuki.rollout.situation import Counted
+from tasuki.rollout.view.memory import Counted
+from tasuki.rollout.wishes import tenancy
 
 COUNTS_LAST_S = 0.25
 

@@ -9,7 +9,7 @@ from tasuki.fabric import Fabric, dump_fabric
 from tasuki.fabric.changes import Ends, difference
 from tasuki.rollout import AdminState, Situation
 from tasuki.rollout.hardware import changes, machines, moves, outages
-from tasuki.rollout.hardware.trial import Verdict
+from tasuki.rollout.operations.trial import Verdict
 
 _STOPPING_S = 5.0
 """A change is shown as done after this long, even if a machine has yet to say that it has heard."""

@@ -4,7 +4,8 @@ from tasuki import api
 from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Chain, Placement
-from tasuki.rollout import PlannedMove, Proposal, Situation, forecast
+from tasuki.rollout import PlannedMove, Proposal, Situation
+from tasuki.rollout.operations import forecast
 
 
 def plan(

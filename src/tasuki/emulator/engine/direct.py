@@ -69,7 +69,7 @@ class DirectCounter:
     """Has each row's `state_id`, whichever replicas hold it.
 
     Of a replica that is gone it keeps only the cells that have counted. The leader has it forget those of
-    rows that are gone, in two steps (see `control/forgetting.py`).
+    rows that are gone, in two steps (see `control/leading/forgetting.py`).
     """
 
     def __init__(self) -> None:

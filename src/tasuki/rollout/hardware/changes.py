@@ -21,8 +21,15 @@ from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
 from tasuki.place import Network, reserve
-from tasuki.rollout import accounts, generations, intent, losses
-from tasuki.rollout.hardware.misfits import (
+from tasuki.rollout.counts import accounts, losses
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
+from tasuki.rollout.model.state import Maintenance, State, link_ends
+from tasuki.rollout.routing import generations
+from tasuki.rollout.view.memory import Memory
+from tasuki.rollout.view.misfits import (
     conflicts,
     crowded_switches,
     is_outdated,
@@ -30,10 +37,8 @@ from tasuki.rollout.hardware.misfits import (
     overloads,
     shrinking_switches,
 )
-from tasuki.rollout.hardware.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
-from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.situation import Memory, Situation, in_words
-from tasuki.rollout.state import Maintenance, Release, Stage, State, link_ends
+from tasuki.rollout.view.situation import Situation, in_words
+from tasuki.rollout.wishes import intent
 
 
 @dataclass(frozen=True, slots=True)

@@ -10,12 +10,12 @@ An order names a boot, so it does no harm if it is late or repeated.
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 
+from tasuki.rollout.counts.losses import Damage
 from tasuki.rollout.hardware import outages, restarts
-from tasuki.rollout.hardware.records import Home, Machine
-from tasuki.rollout.losses import Damage
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import State
-from tasuki.rollout.tenancy import OPERATOR
+from tasuki.rollout.model.records import Home, Machine
+from tasuki.rollout.model.state import State
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.tenancy import OPERATOR
 from tasuki.software import Software
 
 

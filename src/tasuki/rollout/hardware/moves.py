@@ -15,13 +15,13 @@ from dataclasses import replace
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Reason
-from tasuki.rollout import intent
-from tasuki.rollout.giving_up import is_gone
 from tasuki.rollout.hardware import changes, outages
-from tasuki.rollout.hardware.records import MOVE, Home, NodeMove, Topology
-from tasuki.rollout.lifecycle import AdminState
-from tasuki.rollout.situation import Situation, in_words
-from tasuki.rollout.state import Maintenance, State
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.records import MOVE, Home, NodeMove, Topology
+from tasuki.rollout.model.state import Maintenance, State
+from tasuki.rollout.view.giving_up import is_gone
+from tasuki.rollout.view.situation import Situation, in_words
+from tasuki.rollout.wishes import intent
 
 
 def begin(given: Situation, move: NodeMove, *, last_device_id: int) -> State:

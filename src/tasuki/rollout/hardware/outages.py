@@ -8,10 +8,11 @@ from collections.abc import Collection
 from dataclasses import replace
 
 from tasuki.errors import ConflictError
-from tasuki.rollout import giving_up, intent
-from tasuki.rollout.giving_up import maintenance_of
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import State
+from tasuki.rollout.model.state import State
+from tasuki.rollout.view import giving_up
+from tasuki.rollout.view.giving_up import maintenance_of
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import intent
 
 
 def nodes_on(situation: Situation, machine: str) -> list[str]:

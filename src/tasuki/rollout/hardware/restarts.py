@@ -13,11 +13,13 @@ from collections import defaultdict
 from dataclasses import replace
 
 from tasuki.forwarding import Phase
-from tasuki.rollout import custody, intent
-from tasuki.rollout.hardware.records import RESTART, Machine, Step
-from tasuki.rollout.lifecycle import AdminState, Cause
-from tasuki.rollout.situation import Situation
-from tasuki.rollout.state import Maintenance, Stage, State
+from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.lifecycle import AdminState, Cause
+from tasuki.rollout.model.records import RESTART, Machine, Step
+from tasuki.rollout.model.state import Maintenance, State
+from tasuki.rollout.routing import custody
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import intent
 
 
 def may_restart(state: State, machine: Machine) -> bool:

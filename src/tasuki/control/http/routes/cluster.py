@@ -20,7 +20,9 @@ from tasuki.control.http.routes.fabric import list_switches
 from tasuki.control.http.routes.machines import list_machines
 from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.errors import ConflictError, UnavailableError
-from tasuki.rollout import KEPT_EVENTS, reconciler, repeats, stopping, tenancy
+from tasuki.rollout import KEPT_EVENTS, reconciler
+from tasuki.rollout.operations import stopping
+from tasuki.rollout.wishes import repeats, tenancy
 
 _STOP_WITHOUT_CONTROLLERS_S = 10.0
 

@@ -8,11 +8,12 @@ from fastapi.responses import StreamingResponse
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.file_rows import list_chunks
+from tasuki.control.compiling.file_rows import list_chunks
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
 from tasuki.control.http.polls import LONGEST_POLL_S
 from tasuki.entries.large_files import as_sent
-from tasuki.rollout import Deployment, Situation, intent, tenancy
+from tasuki.rollout import Deployment, Situation
+from tasuki.rollout.wishes import intent, tenancy
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 

@@ -13,11 +13,11 @@ from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
 from tasuki import api
-from tasuki.control.entries import Reading
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
 from tasuki.control.pacing import Pace
+from tasuki.control.tenants.entries import Reading
 from tasuki.entries import (
     Code,
     Kind,

@@ -11,9 +11,10 @@ from tasuki.control.http.access import LARGEST_SUBMISSION_BYTES, Context, Operat
 from tasuki.control.http.openapi import FABRIC_BODY
 from tasuki.errors import InputError
 from tasuki.fabric import load_fabric
-from tasuki.rollout import reconciler, repeats
+from tasuki.rollout import reconciler
 from tasuki.rollout.hardware import changes
-from tasuki.rollout.hardware.records import Home, unpack
+from tasuki.rollout.model.records import Home, unpack
+from tasuki.rollout.wishes import repeats
 
 
 class _FabricRoute(OperatorRoute):

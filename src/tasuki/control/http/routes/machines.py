@@ -17,7 +17,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Fabric
 from tasuki.rollout import Situation, State
 from tasuki.rollout.hardware import machines, moves, outages
-from tasuki.rollout.hardware.records import NodeMove
+from tasuki.rollout.model.records import NodeMove
 from tasuki.software import THIS_SOFTWARE, Software
 
 _ALIVE_FOR_S = 10.0

@@ -10,8 +10,9 @@ from fastapi import APIRouter, Path, Query, Request
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, hold_until
-from tasuki.rollout import Situation, State, intent, reconciler, repeats
-from tasuki.rollout.hardware.trial import Verdict
+from tasuki.rollout import Situation, State, reconciler
+from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.wishes import intent, repeats
 
 router = APIRouter(prefix="/v1/maintenance", tags=["maintenance"], route_class=OperatorRoute)
 

@@ -16,6 +16,7 @@ from fastapi import APIRouter, Header, Path, Query, Request, Response
 
 from tasuki import api, frames
 from tasuki.control import inspection, views
+from tasuki.control.compiling.request import check_deliveries
 from tasuki.control.http.access import (
     Context,
     DeploymentRoute,
@@ -24,13 +25,13 @@ from tasuki.control.http.access import (
     sent_deployment,
 )
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
-from tasuki.control.leader import Document
-from tasuki.control.request import check_deliveries
-from tasuki.control.submitting import Submitted, dry_run, own_deployment, submit
+from tasuki.control.leading.leader import Document
+from tasuki.control.leading.submitting import Submitted, dry_run, own_deployment, submit
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
-from tasuki.rollout import Proposal, Submission, intent, reconciler, version_key
-from tasuki.rollout.state import EntriesChange
+from tasuki.rollout import Proposal, Submission, reconciler, version_key
+from tasuki.rollout.model.deployment_records import EntriesChange
+from tasuki.rollout.wishes import intent
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
 plans_router = APIRouter(prefix="/v1/plans", tags=["deployments"], route_class=SubmissionRoute)

@@ -10,7 +10,8 @@ from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, new_tenant_token
 from tasuki.digests import digest
 from tasuki.errors import ConflictError, InputError, NotFoundError
-from tasuki.rollout import Situation, State, Tenant, repeats, tenancy
+from tasuki.rollout import Situation, State, Tenant
+from tasuki.rollout.wishes import repeats, tenancy
 
 router = APIRouter(prefix="/v1/tenants", tags=["tenants"], route_class=OperatorRoute)
 

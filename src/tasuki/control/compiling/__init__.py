@@ -1,0 +1,1 @@
+"""From a request to a build. All of this runs in workers."""

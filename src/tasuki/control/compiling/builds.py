@@ -1,0 +1,444 @@
+"""Compiles a version into named segments and their banks. It runs in a solver process."""
+
+import time
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import cache, partial
+from typing import Any, Protocol
+
+import msgspec
+
+from tasuki.control.compiling.inheritance import Arrays, inherit_arrays, registers_as_cut
+from tasuki.control.compiling.request import Request, read_request
+from tasuki.digests import digest
+from tasuki.entries import Catalog, Schema, starting_entries
+from tasuki.entries.banks import fit_together, without_packed_rows
+from tasuki.entries.groups import check_groups
+from tasuki.entries.keeping import with_earlier_buckets
+from tasuki.errors import UnsupportedError
+from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding.pages import RegisterCopy
+from tasuki.memo import recall, without_memo
+from tasuki.p4 import (
+    EGRESS_SESSIONS,
+    FAN_OUT_TABLES,
+    INGRESS_SESSIONS,
+    MEMORY_FOR_A_BYTE_OF_CODE,
+    Entries,
+    Program,
+    Settings,
+    drops_later_clones,
+    find_omissions,
+    load_entries,
+    load_externs,
+    load_profiles,
+    load_segment,
+    read_settings,
+    signature_of,
+    unused_rows,
+    unused_tables,
+)
+from tasuki.p4.limits import words
+from tasuki.p4.presets import write_presets
+from tasuki.p4.runtime import load_presets
+from tasuki.p4runtime.p4info import packet_out_fields
+from tasuki.p4runtime.pipeline import load_pipeline
+from tasuki.place import Chain, ChainSegment
+from tasuki.place.reserve import memory_faults
+from tasuki.rollout import Build, Compiled, CompileJob, Draft
+from tasuki.shards import ArrayShards, Sharding, program_for_banks
+from tasuki.split import (
+    Segment,
+    Split,
+    segment_entries,
+    sharding_for,
+    split,
+    split_with_what_fits,
+    tables_left_out,
+    with_omissions,
+)
+from tasuki.trial import Sandbox
+from tasuki.writes import Kept
+
+_MOST_DRAFTED_ROWS, _MOST_DRAFTED_CATALOG_BYTES = 4_000_000, 32 << 20
+"""So many usual rows take about 6 s to compile if the memo lacks them, and under 1 s if it has them."""
+
+
+class Target(Protocol):
+    """A segment as a switch holds it."""
+
+    def load_bank(self, entries: Entries) -> object: ...
+
+    def sandbox(self, bank: Any, registers: Mapping[str, RegisterCopy]) -> Sandbox: ...
+
+
+MeterRates = Mapping[str, Mapping[bytes, bytes]]
+TargetCompiler = Callable[[Program], Target]
+"""What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
+
+
+def blobs_needed(job: CompileJob) -> set[str]:
+    """Return the digests of the latest earlier build's split, and of the banks of all of them."""
+    digests = {build.split for build in job.earlier[-1:]}
+    for build in job.earlier:
+        digests.update(filter(None, (*build.banks, build.unused_presets)))
+    return digests
+
+
+def decode_split(blob: bytes) -> Split:
+    return msgspec.msgpack.decode(blob, type=Split)
+
+
+def compile_version(
+    job: CompileJob,
+    request: Request,
+    blobs: Mapping[str, bytes],
+    target_compiler: TargetCompiler,
+    kept: Kept | None = None,
+    written_rows: Mapping[str, int] | None = None,
+    meter_rates: MeterRates | None = None,
+    ended_rows: tuple[Reason, ...] = (),
+    on_draft: Callable[[Draft], object] | None = None,
+) -> Compiled | Refusal:
+    """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`.
+
+    It does without any of those that is missing, since it is damaged in the store.
+    `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
+    `on_draft` is called once at most, as soon as new segments are written. It changes no result.
+    """
+    key_changes = msgspec.json.encode(request.key_changes) if request.key_changes else b""
+    source = digest(request.program + read_settings(request.entries).encode() + key_changes)
+    earlier_split = blobs.get(job.earlier[-1].split) if job.earlier else None
+    earlier_split = job.split_to_carve or earlier_split
+    previous = decode_split(earlier_split) if earlier_split else None
+    if previous and not job.split_to_carve and job.earlier[-1].is_outdated:
+        previous = previous.as_a_hint()
+    targets, heir = _Targets(job, target_compiler), _as_heir(job, kept)
+
+    loader = _Loader(request, kept, meter_rates, rows_can_wait=on_draft is not None)
+
+    def split_program(program: Program) -> Split | Refusal:
+        def send_draft(written: Split) -> None:
+            nonlocal on_draft
+            arrays = _arrays(heir, blobs, program, written, loader.first_entries, ended_rows)
+            if on_draft and isinstance(arrays, Arrays) and (draft := _draft(job, request, written, arrays)):
+                on_draft(draft)
+                on_draft = None  # The program may be split again, without its clones.
+
+        registers, copies = registers_as_cut(heir), request.service.copies
+        drafting = send_draft if on_draft and _has_few_rows(request, kept) else None
+        return _split(job, program, source, previous, targets, registers, copies, drafting)
+
+    try:
+        found = split_with_what_fits(
+            loader.load,
+            split_program,
+            previous if _is_up_to_date(job, source) else None,
+            kept.clones if kept else (),
+            is_deployed=job.own_build is not None,
+        )
+        entries = loader.all_entries()
+    except UnsupportedError as error:
+        return Refusal((Reason("unsupported", str(error)),))
+    if isinstance(found, Refusal):
+        return found
+    program, _, result = found
+    result = with_omissions(result, find_omissions(request.program, request.entries))
+    arrays = _arrays(heir, blobs, program, result, entries, ended_rows)
+    if isinstance(arrays, Refusal):
+        return arrays
+    entries = replace(entries, presets=arrays.presets)
+    idle = {each.name: entries.presets[each.name] for each in arrays.unused if each.presets}
+    idle_bank = msgspec.json.encode({"register_entries": write_presets(idle)}) if idle else b""
+    banks = segment_entries(program, result, entries)
+    try:
+        targets.load_banks(result.segments, banks)
+    except UnsupportedError as error:
+        return Refusal((Reason("unsupported", f"A switch could not load its entries: {error}"),))
+    fits_beside = partial(
+        _fits_beside, program_for_banks(program, result.sharding), result.sharding, blobs, written_rows or {}
+    )
+    ids = [
+        _segment_id(job, segment, partial(fits_beside, segment, bank))
+        for segment, bank in zip(result.segments, banks, strict=True)
+    ]
+    chain = _chain(request, result, ids, arrays)
+    programs, stored = [segment.program for segment in result.segments], msgspec.msgpack.encode(result)
+    catalog = Catalog.of(
+        program, _schema(request, program, tables_left_out(result.warnings)), entries
+    ).encode()
+    build = Build(
+        chain,
+        source,
+        split=digest(stored),
+        programs=tuple(map(_program_digest, programs)),
+        banks=tuple(map(digest, banks)),
+        catalog=digest(catalog),
+        lineage=kept.lineage if kept else job.version,
+        unused_registers=arrays.unused,
+        unused_presets=digest(idle_bank) if idle else "",
+        packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
+        counter_epoch=_counter_epoch(heir),
+        counter_sizes=arrays.counter_sizes,
+        lost_cells=arrays.lost_cells,
+        was_misread=_was_misread(program),
+        sharding=result.sharding,
+        has_row_state=request.has_row_state,
+    )
+    names = (build.split, build.catalog, *build.programs, *build.banks)
+    made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
+    return Compiled(build, made | ({build.unused_presets: idle_bank} if idle else {}))
+
+
+def _arrays(
+    heir: CompileJob,
+    blobs: Mapping[str, bytes],
+    program: Program,
+    result: Split,
+    entries: Entries,
+    ended_rows: Sequence[Reason],
+) -> Arrays | Refusal:
+    shapes = [shape for segment in result.segments for shape in segment.registers]
+    return inherit_arrays(heir, blobs, program, result.sharding, shapes, entries.presets, ended_rows)
+
+
+def _chain(request: Request, result: Split, ids: Sequence[str], arrays: Arrays) -> Chain:
+    segments = tuple(
+        ChainSegment(name, segment.needs, tuple(arrays.used[shape.name] for shape in segment.registers))
+        for name, segment in zip(ids, result.segments, strict=True)
+    )
+    return Chain.with_segments(request.name, request.service, result, segments)
+
+
+def _has_few_rows(request: Request, kept: Kept | None) -> bool:
+    """A draft holds room until its rows are compiled, and other tenants' refusals wait for that."""
+    if kept:
+        return len(kept.catalog) <= _MOST_DRAFTED_CATALOG_BYTES
+    return sum(chunk.count for chunk in request.chunks or ()) <= _MOST_DRAFTED_ROWS
+
+
+def _draft(job: CompileJob, request: Request, written: Split, arrays: Arrays) -> Draft | None:
+    """Suppose that each unchanged segment has room for its new bank. Return None if no segment is new."""
+    programs = tuple(_program_digest(segment.program) for segment in written.segments)
+    if any(set(build.programs).issuperset(programs) for build in job.earlier):
+        return None
+    ids = [_segment_id(job, segment, lambda _: True) for segment in written.segments]
+    build = Build(_chain(request, written, ids, arrays), "", "", programs, ("",) * len(programs))
+    return Draft(build, {name: each.program for name, each in zip(programs, written.segments, strict=True)})
+
+
+class _Loader:
+    """Loads a version for the splitter, which needs no rows but those of clone sessions.
+
+    If the `rows_can_wait`, the `first_entries` may be only the registers' presets. `all_entries` then loads
+    the rest, for the program that was loaded last.
+    """
+
+    first_entries: Entries
+    all_entries: Callable[[], Entries]
+
+    def __init__(
+        self, request: Request, kept: Kept | None, meter_rates: MeterRates | None, *, rows_can_wait: bool
+    ) -> None:
+        self._request, self._rows_can_wait = request, rows_can_wait
+        self._starting_entries = partial(_starting_entries, request, kept, meter_rates)
+
+    def load(self, without: tuple[str, ...]) -> tuple[Program, Entries]:
+        program = self._request.load_program(without=without, is_new=True)
+        self.all_entries = cache(partial(self._starting_entries, program, without))
+        if self._rows_can_wait and program.tables().keys().isdisjoint((INGRESS_SESSIONS, EGRESS_SESSIONS)):
+            self.first_entries = load_presets(self._request.entries, program)
+        else:
+            self.first_entries = self.all_entries()
+        return program, self.first_entries
+
+
+def load_version(
+    request: Request,
+    kept: Kept | None,
+    meter_rates: MeterRates | None,
+) -> tuple[Program, Entries]:
+    """Return a new version's program, and the entries that it starts from."""
+    program = request.load_program(is_new=True)
+    return program, _starting_entries(request, kept, meter_rates, program, ())
+
+
+def _starting_entries(
+    request: Request,
+    kept: Kept | None,
+    meter_rates: MeterRates | None,
+    program: Program,
+    without: tuple[str, ...],
+) -> Entries:
+    if kept:  # The merge has read the rows of any chunks, and `kept` has those that count.
+        request = request.without_chunks()
+    entries = with_earlier_buckets(_load_entries(request, program, without), program, meter_rates or {})
+    if kept:
+        entries = starting_entries(Catalog.decode(kept.catalog), entries)
+    selecting = {name: signature_of(t, program) for name, t in program.tables().items() if t.selector}
+    check_groups(selecting, entries)
+    if request.p4info is not None:
+        schema = Schema.of(program, load_profiles(request.program))
+        load_pipeline(program, schema, request.p4info, load_externs(request.program), Settings())
+    return entries
+
+
+def catalog_of(name: str, body: bytes, row_texts: bytes = b"") -> bytes:
+    """Encode the schema and the entries that a deployment's document gives."""
+    request = read_request(name, body).with_row_texts(row_texts)
+    program = request.load_program()
+    return Catalog.of(program, _schema(request, program), _load_entries(request, program)).encode()
+
+
+def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
+    schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
+    return schema.with_added_params(request.added_params)
+
+
+def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:
+    entries = request.load_entries(program)
+    unused = unused_rows(request.entries, unused_tables({*program.tables(), *left_out}))
+    return replace(entries, tables={**entries.tables, **unused})
+
+
+def _split(
+    job: CompileJob,
+    program: Program,
+    source: str,
+    previous: Split | None,
+    targets: "_Targets",
+    registers: Mapping[str, ArrayShards],
+    copies: int,
+    on_draft: Callable[[Split], object] | None,
+) -> Split | Refusal:
+    if previous and job.may_keep_split and not job.improve and _is_up_to_date(job, source):
+        held = {name for segment in previous.segments for name in segment.tables}
+        if held.intersection(FAN_OUT_TABLES) == program.tables().keys() & FAN_OUT_TABLES:
+            return previous
+    if job.room_left and (reasons := memory_faults(program, copies, *job.room_left)):
+        return Refusal(reasons)
+    return split(
+        program,
+        job.limits,
+        time_limit_s=job.search_s,
+        clock=time.process_time,
+        seed=job.seed,
+        previous=previous,
+        improve=job.improve,
+        try_segment=targets.compile,
+        sharding=sharding_for(program, job.limits, None if job.improve else previous, registers, steers=True),
+        renames_array_users=True,
+        on_draft=on_draft,
+    )
+
+
+def _was_misread(program: Program) -> bool:
+    """Say whether earlier compilers are known to give a program another meaning than it has."""
+    for table in program.tables().values():
+        has_odd_prefixes = any(key.kind == "lpm" and program.bits(key.field) % 8 for key in table.keys)
+        if table.initial_entries or (table.const_entries and has_odd_prefixes):
+            return True
+    return drops_later_clones(program)
+
+
+def _is_up_to_date(job: CompileJob, source: str) -> bool:
+    """Say whether the latest build is of this source, and by this compiler."""
+    return bool(job.earlier) and job.earlier[-1].source == source and not job.earlier[-1].is_outdated
+
+
+@dataclass(slots=True)
+class _Trial:
+    """A segment as a switch holds it, once some bank has needed that."""
+
+    loaded: tuple[Program, Target] | None = None
+
+
+class _Targets:
+    """Loads segments and banks as a switch would. That would find a fault only after the acknowledgement."""
+
+    def __init__(self, job: CompileJob, target_compiler: TargetCompiler) -> None:
+        self._target_compiler = target_compiler
+        self._compiled: dict[bytes, tuple[Program, Target]] = {}
+        self._known_to_load: set[tuple[str, str]] = set()
+        for build in job.earlier:
+            if not build.is_outdated:
+                self._known_to_load.update(zip(build.programs, build.banks, strict=True))
+
+    def compile(self, segment: Segment, program: Program) -> tuple[Program, Target]:
+        self._compiled[segment.program] = program, self._target_compiler(program)
+        return self._compiled[segment.program]
+
+    def load_banks(self, segments: Sequence[Segment], banks: Sequence[bytes]) -> None:
+        """A worker only ever has one target compiler, so that is no input of what it recalls."""
+        for segment, bank in zip(segments, banks, strict=True):
+            text = segment.program
+            trial = recall("trial", text, (), _Trial, size_bytes=_trial_bytes(segment))
+            trial.loaded = trial.loaded or self._compiled.get(text)
+            if (_program_digest(text), digest(bank)) not in self._known_to_load:
+                program, target = trial.loaded = trial.loaded or self.compile(segment, load_segment(text))
+                with without_memo():  # A bank spells its rows otherwise than the file does.
+                    target.load_bank(load_entries(without_packed_rows(bank), program))
+
+
+def _trial_bytes(segment: Segment) -> int:
+    """Its registers are never touched, but they count against a worker's limit on memory."""
+    registers_bytes = sum(each.size * (1 + 8 * words(each.width_bits)) for each in segment.registers)
+    return MEMORY_FOR_A_BYTE_OF_CODE * len(segment.program) + registers_bytes // 8
+
+
+def _program_digest(program: bytes) -> str:
+    return recall("digest", program, (), partial(digest, program), size_bytes=len(program))
+
+
+def _segment_id(job: CompileJob, segment: Segment, fits_beside: Callable[[str], bool]) -> str:
+    """Name a segment. An unchanged one keeps its name, and so its switches, if its two banks fit there."""
+    content = _program_digest(segment.program)
+    rivals = [
+        (earlier.id, build.banks[i])
+        for build in job.earlier
+        for i, earlier in enumerate(build.chain.segments)
+        if build.programs[i] == content
+    ]
+    if not rivals:
+        return f"{job.deployment}:{content[:24]}"
+    kept = rivals[-1][0]
+    others = {other for name, other in rivals if name == kept}
+    return kept if all(map(fits_beside, others)) else f"{job.deployment}:{content[:24]}.{job.version}"
+
+
+def _fits_beside(
+    program: Program,
+    sharding: Sharding,
+    blobs: Mapping[str, bytes],
+    written_rows: Mapping[str, int],
+    segment: Segment,
+    bank: bytes,
+    other_bank: str,
+) -> bool:
+    """Say whether a segment's tables hold its new bank beside an earlier one, which is given by digest.
+
+    A segment's tables are the source's, so the source stands in for it, which saves loading the segment.
+    """
+    written = {table: written_rows.get(sharding.whole_name(table)) for table in segment.tables}
+    written_here = {table: count for table, count in written.items() if count is not None}
+    other = bank if digest(bank) == other_bank else blobs.get(other_bank)
+    if bank == other and not written_here:
+        return True
+    return other is not None and fit_together(program, bank, other, written_here)
+
+
+def _as_heir(job: CompileJob, kept: Kept | None) -> CompileJob:
+    """Leave out the builds on the other side of a clearing, where it is known on which side this one is."""
+    epoch = job.own_counter_epoch
+    if epoch is None and kept and kept.follows_the_latest and job.earlier:
+        epoch = job.earlier[-1].counter_epoch
+    return replace(job, earlier=tuple(each for each in job.earlier if epoch in (None, each.counter_epoch)))
+
+
+def _counter_epoch(job: CompileJob) -> int:
+    """Return that of the build which traffic will come from, unless this version begins one."""
+    if job.clears_arrays:
+        return job.new_counter_epoch
+    if job.own_counter_epoch is not None:
+        return job.own_counter_epoch
+    return job.earlier[0 if job.is_paused else -1].counter_epoch if job.earlier else 0

@@ -1,0 +1,132 @@
+"""Hands on, from each version's document to the next, how the keys of tables whose rows have state changed.
+
+The changes are in the document so that whatever reads it, compiled yet or not, gives a row the same
+`state_id`. An edit first gets them from the two programs alone. Once its entries are merged, they are checked
+against what has really become of each row, and corrected.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from tasuki import p4
+from tasuki.control.compiling.request import Request, read_request
+from tasuki.entries import Schema, items
+from tasuki.entries.merging import Merged, Successors
+from tasuki.errors import InputError, UnsupportedError
+from tasuki.fabric import Reason
+from tasuki.p4.rekeying import KeyChange, KeyChanges, are_numbered_alike, decode_key_changes
+
+
+@dataclass(frozen=True, slots=True)
+class RekeyedTable:
+    """A table before and after an edit, and what becomes of its rows."""
+
+    old: p4.TableSignature
+    new: p4.TableSignature
+    successors: Successors
+
+
+def inherit_key_changes(name: str, latest: bytes, body: bytes) -> tuple[bytes | None, bool]:
+    """Return a document with the latest version's key changes and its own, or None if it has just those.
+
+    Also say whether they differ from the latest version's.
+    """
+    new = read_request(name, body)
+    try:
+        old = read_request(name, latest)
+        changes = _key_changes(old, new)
+    except (InputError, UnsupportedError, msgspec.DecodeError):
+        # The compiler says what is wrong with the new one. An unreadable old one can be mended.
+        return None, False
+    return _document_with(changes, new, body), changes != old.key_changes
+
+
+def tables_to_check(merged: Merged) -> list[RekeyedTable]:
+    """Only in a table with priorities can a row have two spellings, and so need its change corrected."""
+    old, new = merged.set_aside.schema.tables, merged.catalog.schema.tables
+    tables = (RekeyedTable(old[name], new[name], rows) for name, rows in merged.successors.items())
+    return [each for each in tables if each.old.has_priorities or each.new.has_priorities]
+
+
+def correct_key_changes(name: str, body: bytes, tables: list[RekeyedTable]) -> bytes | None:
+    """Return a document under which each row keeps its `state_id`, or None if this one will do."""
+    request = read_request(name, body)
+    changes = dict(request.key_changes)
+    for table in tables:
+        old, new = table.old, table.new
+        kept = [(key, new_key) for key, new_key in table.successors.items() if new_key]
+        if any(items.state_id(key, old) != items.state_id(new_key, new) for key, new_key in kept):
+            rows = ((items.unpack_row_key(a, old), items.unpack_row_key(b, new)) for a, b in kept)
+            changes[new.name] = (*decode_key_changes(old.key_changes), KeyChange.of(old.keys, new.keys, rows))
+    return _document_with(changes, request, body)
+
+
+def ended_rows(merged: Merged) -> Iterator[Reason]:
+    """Warn of each table whose keys change, if it has rows with state that no row takes over."""
+    origin, schema = merged.set_aside.schema, merged.catalog.schema
+    for name, successors in sorted(merged.successors.items()):
+        old, new = origin.tables[name], schema.tables[name]
+        state = ["counts"] * (name in origin.direct_counters) + ["buckets"] * bool(old.rates_table)
+        if state and old.keys != new.keys and (count := list(successors.values()).count(None)):
+            message = (
+                f"Table {name} has other keys, and loses the {' and '.join(state)} of {count:,} of its "
+                f"{len(successors):,} rows: those that are gone, cannot follow, or become one with another."
+            )
+            yield Reason("cells_lost", message, len(successors), len(successors) - count, subjects=(name,))
+    owners = {array: table for table in origin.tables.values() for array in _arrays_of(table, origin)}
+    for name in sorted(schema.tables.keys() - origin.tables.keys()):
+        new = schema.tables[name]
+        if any(owners.get(array, new).keys != new.keys for array in _arrays_of(new, schema)):
+            message = f"Table {name} has a new name and other keys, so its rows may lose counts and buckets."
+            yield Reason("cells_lost", message, subjects=(name,))
+
+
+def _arrays_of(table: p4.TableSignature, schema: Schema) -> list[str]:
+    return [name for name in (schema.direct_counters.get(table.name), table.rates_table) if name]
+
+
+def _document_with(changes: KeyChanges, request: Request, body: bytes) -> bytes | None:
+    if changes == request.key_changes:
+        return None
+    return msgspec.json.encode(
+        {**msgspec.json.decode(body, type=dict[str, msgspec.Raw]), "key_changes": changes}
+    )
+
+
+def _key_changes(old: Request, new: Request) -> KeyChanges:
+    found = dict(old.key_changes)
+    if old.program == new.program or not (found or old.has_direct_arrays or new.has_direct_arrays):
+        return found
+    before, after = (p4.load_program(each.program, each.entries) for each in (old, new))
+    earlier_tables, tables = before.tables(), after.tables()
+    for name, table in earlier_tables.items():
+        if table.direct_counter and not (name in tables and tables[name].direct_counter):
+            keys = p4.signature_of(table, before).keys  # The counter may come back, and find its counts.
+            found.setdefault(name, (KeyChange(keys, keys),))
+    renamed = _renamed(earlier_tables, tables)
+    for name, table in tables.items():
+        earlier_name = renamed.get(name, name)
+        earlier = earlier_tables.get(earlier_name)
+        found[name] = changes = old.key_changes.get(earlier_name) or found.get(earlier_name, ())
+        if not (changes or (earlier and (_direct_arrays(earlier) or _direct_arrays(table)))):
+            continue
+        old_keys = p4.signature_of(earlier, before).keys if earlier else changes[-1].new
+        keys = p4.signature_of(table, after).keys
+        if not are_numbered_alike(old_keys, keys):
+            is_reversed = changes and changes[-1].old == keys
+            found[name] = changes[:-1] if is_reversed else (*changes, KeyChange(old_keys, keys))
+    return {name: changes for name, changes in found.items() if changes}
+
+
+def _renamed(old: Mapping[str, p4.Table], new: Mapping[str, p4.Table]) -> dict[str, str]:
+    """Name, for each new table, the table that had its direct counter or meter before."""
+    owners = {array: name for name, table in old.items() for array in _direct_arrays(table)}
+    added = (table for name, table in new.items() if name not in old)
+    return {table.name: owners[each] for table in added for each in _direct_arrays(table) if each in owners}
+
+
+def _direct_arrays(table: p4.Table) -> list[str]:
+    meter = table.direct_meter.name if table.direct_meter else None
+    return [name for name in (table.direct_counter, meter) if name]

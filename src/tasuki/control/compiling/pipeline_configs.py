@@ -1,0 +1,177 @@
+"""A deployment's document as a P4Runtime pipeline config, and back.
+
+All of this runs in a worker. It is apart from the server so that a worker need not import that.
+"""
+
+import pickle
+from collections.abc import Mapping, Set
+from dataclasses import dataclass, replace
+from typing import Any
+
+import msgspec
+from finsy.proto import p4i, p4r
+from google.protobuf import text_format, unknown_fields
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.message import DecodeError
+
+from tasuki.control.compiling.request import read_request
+from tasuki.entries import Schema
+from tasuki.entries.merging import Mode
+from tasuki.errors import InputError
+from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, read_settings
+from tasuki.p4.bmv2.renaming import follow_crcs
+from tasuki.p4.digests import digest_table
+from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
+
+_REPLACED_KEYS = ("program", "entries", "keep_entries", "added_params", "p4info", "cookie", "tests")
+_DEVICE_DATA_FIELD = 3
+_BYTES_FOR_EACH_PICKLED = 8
+
+
+@dataclass(frozen=True, slots=True)
+class Config:
+    """What a version's document says to a controller, and about how much memory that takes."""
+
+    pipeline: Pipeline
+    cookie: int | None
+    size_bytes: int
+
+
+def load_config(name: str, body: bytes, left_out: tuple[str, ...] = ()) -> Config:
+    request = read_request(name, body)
+    program = request.load_program(without=left_out)
+    schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
+    externs, settings = load_externs(request.program), read_settings(request.entries)
+    pipeline = load_pipeline(program, schema, request.p4info, externs, settings)
+    objects_bytes = _BYTES_FOR_EACH_PICKLED * len(pickle.dumps(replace(pipeline, p4info=b"")))
+    return Config(pipeline, request.cookie, len(pipeline.p4info) + objects_bytes)
+
+
+def program_in(body: bytes) -> bytes:
+    """Return a document's program just as it was sent."""
+    return bytes(msgspec.json.decode(body, type=dict[str, msgspec.Raw])["program"])
+
+
+def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> bytes:
+    """Return a deployment's document with another program and no rows. A repeat gives the same bytes.
+
+    Meters and digests stay named, which spares the controller a second edit when it turns them on again.
+    """
+    try:
+        config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
+    except DecodeError:
+        raise InputError("The config is not a ForwardingPipelineConfig.") from None
+    present = _keys_in(body)
+    keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
+    keys["program"] = program = _json_in(config.p4_device_config)
+    settings = _settings_in(present, program)
+    if not keep_entries:
+        settings = replace(settings, value_sets={})
+    if settings != Settings():
+        keys["entries"] = settings.as_file()
+    if config.p4info != p4i.P4Info():
+        keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
+    if config.HasField("cookie"):
+        keys["cookie"] = config.cookie.cookie
+    keys["keep_entries"] = keep_entries
+    return msgspec.json.encode(keys)
+
+
+def with_settings(body: bytes, added: Settings) -> bytes | None:
+    """Return a document that keeps the present entries and has more settings, or None if it has those."""
+    present = _keys_in(body)
+    settings = _settings_in(present, present["program"])
+    changed = {  # A set that is emptied stays named, or else it would keep its members.
+        name: members
+        for name, members in added.value_sets.items()
+        if members != settings.value_sets.get(name, [])
+    }
+    wanted = settings.overridden_by(replace(added, value_sets=changed))
+    if wanted == settings:
+        return None
+    presets = {key: raw for key, raw in _entries_in(present).items() if key == "register_entries"}
+    entries = msgspec.structs.asdict(wanted.as_file()) | presets
+    return msgspec.json.encode({**present, "entries": entries, "keep_entries": True})
+
+
+@dataclass(frozen=True, slots=True)
+class KeptSettings:
+    """A document with the settings that it keeps, if it lacked any, and the written value sets that go."""
+
+    body: bytes | None
+    discarded: tuple[str, ...]
+
+
+def keep_settings(
+    latest: bytes, last_file: bytes, body: bytes, mode: Mode, written_tables: Set[str]
+) -> KeptSettings:
+    """Add to a document those of the latest version's settings that it keeps, though it lacks them.
+
+    A meter or a digest stays named while its table has writes, which could not be kept otherwise. An undo
+    goes back to its own value sets and CRCs, since each change of those is a version.
+    """
+    earlier, file, keys = (_keys_in(each) for each in (latest, last_file, body))
+    entries = _entries_in(keys)
+    own = read_settings(msgspec.json.encode(entries))
+    present, before = (_settings_in(each, keys["program"]) for each in (earlier, file))
+    written = Settings(
+        rated_meters=frozenset(
+            name for name in present.rated_meters if RATES_PREFIX + name in written_tables
+        ),
+        digests=frozenset(name for name in present.digests if digest_table(name) in written_tables),
+    )
+    unnamed_sets = {name: each for name, each in present.value_sets.items() if name not in own.value_sets}
+    kept = {
+        Mode.MERGE: written.overridden_by(present.kept_by_a_merge(before, own)),
+        Mode.KEEP: replace(present, value_sets=unnamed_sets),
+        Mode.REPLACE: Settings(),
+        Mode.UNDO: written,
+    }[mode]
+    value_sets = {**own.value_sets, **kept.value_sets}
+    as_they_are, as_given = (
+        read_settings(msgspec.json.encode(_entries_in(each))) for each in (earlier, file)
+    )
+    changed = as_they_are.changed_since(as_given).value_sets
+    discarded = tuple(
+        sorted(name for name, members in changed.items() if value_sets.get(name, []) != members)
+    )
+    lacking = Settings(
+        rated_meters=kept.rated_meters - own.rated_meters,
+        digests=kept.digests - own.digests,
+        value_sets={name: each for name, each in kept.value_sets.items() if own.value_sets.get(name) != each},
+        crcs={name: crc for name, crc in kept.crcs.items() if name not in own.crcs},
+    )
+    if lacking == Settings():
+        return KeptSettings(None, discarded)
+    extended: dict[str, object] = dict(entries)
+    for key, added in msgspec.structs.asdict(lacking.as_file()).items():
+        extended[key] = [*msgspec.json.decode(entries.get(key, b"[]"), type=list[msgspec.Raw]), *added]
+    extended["value_set_entries"] = Settings(value_sets=value_sets).as_file().value_set_entries
+    return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded)
+
+
+def _keys_in(body: bytes) -> dict[str, msgspec.Raw]:
+    return msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+
+
+def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
+    return msgspec.json.decode(keys.get("entries", b"null"), type=dict[str, msgspec.Raw] | None) or {}
+
+
+def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw) -> Settings:
+    """Return those of a document's settings that apply to a program, which need not be its own."""
+    settings = read_settings(msgspec.json.encode(_entries_in(keys)))
+    if settings.crcs and bytes(program) != bytes(keys["program"]):
+        settings = replace(settings, crcs=follow_crcs(settings.crcs, bytes(keys["program"]), bytes(program)))
+    return settings if settings == Settings() else load_externs(bytes(program)).those_that_apply(settings)
+
+
+def _json_in(device_config: bytes) -> msgspec.Raw:
+    """Older controllers, the P4 tutorials' among them, wrap the program in a `P4DeviceConfig` message."""
+    try:
+        if not device_config.lstrip().startswith(b"{"):
+            fields: Any = unknown_fields.UnknownFieldSet(Empty.FromString(device_config))
+            device_config = next(f.data for f in fields if f.field_number == _DEVICE_DATA_FIELD)
+        return msgspec.json.decode(device_config, type=msgspec.Raw)
+    except (DecodeError, StopIteration, TypeError, ValueError, RecursionError):
+        raise InputError("The device config must be the JSON that p4c-bm2-ss wrote.") from None

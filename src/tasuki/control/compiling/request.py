@@ -1,0 +1,230 @@
+"""A deployment as it is sent, and where it may have its packets delivered.
+
+Parsing JSON holds the interpreter's lock, and can take twenty times the document's size. So the leader
+never calls `read_request` itself: a worker does, under its memory limit, and sends back a bounded result.
+"""
+
+import ipaddress
+import re
+from collections.abc import Container, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from tasuki import p4
+from tasuki.addresses import host_and_port
+from tasuki.control.compiling.file_rows import load_chunked_entries
+from tasuki.digests import digest
+from tasuki.entries.large_files import Stored, TextChunk, take_chunks_out, to_store, with_texts
+from tasuki.errors import InputError
+from tasuki.fabric import Port, Service, read_service
+from tasuki.inputs import COMPILER_KEYS, plain_request
+from tasuki.json_text import as_utf8, whole_if_possible
+from tasuki.p4.faults import Place, Value, decode
+from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
+from tasuki.p4runtime.p4info import as_described
+from tasuki.wire.directory import Directory
+
+NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
+LARGEST_SERVICE_BYTES = 8 << 20
+"""Of all but the program and its entries: room for demand between every two of 300 ports."""
+
+_NO_ENTRIES = b'{"table_entries": []}'
+_decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
+_decode_value = msgspec.json.Decoder(float_hook=whole_if_possible).decode
+
+_IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
+
+
+class _Array(msgspec.Struct):
+    is_direct: bool = False
+
+
+class _Arrays(msgspec.Struct):
+    counter_arrays: list[_Array] = []
+    meter_arrays: list[_Array] = []
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    """`program`, `entries` and `tests` are still JSON. `digest` is that of the whole body.
+
+    The program has been told by the P4Info which of its `entries` are not const.
+    """
+
+    name: str
+    service: Service
+    program: bytes
+    entries: bytes
+    digest: str
+    keep_entries: bool | None = None
+    p4info: str | None = None
+    cookie: int | None = None
+    added_params: Mapping[str, Mapping[str, Value]] = field(default_factory=dict)
+    key_changes: KeyChanges = field(default_factory=dict)
+    tests: bytes | None = None
+    chunks: tuple[TextChunk, ...] | None = None
+    """The rows of a large file, which `entries` then lacks."""
+    row_texts: Mapping[str, bytes] = field(default_factory=dict)
+    """The blob with the chunks' texts, by its digest. It is empty until the leader fills it in."""
+    has_direct_arrays: bool = True
+
+    @property
+    def has_row_state(self) -> bool:
+        """Whether rows may have counts or buckets, which a change of keys must hand on."""
+        return self.has_direct_arrays or bool(self.key_changes)
+
+    def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
+        program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
+        return with_key_changes(program, self.key_changes)
+
+    def with_row_texts(self, texts: bytes) -> "Request":
+        return replace(self, row_texts=dict.fromkeys(self.row_texts, texts))
+
+    def without_chunks(self) -> "Request":
+        return replace(self, chunks=(), row_texts={}) if self.chunks else self
+
+    def load_entries(self, program: p4.Program) -> p4.Entries:
+        if self.chunks is not None:
+            chunks = with_texts(self.chunks, b"".join(self.row_texts.values()))
+            return load_chunked_entries(self.entries, chunks, program)
+        return p4.load_entries(self.entries, program)
+
+
+def read_request(name: str, body: bytes) -> Request:
+    """Takes a deployment's document apart. Whether the fabric has its endpoints is not checked here."""
+    if not NAME.fullmatch(name):
+        raise InputError(
+            f"{name!r} is no name for a deployment: use up to 63 letters, digits, '.', '_' and '-'."
+        )
+    try:
+        keys = _decode_keys(body)
+        program = bytes(keys.pop("program", b""))
+        entries, rows = take_chunks_out(keys.pop("entries", b"null"))
+        p4info, cookie = keys.pop("p4info", b"null"), keys.pop("cookie", b"null")
+        changes = bytes(keys.pop("key_changes", b"{}"))
+        tests = bytes(keys.pop("tests", b"null"))
+        rest = _decode_service_keys(keys)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"The deployment is not a JSON object: {error}.") from None
+    if rest.get("name") not in (None, name, name.partition(".")[2] or name):  # A tenant's prefix is optional.
+        raise InputError(f"The deployment is named {rest['name']!r}, and was sent as {name!r}.")
+    entries = _NO_ENTRIES if entries == b"null" else entries
+    for key, inline in (("program", program), ("entries", entries)):
+        if not inline.startswith(b"{"):
+            raise InputError(f"The deployment's `{key}` must be given inline, as an object.")
+    if not tests.startswith((b"[", b"{", b"null")):
+        raise InputError("The deployment's `tests` must be given inline, as a list.")
+    for key in rest.keys() & COMPILER_KEYS:
+        raise InputError(
+            f"`{key}` is for a file that names P4 source. A program that is sent is compiled already."
+        )
+    keep_entries = rest.get("keep_entries")
+    if not isinstance(keep_entries, bool | None):
+        raise InputError("The deployment's `keep_entries` must be true or false.")
+    with Place("added_params"):
+        added_params = decode(
+            msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
+        )
+    with Place("key_changes"):
+        key_changes = decode(changes, dict[str, tuple[KeyChange, ...]])
+    text, number = _read_config(p4info, cookie)
+    program = as_described(program, text)
+    service = read_service(rest)
+    return Request(
+        name,
+        service,
+        program,
+        entries,
+        digest(body),
+        keep_entries,
+        text,
+        number,
+        added_params,
+        key_changes,
+        None if tests == b"null" else tests,
+        tuple(rows.chunks) if rows else None,
+        {rows.texts: b""} if rows else {},
+        has_direct_arrays=_has_direct_arrays(program),
+    )
+
+
+def _has_direct_arrays(program: bytes) -> bool:
+    try:
+        arrays = msgspec.json.decode(program, type=_Arrays)
+    except (ValueError, RecursionError):  # The compiler says what is wrong with it.
+        return True
+    return any(each.is_direct for each in (*arrays.counter_arrays, *arrays.meter_arrays))
+
+
+def read_sent_request(
+    name: str, sent: bytes | Path, earlier: Stored | None = None
+) -> tuple[Request, bytes | None]:
+    """Read a document that a user has just sent. Also return the body to store, unless that is the same.
+
+    A long one comes in a file. Its rows may name the chunks of an `earlier` stored document.
+    """
+    body = as_utf8(sent.read_bytes()) if isinstance(sent, Path) else sent
+    plain, texts = to_store(body, plain_request, earlier)
+    request = read_request(name, plain)
+    if texts and not (earlier and texts is earlier.texts):
+        request = request.with_row_texts(texts)
+    return request, None if plain is sent else plain
+
+
+def _read_config(p4info: bytes | msgspec.Raw, cookie: bytes | msgspec.Raw) -> tuple[str | None, int | None]:
+    try:
+        text = msgspec.json.decode(p4info, type=str | None)
+        number = msgspec.json.decode(cookie, type=int | None)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        raise InputError("The deployment's `p4info` must be text, and its `cookie` a number.") from None
+    if number is not None and not 0 <= number < 1 << 64:
+        raise InputError("The deployment's `cookie` has 64 bits.")
+    return text, number
+
+
+def _decode_service_keys(keys: dict[str, msgspec.Raw]) -> dict[str, Any]:
+    """The size is checked first, since what is decoded here ends up in the leader."""
+    if sum(len(key) + len(raw) for key, raw in keys.items()) > LARGEST_SERVICE_BYTES:
+        raise InputError(
+            f"Beside its program and entries, a deployment may have {LARGEST_SERVICE_BYTES >> 20} MiB."
+        )
+    return {key: _decode_value(raw) for key, raw in keys.items()}
+
+
+def check_deliveries(service: Service, allowed_networks: Sequence[str], directory: Directory) -> None:
+    """Raises InputError unless each `deliver_to` is in an allowed network, and outside the fabric itself.
+
+    What is delivered to an endpoint's own VXLAN address enters again, and would circle for ever.
+    """
+    networks = [ipaddress.ip_network(network) for network in allowed_networks]
+    for port in service.ports:
+        if port.deliver_to is None:
+            continue
+        host, number = host_and_port(port.deliver_to)
+        address = _ip_address(host)
+        if address is None or not any(address in network for network in networks):
+            allowed = ", ".join(allowed_networks) or "no network"
+            raise InputError(f"{_delivery(port)}, which is outside what is allowed: {allowed}.")
+        for own_host in directory.hosts_by_port.get(number, ()):
+            listener = ipaddress.ip_address(own_host)
+            # A socket bound to no address in particular has them all, and one sent to none reaches loopback.
+            if address == listener or listener.is_unspecified or address.is_unspecified:
+                raise InputError(f"{_delivery(port)}, which is one of the fabric's own ports.")
+
+
+def _delivery(port: Port) -> str:
+    return f"Port {port.port} delivers to {port.deliver_to}"
+
+
+def _ip_address(host: str) -> _IpAddress | None:
+    """The address that the kernel would send to, or None if `host` is not written as one."""
+    try:
+        address = ipaddress.ip_address(host)
+    except ValueError:
+        return None
+    if isinstance(address, ipaddress.IPv6Address) and address.ipv4_mapped:
+        return address.ipv4_mapped
+    return address

@@ -1,0 +1,1 @@
+"""The shell round the reconciler, for one term. Start at `leader.py`."""

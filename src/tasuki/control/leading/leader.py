@@ -1,0 +1,551 @@
+"""The thin shell around the reconciler. It carries events in, and carries out what comes back.
+
+What `situation` shows is always durable, but for the nodes' latest counts, which are saved a little later.
+"""
+
+import asyncio
+import contextlib
+import contextvars
+import itertools
+import time
+import weakref
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
+from dataclasses import dataclass, field, replace
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import structlog
+
+from tasuki.control import pacing
+from tasuki.control.callers import commit_guard
+from tasuki.control.compiling.builds import blobs_needed, compile_version
+from tasuki.control.compiling.request import Request, read_request, read_sent_request
+from tasuki.control.domain import Fleet
+from tasuki.control.leading.churn import Churn
+from tasuki.control.leading.repeats import Compilations, KeptCompilations, SharedAnswers
+from tasuki.control.leading.timings import EditTimings
+from tasuki.control.leading.watches import Watches
+from tasuki.control.persistence import ledger
+from tasuki.control.persistence.blobs import Blobs
+from tasuki.control.persistence.store_room import require_room_for_version
+from tasuki.control.pool.worker import send_interim
+from tasuki.control.pool.workers import Workers
+from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.tenants.entries import Entries
+from tasuki.control.tenants.saving import Checkpoints, read_cells
+from tasuki.entries import View
+from tasuki.entries.large_files import Stored
+from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
+from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding import NodeReport
+from tasuki.p4 import FAN_OUT_TABLES
+from tasuki.place import Network, Routing
+from tasuki.rollout import (
+    DEFAULT_POLICY,
+    CallJob,
+    Compiled,
+    CompileJob,
+    Damage,
+    Draft,
+    Freshness,
+    Observer,
+    ReadCellsJob,
+    Reconciler,
+    RoomJob,
+    RouteBatch,
+    Situation,
+    SituationJob,
+    State,
+    SteadyClock,
+    WaitForDrops,
+    has_overdue_drops,
+    reconciler,
+)
+from tasuki.rollout.focus import changing
+from tasuki.split import tables_left_out
+from tasuki.store import Term
+from tasuki.writes import Kept
+
+SLOW_STEP_S = 0.5
+REPORTS_LAST_S = 0.02
+LONGEST_BREATH_S = 0.005
+LONGEST_READ_WAIT_S = 2.0
+POLL_S = 0.02
+SWEEP_EVERY_S = 3.0
+REFRESH_EVERY_S = 0.5
+
+Decision = TypeVar("Decision", bound=State | Refusal)
+Outcome = TypeVar("Outcome")
+log = structlog.get_logger()
+
+
+class FabricChangedError(Exception):
+    """The term is over, since the store has another fabric than this leader. The next takes that one."""
+
+
+@dataclass(frozen=True, slots=True)
+class Document:
+    """A deployment's body as it was sent, and as a worker has parsed it.
+
+    It may have entries that it keeps, and how many written rows its own must fit beside in some tables.
+    Its own rows keep the buckets that they have by the present `meter_rates`.
+    `ended_rows` warn of the rows whose counts and buckets do not outlast a change of keys.
+    `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
+    returns the document to compile instead if they have made that build wrong. Before any of that, `trial` is
+    shown the document, with its `merged_rows` if it keeps entries. Any result but None is the answer.
+    """
+
+    body: bytes
+    request: Request
+    kept: Kept | None = None
+    written_rows: Mapping[str, int] | None = None
+    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None
+    ended_rows: tuple[Reason, ...] = ()
+    merged_rows: View | None = None
+    blobs: Mapping[str, bytes] = field(default_factory=dict)
+    revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
+    trial: "Callable[[Document], Awaitable[object]] | None" = None
+
+
+@dataclass(slots=True)
+class _Ticket:
+    """What the shell keeps for one of the reconciler's procedures, until that ends."""
+
+    answer: asyncio.Future[Any] | None = None
+    document: Document | None = None
+    ended: asyncio.Event = field(default_factory=asyncio.Event)
+    solving: asyncio.Task[None] | None = None
+    compilations: Compilations = field(default_factory=Compilations)
+
+
+class Leader:
+    """One orchestrator's one term."""
+
+    def __init__(
+        self,
+        term: Term,
+        network: Network,
+        settings: OrchestratorSettings,
+        workers: Workers,
+        state: State,
+        stored: Mapping[str, bytes],
+        *,
+        absent_controllers: Collection[str] = (),
+    ) -> None:
+        self.term = term
+        self._clock = SteadyClock()
+        self.network = network
+        self.workers = workers
+        self.blobs = Blobs(term)
+        self._observer = Observer(network.fabric.neighbours)
+        self.fleet = Fleet(
+            network.fabric,
+            settings.directory,
+            epoch=term.epoch,
+            blob=self.blobs.get,
+            cached_blob=self.blobs.cached,
+            on_report=self._hear,
+            on_death=self._observer.hear_of_death,
+            on_fed=lambda node, fed: self.entries.hear(node, fed),
+            cabled=state.topology.cabled() if state.topology else None,
+            added=network.fabric.neighbours.keys() & state.topology.homes if state.topology else (),
+            absent=absent_controllers,
+        )
+        self.began_s = time.monotonic()
+        self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)
+        self.informed = asyncio.Event()
+        self.timings = EditTimings()
+        self.churn = Churn()
+        self.watches = Watches()
+        self.target_compiler = settings.target_compiler
+        # A placement that waited in line for a worker would be made on room that others have taken since.
+        policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
+        self._reconciler = Reconciler(
+            network, state, self._now_s(), splitters=workers.splitters, policy=policy
+        )
+        self._observe()
+        self._freshness = Freshness(
+            time.monotonic(), self.fleet.heard_until_s, self._damage, stored_age_s=self._stored_age_s
+        )
+        self._wait_for_drops = WaitForDrops()
+        self._tried_to_repair: frozenset[int] = frozenset()
+        self._inbox: list[reconciler.Input] = []
+        self._woken = asyncio.Event()
+        self._tickets: dict[int, _Ticket] = {}
+        self._ticket_numbers = itertools.count(1)
+        self._tasks = asyncio.TaskGroup()
+        self._has_ended = False
+        self._edit_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._edits: set[asyncio.Task[Any]] = set()
+        self._abandoned_edits: dict[str, asyncio.Task[Any]] = {}
+        self.repeats = SharedAnswers()
+        self._for_repeats = KeptCompilations(self._reconciler.policy.repeat_within_s)
+        self.entries: Entries = Entries(
+            term, stored, self.situation(), blobs=self.blobs, workers=workers, send=self.fleet.feed
+        )
+
+    # Reading
+
+    @property
+    def state(self) -> State:
+        return self._reconciler.state
+
+    @property
+    def stored(self) -> State:
+        """The state in force, but with only those counts that no crash can take back."""
+        return self._reconciler.stored
+
+    @property
+    def frozen(self) -> str | None:
+        """Why nothing may change, if the store has fallen behind the nodes."""
+        return self._reconciler.frozen
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether a request or a rollout is under way."""
+        return bool(self._tickets or changing(self.situation()))
+
+    def situation(self) -> Situation:
+        """Return the state in force, with reports at least as late as any that the reconciler has seen.
+
+        Gathering them takes time with the size of the fabric, so a crowd of requests shares that.
+        """
+        if time.monotonic() > self._observed_s + REPORTS_LAST_S:
+            self._observe()
+        counted = self._reconciler.counted
+        return Situation(self.network, self.state, self._observed, self._now_s(), counted=counted)
+
+    def _now_s(self) -> float:
+        return self._clock.read(time.time(), time.monotonic())
+
+    def _observe(self) -> None:
+        self._observed, self._observed_s = self._observer.observed(), time.monotonic()
+
+    async def catch_up(self, *, allow_stale: bool = False) -> None:
+        """Wait until its counts may be shown, as they may unless `Freshness` knows them to be old."""
+        deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
+        while self._is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
+            if now_s > deadline_s:
+                raise UnavailableError("The leader's counts are not yet up to date.")
+            await asyncio.sleep(POLL_S)
+
+    def _is_behind(self, now_s: float, *, allow_stale: bool) -> bool:
+        is_behind = self._freshness.is_behind(now_s, allow_stale=allow_stale)
+        is_overdue = has_overdue_drops(self.situation())
+        return self._wait_for_drops.withholds(now_s, is_behind=is_behind, is_overdue=is_overdue)
+
+    def deaf_s(self) -> float:
+        """Say for how long some nodes' news has been stuck in a controller, or has had none to bring it."""
+        return self._freshness.deaf_s(time.monotonic())
+
+    def _stored_age_s(self) -> float:
+        """A frozen leader stores nothing, so there is nothing to wait for."""
+        return 0.0 if self.frozen else self._now_s() - self._reconciler.counted.until_s
+
+    # Asking
+
+    async def ask(self, request: reconciler.Request, document: Document | None = None) -> Any:
+        """Return the reconciler's answer. A caller who gives up does not cut the work short."""
+        if self._has_ended:
+            raise DeposedError("This orchestrator no longer leads.")
+        guard = None
+        if isinstance(request, reconciler.Stop):  # Once begun, it must not be left half done.
+            commit_guard()(self.state)
+        else:
+            guard = commit_guard()
+        number, answer = next(self._ticket_numbers), asyncio.get_running_loop().create_future()
+        self._tickets[number] = ticket = _Ticket(answer, document)
+        if document:
+            ticket.compilations = self._for_repeats.take(_edit_of(document))
+        self._post(reconciler.Asked(number, request, guard))
+        return await answer
+
+    async def in_edit_turn(self, name: str, edit: Callable[[], Coroutine[Any, Any, Outcome]]) -> Outcome:
+        """Run an edit after the deployment's earlier ones. Once begun, it outlasts a caller who gives up."""
+        turn = self._edit_turns.setdefault(name, asyncio.Lock())
+        await turn.acquire()
+
+        def end(task: asyncio.Task[Outcome]) -> None:
+            self._edits.discard(task)
+            self._abandoned_edits.pop(name, None)
+            turn.release()
+            if not task.cancelled():
+                task.exception()  # Nobody else may be left to take it.
+
+        context = contextvars.copy_context()
+        context.run(pacing.is_an_edit.set, True)
+        task = asyncio.create_task(edit(), context=context)
+        self._edits.add(task)
+        task.add_done_callback(end)
+        try:
+            return await asyncio.shield(task)
+        finally:
+            if not task.done():
+                self._abandoned_edits[name] = task
+
+    async def finish_abandoned_edit(self, name: str) -> None:
+        """Wait for the edit of a deployment that goes on though its caller has given up, if there is one."""
+        if task := self._abandoned_edits.get(name):
+            await asyncio.wait([task])
+
+    async def change(self, decide: Callable[[Situation], Decision]) -> Decision:
+        """Return once the decided state is durable."""
+        decision: Decision = await self.ask(reconciler.Change(decide))
+        return decision
+
+    async def read(self, name: str, body: bytes, tenant: str | None) -> Document:
+        """Parse a deployment's document in a worker, where it can harm only its sender's share."""
+        return await self._document(body, await self.workers.run(partial(read_request, name, body), tenant))
+
+    async def read_sent(
+        self, name: str, sent: bytes | Path, tenant: str | None, earlier: Stored | None = None
+    ) -> Document:
+        """Parse a document that a user has just sent. It may have more forms than a stored one."""
+        request, plain = await self.workers.run(partial(read_sent_request, name, sent, earlier), tenant)
+        return await self._document(plain or cast(bytes, sent), request)
+
+    async def read_amended(self, original: Document, body: bytes, tenant: str | None) -> Document:
+        """Parse a document that has the rows of the `original`. The store may not have those yet."""
+        request = await self.workers.run(partial(read_request, original.request.name, body), tenant)
+        return await self._document(body, replace(request, row_texts=original.request.row_texts))
+
+    async def _document(self, body: bytes, request: Request) -> Document:
+        texts = {name: held or await self.blobs.get(name) for name, held in request.row_texts.items()}
+        return Document(body, replace(request, row_texts=texts), blobs=texts)
+
+    # The loop
+
+    async def run(self) -> None:
+        """Run until cancelled, or until the store shows that the term is over."""
+        self.workers.prepare_to_lead()
+        try:
+            async with self._tasks:
+                self._tasks.create_task(self.fleet.run())
+                self._tasks.create_task(self._sweep())
+                self._tasks.create_task(self._refresh_mirrors())
+                self._tasks.create_task(self.checkpoints.keep_up())
+                self._tasks.create_task(self.checkpoints.stand_in_for_standbys())
+                self._tasks.create_task(self.checkpoints.follow_returns())
+                self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
+                while True:
+                    await self._turn()
+        finally:
+            self._has_ended = True
+            for ticket in self._tickets.values():
+                _settle(ticket, DeposedError("This orchestrator no longer leads."))
+                ticket.compilations.give_up()
+            self._for_repeats.forget_all()
+
+    async def _turn(self) -> None:
+        machine = self._reconciler
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(max(0.0, machine.next_tick_s - self._now_s())):
+                await self._woken.wait()
+        self._woken.clear()
+        if self.fleet.ahead or self.entries.is_behind:
+            self._observer.hear_of_later_leader()
+        self._observe()
+        self.entries.follow(self.situation())
+        self._observer.hear_of_writes(self.entries.lagging, self.entries.failing)
+        self._observe()
+        events, self._inbox = [*self._inbox, reconciler.Reported(self._observed)], []
+        was_frozen, was_stored = machine.frozen, machine.stored
+        for event in events:
+            self._carry_out(machine.handle(event, self._now_s()))
+        if machine.stored is not was_stored:
+            self.watches.review()
+            await asyncio.sleep(0)  # The event loop writes the configs out only between two tasks.
+        self.entries.frozen = machine.frozen
+        if machine.frozen and not was_frozen:
+            await self.term.confirm()  # A deposed leader sees the same, and ends here.
+            log.error("frozen: the store is behind the nodes", why=machine.frozen)
+
+        began_s = time.monotonic()
+        self._carry_out(machine.handle(reconciler.Tick(), self._now_s()))
+        if machine.is_superseded:
+            raise FabricChangedError
+        # A request or a save takes many turns of the event loop, and must not wait for a tick at each.
+        await asyncio.sleep(min(time.monotonic() - began_s, LONGEST_BREATH_S))
+
+    def _carry_out(self, outputs: list[reconciler.Output]) -> None:
+        if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
+            self.entries.follow(self.situation())  # No node or client may hear of a state before it does.
+        for output in outputs:
+            match output:
+                case reconciler.Save(before, after):
+                    self._tasks.create_task(self._save(before, after))
+                case reconciler.Send(configs, is_urgent):
+                    self.fleet.configure(configs, is_urgent=is_urgent)
+                case reconciler.SaveBlobs(number, blobs):
+                    self._tasks.create_task(
+                        self._save_blobs(number, self._tickets.setdefault(number, _Ticket()), blobs)
+                    )
+                case reconciler.Solve(number):
+                    solving = self._tasks.create_task(self._report(number, partial(self._solve, output)))
+                    if number in self._tickets:
+                        self._tickets[number].solving = solving
+                case reconciler.Answer(number, outcome):
+                    self._end(self._tickets.pop(number, _Ticket()), outcome)
+                case reconciler.Planned(began_s, hit, counted_s):
+                    self._tried_to_repair, now_s, took_s = hit, time.monotonic(), self._now_s() - began_s
+                    self._freshness.note_step(now_s - (self._now_s() - counted_s), now_s, self._damage())
+                    if took_s > SLOW_STEP_S:
+                        log.warning("slow step", took_s=round(took_s, 2))
+                    self.informed.set()
+                case reconciler.Fault(error, deployment):
+                    log.error("a fault was contained", deployment=deployment, exc_info=error)
+
+    def _end(self, ticket: _Ticket, outcome: object) -> None:
+        _settle(ticket, outcome)
+        ticket.ended.set()
+        if ticket.solving:
+            ticket.solving.cancel()  # Its time is up, and its job may still be in line.
+        if ticket.document and isinstance(outcome, TooLateError):
+            self._for_repeats.keep(_edit_of(ticket.document), ticket.compilations)
+        else:
+            ticket.compilations.give_up()
+
+    def _post(self, event: reconciler.Input) -> None:
+        pacing.give_way()
+        self._inbox.append(event)
+        self._woken.set()
+
+    def _hear(self, node: str, report: NodeReport | None) -> None:
+        is_news = self._observer.hear(node, report, self._now_s(), self.state)
+        can_wait = report is not None and self._reconciler.is_mid_decision
+        if is_news and not can_wait:
+            self._woken.set()
+
+    def _damage(self) -> Damage:
+        return Damage(self.situation(), self._tried_to_repair)
+
+    # Saving and solving
+
+    async def _save(self, before: State, after: State) -> None:
+        await self.term.commit(ledger.changes(before, after))
+        self._post(reconciler.Saved())
+        self.timings.note_change(before, after)
+        self.churn.note_change(before, after)
+        new_serials = itertools.takewhile(lambda serial: serial > before.serial, reversed(after.events))
+        for event in map(after.events.__getitem__, sorted(new_serials)):
+            log.info(event.message, kind=event.kind, deployment=event.deployment, author=event.author)
+
+    async def _report(self, number: int, work: Callable[[], Awaitable[object]]) -> None:
+        try:
+            outcome = await work()
+        except Exception as error:
+            outcome = error
+        self._post(reconciler.Done(number, outcome))
+
+    async def _save_blobs(self, number: int, ticket: _Ticket, blobs: Mapping[str, bytes]) -> None:
+        async with self.blobs.holding(blobs):
+            self._post(reconciler.BlobsSaved(number))
+            await ticket.ended.wait()
+
+    async def _solve(self, order: reconciler.Solve) -> object:
+        match order.job:
+            case CallJob(function):
+                return await self.workers.run(function, None)
+            case SituationJob():
+                return await self.workers.work_on(order.job)
+            case RoomJob():
+                return await self.workers.make_room(order.job, order.tenant)
+            case RouteBatch():
+                routings = await self.workers.route(order.job)
+                return await self._route_here(order.ticket, order.job) if routings is None else routings
+            case ReadCellsJob(holders):
+                return await read_cells(self.fleet, holders)
+            case CompileJob():
+                ticket = self._tickets.get(order.ticket, _Ticket())
+                return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
+
+    async def _route_here(self, ticket: int, batch: RouteBatch) -> dict[str, Routing]:
+        """Route in a thread, until the step is dropped. The repair that drops it needs the interpreter."""
+        routings: dict[str, Routing] = {}
+        for job in batch.jobs:
+            if self._reconciler.is_under_way(ticket):
+                routings |= await asyncio.to_thread(RouteBatch(batch.charges, (job,)).run, self.network)
+        return routings
+
+    async def _compile(
+        self, job: CompileJob, document: Document | None, tenant: str | None, done: Compilations | None = None
+    ) -> Compiled | Draft | Refusal:
+        if document and document.request.digest != job.document:
+            document = None  # A request that makes room has other deployments split too.
+        is_submitted = document is not None
+        with self.blobs.reading(self.state):
+            earlier = {}
+            for digest in blobs_needed(job):
+                with contextlib.suppress(NotFoundError):  # It is damaged, and this very edit may heal it.
+                    earlier[digest] = await self.blobs.get(digest)
+            if document is None:
+                document = await self.read(job.name, await self.blobs.get(job.document), tenant)
+                document = replace(document, kept=await self._same_entries(job))
+        takes_a_draft = job.takes_a_draft
+        while True:
+            compiling = partial(
+                compile_version,
+                job,
+                document.request,
+                earlier,
+                self.target_compiler,
+                document.kept,
+                document.written_rows,
+                document.meter_rates,
+                document.ended_rows,
+                send_interim if takes_a_draft else None,
+            )
+            draft: asyncio.Future[Draft] = asyncio.Future()
+            run = partial(
+                self.workers.run,
+                compiling,
+                tenant,
+                is_long=job.improve,
+                deployment=job.deployment,
+                on_interim=draft.set_result,
+            )
+            # How long a first version may be searched depends on how many others wait just then.
+            inputs = replace(job, search_s=0), earlier.keys(), document.kept, document.written_rows
+            compiled = await (done.outcome(inputs, run, draft) if done and is_submitted else run())
+            if is_submitted and not isinstance(compiled, Refusal):
+                blobs = {**compiled.blobs, **document.blobs, job.document: document.body}
+                require_room_for_version(self.term, self.state, tenant, blobs)
+                compiled = replace(compiled, blobs=blobs) if isinstance(compiled, Compiled) else compiled
+            if not isinstance(compiled, Compiled) or document.revise is None:
+                return compiled
+            if (revised := await document.revise(document, compiled)) is None:
+                return compiled
+            document, takes_a_draft = revised, False
+
+    async def _same_entries(self, job: CompileJob) -> Kept:
+        """Return the entries of a version that is only being split again.
+
+        It keeps the clones that it has, since a session may be written at any time.
+        """
+        build = job.earlier[-1]
+        clones = frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
+        return Kept(build.lineage, await self.blobs.get(build.catalog), clones)
+
+    async def _refresh_mirrors(self) -> None:
+        while True:
+            await asyncio.sleep(REFRESH_EVERY_S)
+            self.workers.refresh_a_mirror(self.situation())
+
+    async def _sweep(self) -> None:
+        while True:
+            await asyncio.sleep(SWEEP_EVERY_S)
+            await self.blobs.sweep(lambda: self.state)
+
+
+def _edit_of(document: Document) -> tuple[str, str]:
+    return document.request.name, document.request.digest
+
+
+def _settle(ticket: _Ticket, outcome: object) -> None:
+    if ticket.answer is None or ticket.answer.done():
+        return
+    if isinstance(outcome, Exception):
+        ticket.answer.set_exception(outcome)
+    else:
+        ticket.answer.set_result(outcome)

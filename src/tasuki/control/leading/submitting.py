@@ -1,0 +1,329 @@
+"""Submits a version together with the entries that it starts from, which `entries/merging.py` works out.
+
+All of that is decided in the edit's turn, so no other version can come in between. Writes can, and none of
+them is lost:
+
+- A version that keeps writes gets every later one too, and so each must fit it.
+- One that starts from its file alone has writes wait. They are then made to the new version.
+"""
+
+import asyncio
+import contextlib
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import Any
+
+from tasuki.control.compiling.builds import catalog_of
+from tasuki.control.compiling.key_changes import (
+    correct_key_changes,
+    ended_rows,
+    inherit_key_changes,
+    tables_to_check,
+)
+from tasuki.control.compiling.pipeline_configs import keep_settings
+from tasuki.control.leading.leader import Document, Leader
+from tasuki.digests import digest
+from tasuki.entries import Catalog, Schema, View
+from tasuki.entries.items import encode
+from tasuki.entries.merging import Edit, Merged, Mode, SetAside
+from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
+from tasuki.fabric import Reason, Refusal
+from tasuki.rollout import Compiled, Deployment, Submission, reconciler, version_key
+from tasuki.rollout.model.deployment_records import EntriesChange, Version
+from tasuki.rollout.wishes import intent
+from tasuki.split import tables_left_out
+from tasuki.writes import Kept
+
+_MODES = {None: Mode.MERGE, True: Mode.KEEP, False: Mode.REPLACE}
+"""By a document's `keep_entries`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Submitted:
+    """The reconciler's answer, and how many written rows are discarded, by their table."""
+
+    outcome: Any
+    discarded: Mapping[str, int] = field(default_factory=dict)
+
+
+async def submit(leader: Leader, submission: Submission, document: Document, *, of: str | None) -> Submitted:
+    """Return a `Receipt` or a `Refusal`. With `of`, only the deployment that has that id may be edited."""
+    edit = partial(_submit, leader, submission, document, of)
+    in_turn = partial(leader.in_edit_turn, submission.name, edit)
+    if submission.idempotency_key is None:
+        return await in_turn()
+    sent = submission.name, of, submission.sent, submission.restores, submission.base_version
+    return await leader.repeats.answer((submission.caller.name, submission.idempotency_key, sent), in_turn)
+
+
+async def dry_run(leader: Leader, submission: Submission, document: Document) -> Submitted:
+    """Return a `Proposal` or a `Refusal`. It waits for no edit, and no write notices it."""
+    known = own_deployment(leader, submission)
+    if known is None:
+        return Submitted(await _ask_after_trial(leader, reconciler.DryRun(submission), document))
+    return await _Edit(leader, known, submission, document, dry=True).run()
+
+
+async def _submit(leader: Leader, submission: Submission, document: Document, of: str | None) -> Submitted:
+    known = own_deployment(leader, submission)
+    if of is not None and (known is None or known.id != of):
+        raise NotFoundError(f"{submission.name} is deleted.")
+    if known is None:
+        return Submitted(await _ask_after_trial(leader, reconciler.Submit(submission), document))
+    key, restores = submission.idempotency_key, submission.restores
+    if receipt := intent.earlier_answer(
+        leader.state, submission.name, key, document=submission.sent, restores=restores
+    ):
+        return Submitted(receipt)
+    if submission.base_version not in (None, known.version):
+        raise ConflictError(
+            f"{submission.name} is at version {known.version}, not {submission.base_version}."
+        )
+    try:
+        pinned = replace(submission, base_version=known.version)
+        return await _Edit(leader, known, pinned, document, dry=False).run()
+    except (ConflictError, NotFoundError):
+        depends_on_it = of is not None or document.request.keep_entries
+        if leader.state.named(submission.name) is not None or not depends_on_it:
+            raise
+    finally:
+        leader.entries.end_admission(known)
+        leader.entries.release_writes(known)
+    # The deployment was deleted meanwhile, so the request comes after that.
+    return await _submit(leader, submission, document, of)
+
+
+async def _ask_after_trial(leader: Leader, request: reconciler.Request, document: Document) -> Any:
+    verdict = await document.trial(document) if document.trial else None
+    return await leader.ask(request, document) if verdict is None else verdict
+
+
+def own_deployment(leader: Leader, submission: Submission) -> Deployment | None:
+    """Another tenant's is none, and the reconciler will say that the name is taken."""
+    known = leader.state.named(submission.name)
+    return known if known and submission.caller.tenant in (None, known.tenant) else None
+
+
+@dataclass(frozen=True, slots=True)
+class _Edit:
+    """A new version of the deployment that is `known`."""
+
+    leader: Leader
+    known: Deployment
+    submission: Submission
+    document: Document
+    dry: bool
+
+    async def run(self) -> Submitted:
+        entries, mode, file = self.leader.entries, self._mode, self._file()
+        if not self.dry:
+            await entries.hold_writes(self.known)
+        undone = [version.set_aside for version in self._undone() if version.set_aside]
+        has_its_own_file = mode is not Mode.KEEP and file == self._own_file
+        is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known)
+        if not (self.dry or is_plain or mode is Mode.REPLACE):
+            entries.release_writes(self.known)
+        document, discarded = await self._with_settings_kept()
+        document, is_rekeyed = await self._with_key_changes(document)
+        change = EntriesChange(file)
+        try:
+            if is_rekeyed:
+                document, merging = await self._merged_with_state(document, file, undone, is_plain=is_plain)
+            else:
+                merging = None if is_plain else await self._merged(document, file, undone)
+        except UnsupportedError as error:
+            return Submitted(Refusal((Reason("unsupported", str(error)),)))
+        if merging and not is_plain:
+            merged, kept = merging
+            if merged.misfits:
+                return Submitted(Refusal(tuple(map(_reason, merged.misfits))))
+            blob = encode(merged.set_aside) if merged.set_aside.writes and not self.dry else b""
+            change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
+            revise = partial(self._revised, merged.catalog.schema)
+            blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
+            document = replace(document, kept=kept, blobs=blobs, revise=revise)
+            if kept:
+                document = replace(document, merged_rows=View(merged.catalog.schema, merged.result))
+            discarded += merged.discarded
+        if document.kept is None:
+            meter_rates = await entries.meter_rates(self.known)
+            document = replace(document, meter_rates=meter_rates, revise=self._with_room_for_both_banks)
+        return Submitted(
+            await self._ask(document, replace(change, discarded_rows=discarded.total())), discarded
+        )
+
+    async def _merged_with_state(
+        self, document: Document, file: str, undone: list[str], *, is_plain: bool
+    ) -> tuple[Document, tuple[Merged, Kept | None] | None]:
+        """Merge an edit that changes keys, under `key_changes` by which each row keeps its state.
+
+        If they have to be corrected, writes wait until the rows have been merged under the corrected ones.
+        A dry run holds no write up, so it corrects them only once.
+        """
+        leader, name, may_correct = self.leader, self.known.name, True
+        with contextlib.ExitStack() as holding:
+            while merging := await self._merged(document, file, undone, is_plain=is_plain):
+                merged, body = merging[0], None
+                if may_correct and not merged.misfits and (tables := tables_to_check(merged)):
+                    correct = partial(correct_key_changes, name, document.body, tables)
+                    body = await leader.workers.run(correct, self._tenant)
+                if body is None:
+                    return replace(document, ended_rows=tuple(ended_rows(merged))), merging
+                if self.dry:
+                    may_correct = False
+                elif not (is_plain or self._mode is Mode.REPLACE):  # For those, writes wait already.
+                    await leader.entries.hold_writes(self.known)
+                    holding.callback(leader.entries.release_writes, self.known)
+                    leader.entries.end_admission(self.known)
+                document = await leader.read_amended(document, body, self._tenant)
+        return document, None
+
+    async def _merged(
+        self, document: Document, file: str, undone: list[str], *, is_plain: bool = False
+    ) -> tuple[Merged, Kept | None] | None:
+        """Return None if the present entries are damaged, and are to be replaced anyway."""
+        try:
+            edit = await self._edit(document, file, undone)
+            return await self.leader.entries.merge(self.known, edit, dry=self.dry or is_plain)
+        except NotFoundError:
+            if not (is_plain or self._mode is Mode.REPLACE):
+                raise
+            return None
+
+    @property
+    def _mode(self) -> Mode:
+        return _MODES[self.document.request.keep_entries] if self.submission.restores is None else Mode.UNDO
+
+    def _version(self, number: int) -> Version:
+        version = self.leader.state.versions.get(version_key(self.known.id, number))
+        if version is None:
+            raise NotFoundError(f"{self.known.name} no longer keeps version {number}.")
+        return version
+
+    @property
+    def _own_file(self) -> str:
+        restores = self.submission.restores
+        return self.submission.document if restores is None else self._version(restores).submitted
+
+    def _file(self) -> str:
+        """Name the document that the next edit's entries are to be compared with."""
+        if self.submission.restores is None:
+            return self._own_file if self.submission.has_a_file else self._version(self.known.version).file
+        restored = self._version(self.submission.restores)
+        if restored.lacks_its_entries:
+            raise InputError(
+                f"The entries that version {restored.number} kept were replaced before an upgrade, and are "
+                "stored nowhere. Apply its document instead, which `tasuki rollout show` prints."
+            )
+        return restored.file
+
+    def _undone(self) -> list[Version]:
+        """List the versions that an undo takes back, the latest first. A pause may keep one far older."""
+        versions, restores = self.leader.state.versions, self.submission.restores or self.known.version
+        found = (versions.get(version_key(self.known.id, n)) for n in range(self.known.version, restores, -1))
+        return list(filter(None, found))
+
+    async def _with_settings_kept(self) -> tuple[Document, Counter[str]]:
+        """Add the settings that the document keeps, and count the value sets that it discards."""
+        leader, latest = self.leader, self._version(self.known.version)
+        written = leader.entries.written_tables(self.known)
+        if latest.document == latest.file and self._mode is not Mode.KEEP and not written:
+            return self.document, Counter()
+        present = last_file = self.document.body
+        with contextlib.suppress(NotFoundError):  # One is damaged, and this very edit may heal that.
+            present = last_file = await leader.blobs.get(latest.document)
+            last_file = await leader.blobs.get(latest.file)
+        keep = partial(keep_settings, present, last_file, self.document.body, self._mode, written)
+        kept = await leader.workers.run(keep, self._tenant)
+        document = self.document
+        if kept.body:
+            document = await leader.read_amended(document, kept.body, self._tenant)
+        return document, Counter(kept.discarded)
+
+    async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
+        """Add the document's `key_changes`, and say whether they differ from the latest version's."""
+        leader, name = self.leader, self.known.name
+        target = leader.state.release(self.known.target)
+        if target and not (target.build.has_row_state or document.request.has_row_state):
+            return document, False
+        try:
+            latest = await leader.blobs.get(self._version(self.known.version).document)
+        except NotFoundError:  # It is damaged, and this very edit may heal that.
+            return document, False
+        inherit = partial(inherit_key_changes, name, latest, document.body)
+        body, is_rekeyed = await leader.workers.run(inherit, self._tenant, deployment=self.known.id)
+        return await leader.read_amended(document, body, self._tenant) if body else document, is_rekeyed
+
+    async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
+        blobs, latest = self.leader.blobs, self._version(self.known.version)
+        has_its_own = file == self._own_file
+        others = list({latest.file, *([] if has_its_own else [file])})
+        given, *found = await asyncio.gather(
+            self._given_by(document.body, *document.request.row_texts.values()),
+            *map(self._earlier_file, others),
+        )
+        files = dict(zip(others, found, strict=True))
+        set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
+        return Edit(self._mode, given, given if has_its_own else files[file], files[latest.file], set_aside)
+
+    async def _given_by(self, body: bytes, row_texts: bytes = b"") -> Catalog:
+        reading = partial(catalog_of, self.known.name, body, row_texts)
+        return Catalog.decode(await self.leader.workers.run(reading, self._tenant, deployment=self.known.id))
+
+    async def _earlier_file(self, document: str) -> Catalog:
+        """The latest version's base stands for a file that is damaged, or can no longer be read."""
+        try:
+            return await self._given_by(*await self.leader.blobs.get_with_texts(document))
+        except (NotFoundError, InputError, UnsupportedError):
+            return await self.leader.entries.base(self.known)
+
+    async def _revised(self, schema: Schema, document: Document, compiled: Compiled) -> Document | None:
+        """Say how a build that keeps entries must be made again, if the writes have made it wrong."""
+        if self.dry:
+            return None
+        with_clones = await self._with_clones_kept(schema, document, compiled)
+        return with_clones or await self._with_room_for_both_banks(document, compiled)
+
+    async def _with_room_for_both_banks(self, document: Document, compiled: Compiled) -> Document | None:
+        """Have a build made again with new segments, where writes have taken the room in the old ones."""
+        build, counted = compiled.build, document.written_rows or {}
+        catalog = compiled.blobs[build.catalog]
+        overfull = await self.leader.entries.make_room(self.known, build, catalog, dry=self.dry)
+        counts = {**counted, **{table: capacity + 1 for table, capacity in overfull.items()}}
+        return None if counts == counted else replace(document, written_rows=counts)
+
+    async def _with_clones_kept(
+        self, schema: Schema, document: Document, compiled: Compiled
+    ) -> Document | None:
+        """Have a build that leaves clones out made again, if a session was written while it was compiled."""
+        left_out = set(tables_left_out(compiled.build.chain.warnings))
+        if document.kept is None or not left_out.intersection(space.name for space in schema.session_spaces):
+            return None
+        clones = await self.leader.entries.clones_to_keep(self.known, schema, left_out)
+        return replace(document, kept=replace(document.kept, clones=clones)) if clones & left_out else None
+
+    async def _ask(self, document: Document, change: EntriesChange) -> Any:
+        row_texts = {*self.submission.entries.row_texts, *document.request.row_texts}
+        if change.file != self.submission.document:
+            row_texts.update(self._version(self.submission.restores or self.known.version).row_texts)
+        change = replace(change, row_texts=tuple(sorted(row_texts)))
+        submission = replace(self.submission, document=document.request.digest, entries=change)
+        if submission.document != self.submission.document:
+            submission = replace(submission, as_submitted=self.submission.document)
+            document = replace(
+                document, blobs={**document.blobs, submission.as_submitted: self.document.body}
+            )
+        asking = reconciler.DryRun if self.dry else reconciler.Submit
+        document = replace(document, trial=self.document.trial)
+        return await _ask_after_trial(self.leader, asking(submission), document)
+
+    @property
+    def _tenant(self) -> str | None:
+        return self.submission.caller.tenant
+
+
+def _reason(misfit: str) -> Reason:
+    remedy = "Delete or modify it first, or discard all written rows with `keep_entries: false`."
+    return Reason("entry_does_not_fit", f"It cannot keep {misfit}.", proven=True, remedy=remedy)

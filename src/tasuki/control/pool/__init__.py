@@ -1,0 +1,1 @@
+"""The worker processes, and how work gets to them."""

@@ -1,0 +1,242 @@
+"""One worker process, from both ends of its socket.
+
+A process pool would give each worker two threads in the leader. On a full machine, every hand-over of the
+interpreter's lock between those and the event loop waits for a core. So the loop itself talks to workers.
+"""
+
+import asyncio
+import contextlib
+import gc
+import os
+import pickle
+import resource
+import select
+import signal
+import socket
+import threading
+import traceback
+from collections.abc import Callable
+from multiprocessing import connection, get_context, parent_process
+from multiprocessing.context import ForkServerContext, SpawnContext
+from multiprocessing.process import BaseProcess
+from multiprocessing.reduction import ForkingPickler
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar, cast
+
+from tasuki.control.pool.mailbox import Mailbox
+from tasuki.errors import InputError, TasukiError, UnavailableError
+
+LONGEST_JOB_S = 60
+MOST_MEMORY_BYTES = 8 << 30
+
+HUNG_AFTER_LOOKS = 10
+"""A worker is looked at every second. A job waits for nothing, so one that stands still this long is hung."""
+
+_LOOK_EVERY_S = 1.0
+_LENGTH_BYTES = 8
+_OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
+"""Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
+_IDLE_BEFORE_COLLECTING_S = 0.1
+"""Longer than the gap between two jobs of one edit, and shorter than that between two edits."""
+_OBJECTS_WORTH_COLLECTING = 50_000
+_COLLECTIONS_FOR_A_FULL_ONE = 500
+"""A full one also walks all the memos, which can take half a second."""
+
+Result = TypeVar("Result")
+_Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter, Mailbox]
+OnInterim = Callable[[Any], object]
+
+
+class _Interim(NamedTuple):
+    result: object
+
+
+class WorkerLostError(UnavailableError):
+    """The process has died, and its job with it."""
+
+
+class WorkerNotStartedError(WorkerLostError):
+    """The machine lacks something that a new process needs, such as memory."""
+
+
+class Worker:
+    """Runs one job at a time. The first starts the process, which calls `set_up`."""
+
+    def __init__(self, context: ForkServerContext, set_up: Callable[[], None]) -> None:
+        self._context = context
+        self._set_up = set_up
+        self._streams: _Streams | None = None
+        self._process: BaseProcess | None = None
+
+    async def run(self, job: Callable[[], Result], on_interim: OnInterim | None = None) -> Result:
+        """Return or raise what a picklable job does. A worker whose caller is cancelled must be closed.
+
+        `on_interim` is given whatever the job passes to `send_interim`.
+        """
+        request = _pickled(job)
+        try:
+            reader, writer, mailbox = self._streams = self._streams or await self._start()
+            watchdog = asyncio.create_task(self._kill_if_hung())
+            try:
+                mailbox.put_request(request)
+                writer.write(len(request).to_bytes(_LENGTH_BYTES))
+                while isinstance(outcome := await _next_message(reader, mailbox), _Interim):
+                    if on_interim:  # If it raised here, the next job would be given this one's reply.
+                        asyncio.get_running_loop().call_soon(on_interim, outcome.result)
+                mailbox.shrink()
+            finally:
+                watchdog.cancel()
+        except (EOFError, OSError) as error:
+            self.close()
+            raise WorkerLostError("A solver process died. Nothing has changed.") from error
+        if isinstance(outcome, Exception):
+            raise outcome
+        return cast(Result, outcome)
+
+    @property
+    def has_died(self) -> bool:
+        return self._streams is not None and self._streams[0].at_eof()
+
+    def close(self) -> None:
+        """The process ends once it has finished its job."""
+        if self._streams:
+            self._streams[1].transport.abort()
+
+    async def _kill_if_hung(self) -> None:
+        """Kill the process if it stands still, or runs on in native code that its own limit cannot stop.
+
+        One that only waits for a core is not hung, however long it takes.
+        """
+        first_s, last_s, idle_looks = None, None, 0
+        while self._process:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            is_runnable, used_s = _progress_of(self._process.pid)
+            first_s = used_s if first_s is None else first_s
+            idle_looks = 0 if is_runnable or used_s != last_s else idle_looks + 1
+            last_s = used_s
+            if idle_looks >= HUNG_AFTER_LOOKS or used_s - first_s > 2 * LONGEST_JOB_S:
+                self._process.kill()
+                self.close()  # One that is stuck in the kernel does not even die.
+                return
+
+    async def _start(self) -> _Streams:
+        ours, theirs = socket.socketpair()
+
+        def start_by(context: ForkServerContext | SpawnContext) -> None:
+            self._process = context.Process(target=_serve, args=(theirs, self._set_up), daemon=True)
+            self._process.start()
+
+        def start() -> None:
+            """It outlasts a caller that is cancelled, or the fork server would die of half a request."""
+            with theirs:
+                try:
+                    start_by(self._context)
+                except OSError:  # The fork server needs a temporary folder. This is slower, and needs none.
+                    start_by(get_context("spawn"))
+
+        try:
+            mailbox = Mailbox.shared_through(ours)
+            await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, start))
+        except (EOFError, OSError) as error:
+            ours.close()
+            raise WorkerNotStartedError(f"No solver process starts: {error}. Nothing has changed.") from error
+        except BaseException:
+            ours.close()
+            raise
+        return *await asyncio.open_unix_connection(sock=ours), mailbox
+
+
+def _progress_of(pid: int | None) -> tuple[bool, float]:
+    """Say whether any thread of a process runs or waits for a core, and give its processor time."""
+    is_runnable, used_s = False, 0.0
+    with contextlib.suppress(OSError):
+        user_ticks, system_ticks = _status_in(Path(f"/proc/{pid}/stat"))[11:13]
+        used_s = (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
+        is_runnable = any(_status_in(each)[0] == "R" for each in Path(f"/proc/{pid}/task").glob("*/stat"))
+    return is_runnable, used_s
+
+
+def _status_in(path: Path) -> list[str]:
+    """Return the fields of a `stat` file that follow the command's name."""
+    return path.read_text().rpartition(")")[2].split()
+
+
+def _pickled(message: object) -> memoryview:
+    return ForkingPickler.dumps(message, pickle.HIGHEST_PROTOCOL)
+
+
+async def _next_message(reader: asyncio.StreamReader, mailbox: Mailbox) -> object:
+    return pickle.loads(mailbox.read(int.from_bytes(await reader.readexactly(_LENGTH_BYTES))))
+
+
+# In the worker
+
+_to_leader: tuple[socket.socket, Mailbox]
+
+
+def send_interim(result: object) -> None:
+    """Send the caller of the present job a result, and go on with the job."""
+    _send(_pickled(_Interim(result)))
+
+
+def _send(message: memoryview) -> None:
+    sock, mailbox = _to_leader
+    mailbox.write(message)
+    sock.sendall(len(message).to_bytes(_LENGTH_BYTES))
+
+
+def _serve(sock: socket.socket, set_up: Callable[[], None]) -> None:
+    global _to_leader
+    _confine()
+    set_up()
+    sock.setblocking(True)
+    with sock.makefile("rb") as incoming, contextlib.suppress(ConnectionError):
+        mailbox = Mailbox.received_through(sock)
+        _to_leader = sock, mailbox
+        while length := int.from_bytes(incoming.read(_LENGTH_BYTES)):
+            _send(_reply_to(mailbox.take_request(length)))
+            _collect_when_idle(sock)
+
+
+def _confine() -> None:
+    gc.freeze()
+    gc.set_threshold(_OBJECTS_TO_COLLECT_IN_A_JOB, 1, 1)
+    resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
+    signal.signal(signal.SIGPROF, _give_up)
+    # It leaves Ctrl-C to the orchestrator, and ends when that does, however that ends.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_die_with_parent, daemon=True).start()
+
+
+def _die_with_parent() -> None:
+    if parent := parent_process():
+        connection.wait([parent.sentinel])
+        os._exit(0)
+
+
+def _give_up(*_: object) -> None:
+    raise InputError(f"The deployment is too large: compiling it takes more than {LONGEST_JOB_S} s.")
+
+
+def _reply_to(request: bytes) -> memoryview:
+    try:
+        signal.setitimer(signal.ITIMER_PROF, LONGEST_JOB_S)
+        try:
+            return _pickled(pickle.loads(request)())
+        finally:
+            signal.setitimer(signal.ITIMER_PROF, 0)
+    except MemoryError:
+        return _pickled(InputError("The deployment is too large: compiling it takes too much memory."))
+    except Exception as error:
+        if not isinstance(error, TasukiError):
+            error.add_note(f"In a worker:\n{traceback.format_exc()}")
+        return _pickled(error)
+
+
+def _collect_when_idle(sock: socket.socket) -> None:
+    """An edit's next job often comes at once, and should not wait for the garbage of its last."""
+    if gc.get_count()[0] > _OBJECTS_WORTH_COLLECTING:
+        poller = select.poll()
+        poller.register(sock, select.POLLIN)
+        if not poller.poll(1000 * _IDLE_BEFORE_COLLECTING_S):
+            gc.collect(2 if gc.get_count()[2] >= _COLLECTIONS_FOR_A_FULL_ONE else 1)

@@ -1,0 +1,1 @@
+"""The way to tenants' entries, registers and counters."""

@@ -1,0 +1,517 @@
+"""The way to a deployment's entries, for HTTP, P4Runtime and edits alike."""
+
+import asyncio
+import contextlib
+import time
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Generic, TypeVar
+
+import msgspec
+
+from tasuki.control.callers import commit_guard, require_token
+from tasuki.control.pacing import BulkPace, in_steps
+from tasuki.control.persistence.blobs import Blobs
+from tasuki.control.persistence.store_room import require_room
+from tasuki.control.pool.workers import Workers
+from tasuki.control.tenants.writing import Writing
+from tasuki.entries import (
+    MOST_UPDATES,
+    Catalog,
+    CheckedUpdate,
+    Rejection,
+    Schema,
+    Update,
+    View,
+    read_write,
+)
+from tasuki.entries.contents import MOST_BYTES_IN_A_WRITE
+from tasuki.entries.documents import read_runs
+from tasuki.entries.excerpts import Excerpt
+from tasuki.entries.items import encode
+from tasuki.entries.keeping import rates_of_direct_meters
+from tasuki.entries.merging import Edit, Merged, Mode
+from tasuki.entries.runs import Checked, Run, count_updates
+from tasuki.errors import (
+    DeposedError,
+    InputError,
+    NotFoundError,
+    QuotaError,
+    UnavailableError,
+)
+from tasuki.forwarding.feeds import Fed, Feed
+from tasuki.p4 import TableSignature
+from tasuki.p4.metering.buckets import BUCKETS_PREFIX
+from tasuki.rollout import Build, Deployment, Release, Situation
+from tasuki.rollout.wishes import intent
+from tasuki.split import tables_left_out
+from tasuki.store import Term
+from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, writer
+from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE, ByteRates
+
+LARGEST_INLINE_BYTES = 16 << 10
+"""A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
+_POLL_S = 0.005
+_OWED_IN_PASSING_S = 1.0
+"""A write that finds more owed for those just before it waits again."""
+
+Found = TypeVar("Found")
+
+
+@dataclass(frozen=True, slots=True)
+class Reading(Generic[Found]):
+    """What was found in a version's entries, with all writes up to `revision`."""
+
+    version: int
+    revision: int
+    found: Found
+
+
+class Entries:
+    """One leader's term. Deployments go by their full names, and whoever calls has checked the caller."""
+
+    def __init__(
+        self,
+        term: Term,
+        stored: Mapping[str, bytes],
+        situation: Situation,
+        *,
+        blobs: Blobs,
+        workers: Workers,
+        send: Callable[[str, Feed], None],
+    ) -> None:
+        self._term, self._blobs, self._workers = term, blobs, workers
+        self._writer = Writer(stored, situation)
+        self._state = situation.state
+        self._rates, self._read_rates = Rates(), Rates()
+        self._byte_rates = ByteRates()
+        self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._holds: set[str] = set()
+        self._claims: dict[str, str] = {}
+        """By deployment, the claim of the write that others wait for."""
+        self._writing = Writing(
+            self._writer, term, lambda: self._state, blobs=blobs, workers=workers, send=send
+        )
+        self.frozen: str | None = None
+        """Why nothing may change, if the store has fallen behind the nodes."""
+
+    # For clients
+
+    async def write(
+        self, name: str, updates: Sequence[Update], how: Write, *, tenant: str | None = None
+    ) -> Written:
+        """Return once the updates that were not rejected are durable and live. `how` has none of its own."""
+        if len(updates) > MOST_UPDATES:
+            raise InputError(f"A write may have {MOST_UPDATES} updates.")
+
+        return await self._write(name, partial(_check_each, updates), how, tenant)
+
+    async def write_runs(
+        self,
+        name: str,
+        runs: Sequence[Run],
+        tables: Mapping[str, TableSignature],
+        how: Write,
+        tenant: str | None,
+    ) -> Written:
+        """As `write`, for updates that were checked against these `tables`."""
+
+        async def check(schema: Schema) -> Checked:
+            if all(schema.tables.get(name) == tables[name] for name in {run.space.name for run in runs}):
+                return runs
+            return await _check_each((each for run in runs for each in run.unchecked(tables)), schema)
+
+        return await self._write(name, check, how, tenant)
+
+    async def write_document(
+        self,
+        name: str,
+        document: bytes,
+        *,
+        tenant: str | None,
+        idempotency_key: str | None,
+        age_s: float = 0.0,
+    ) -> Written:
+        """Make an all-or-nothing write that is given in JSON. Raises `InputError` for an unsound row.
+
+        It does not wait for ports that are cut off, and names them instead.
+        """
+
+        async def check(schema: Schema) -> Checked:
+            if len(document) <= LARGEST_INLINE_BYTES:
+                return read_write(document, schema)
+            packed = await self._workers.run(partial(_read_packed, document, schema.encoded), tenant)
+            runs, updates = msgspec.msgpack.decode(packed, type=tuple[list[Run], list[CheckedUpdate]])
+            return runs or updates
+
+        repeatable = self._repeatable(document, tenant, idempotency_key)
+        if earlier := await self.earlier_answer(name, repeatable, age_s=age_s, where_reachable=True):
+            return earlier
+        return await self._write(name, check, Write((), repeatable=repeatable, where_reachable=True), tenant)
+
+    def _repeatable(self, document: bytes, tenant: str | None, key: str | None) -> Repeatable | None:
+        """Receipts outlive a tenant, whose name may go to another."""
+        rights = self._state.tenants.get(tenant or "")
+        return Repeatable.of(f"{rights.created_s}/{key}" if key and rights else key, document)
+
+    async def earlier_answer(
+        self, name: str, repeatable: Repeatable | None, *, age_s: float = 0.0, where_reachable: bool = False
+    ) -> Written | None:
+        """Return what the same request wrote before, once that is live, whatever the program is by now.
+
+        Raise if it was first sent so long ago, by its `age_s`, that its receipt may be gone.
+        """
+        writes = self._writer.deployment(intent.find(self._state, name).id)
+        if repeatable is None:
+            return None
+        if earlier := writes.earlier_answer(repeatable):
+            ports = await self._writing.wait(writes, live=earlier.revision, where_reachable=where_reachable)
+            return replace(earlier, unreachable_ports=ports)
+        earlier = self._writer.answer_of_a_predecessor(writes.id, repeatable)
+        if earlier is None and self._writer.may_have_forgotten(writes.id, age_s):
+            raise UnavailableError(
+                f"This write was first sent {age_s:.0f} s ago, and whether it was made is no longer known. "
+                "It is not made again. Read the entries to find out."
+            )
+        return earlier
+
+    async def note_progress(
+        self, deployment: Deployment, repeatable: Repeatable, progress: bytes, *, leaves_cells: bool = False
+    ) -> None:
+        """Store how far a request has come, for `earlier_answer`. All that it wrote must be live."""
+        writes = self._writer.deployment(deployment.id)
+        writes.note_progress(repeatable, progress, time.monotonic(), leaves_cells=leaves_cells)
+        await self._writing.wait(writes, live=0)
+
+    def has_cut_short(self, deployment: Deployment) -> bool:
+        """Say whether an earlier leader began a request that has yet to set some of its cells."""
+        return bool(self._writer.deployment(deployment.id).cut_short)
+
+    def give_up_cut_short(self, deployment: Deployment) -> None:
+        """Have no later leader wait for those requests either."""
+        self._writer.deployment(deployment.id).give_up_cut_short()
+
+    def require_unused(self, deployment: Deployment, repeatable: Repeatable) -> None:
+        """Raise if a request's key is another's."""
+        self._writer.deployment(deployment.id).require_unused(repeatable)
+
+    def election_ids(self, deployment: str) -> dict[str, int]:
+        """Return the highest of each role, as it is stored."""
+        return {role: int(each) for role, each in self._writer.deployment(deployment).election_ids.items()}
+
+    def note_election_ids(self, deployment: str, highest: Mapping[str, int]) -> None:
+        """They are stored soon, and by the time that `save` returns."""
+        if highest != self.election_ids(deployment):
+            written = {role: str(each) for role, each in highest.items()}
+            self._writer.deployment(deployment).note_election_ids(written)
+
+    def listeners(self, deployment: str) -> frozenset[str]:
+        """Return the roles for which the nodes keep packet-ins and digests."""
+        return self._writer.deployment(deployment).listeners
+
+    def note_listeners(self, deployment: str, roles: frozenset[str]) -> None:
+        """They are stored soon, and by the time that `save` returns."""
+        if roles != self.listeners(deployment):
+            self._writer.deployment(deployment).note_listeners(roles)
+            self._writing.wake()
+
+    async def save(self, deployment: str) -> None:
+        await self._writing.wait(self._writer.deployment(deployment), live=0)
+
+    async def read(
+        self, name: str, pick: Callable[[View], Found], *, of: Release | None = None, is_charged: bool = True
+    ) -> Reading[Found]:
+        """Look at the entries of the latest version, or `of` another that serves, with all answered writes.
+
+        The caller must have confirmed that this orchestrator leads. What the leader reads at a pace of its
+        own is not charged to the tenant's rate.
+        """
+        deployment = intent.find(self._state, name)
+        async with self._opened(deployment) as writes:
+            require_token(self._state)
+            release = of or writes.latest
+            if release.serial not in [each.serial for each in writes.releases]:
+                raise UnavailableError(f"Version {release.version} of {name} has just been replaced.")
+            view = writes.view(release)
+            reading = Reading(release.version, writes.revision, pick(view))
+        if is_charged:
+            await self.pay_for_listing(deployment, view.listed)
+        if reading.revision > writes.feeding.revision:
+            await self._writing.wait(writes, live=0)
+        return reading
+
+    async def read_each(self, deployment: Deployment, pick: Callable[[View], Found]) -> list[Found]:
+        """Look at the entries of each version that may serve, and return once what was seen is durable."""
+        async with self._opened(deployment) as writes:
+            found, revision = [pick(writes.view(release)) for release in writes.releases], writes.revision
+        if revision > writes.feeding.revision:
+            await self._writing.wait(writes, live=0)
+        return found
+
+    async def shard_finder(
+        self, deployment: Deployment, release: Release, excerpt: Excerpt
+    ) -> Callable[[str, bytes], int]:
+        """Give an excerpt its directories, and return what says which shard has a row of its large tables."""
+        tables = excerpt.large_tables
+        build, writes = release.build, self._writer.deployment(deployment.id)
+        if tables.isdisjoint(build.sharding.tables):
+            return lambda _table, _key: 0
+        for each in writes.feeding.sharded_logs:
+            if each.source is writes.logs.get(build.lineage) and each.tables == build.sharding.tables:
+                await self._writing.give_base(writes, each)
+                await in_steps(each.open(tables))
+                excerpt.directories = each.directories(tables)
+                return each.shard_of
+        raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
+
+    async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
+        """Wait until a tenant's rate allows it to have read so many entries."""
+        reader = deployment.tenant or deployment.id
+        await asyncio.sleep(self._read_rates.wait_s(reader, count, time.monotonic()))
+
+    # For the one edit of a deployment whose turn it is
+
+    def has_only_its_file(self, deployment: Deployment) -> bool:
+        """Say whether the entries are the latest version's own file, with no write."""
+        return self._writer.deployment(deployment.id).has_only_its_file
+
+    def written_tables(self, deployment: Deployment) -> frozenset[str]:
+        return frozenset(space.name for space in self._writer.deployment(deployment.id).written_spaces)
+
+    async def base(self, deployment: Deployment) -> Catalog:
+        """Return the entries that the latest version started from."""
+        async with self._opened(deployment) as writes:
+            return writes.latest_catalog
+
+    async def merge(self, deployment: Deployment, edit: Edit, *, dry: bool) -> tuple[Merged, Kept | None]:
+        """Work out a coming version's entries. There is no `Kept` if it has misfits, or keeps nothing.
+
+        Unless the run is `dry`, a version that keeps entries gets every later write, until `end_admission`.
+        """
+        async with contextlib.AsyncExitStack() as turn:
+            writes = await turn.enter_async_context(self._opened(deployment))
+            schema, lineage = edit.given.schema, writes.latest.build.lineage
+            clones, merging = _clones_to_keep(writes, schema), writes.merge(edit, on_a_copy=dry)
+            if dry:
+                await turn.aclose()
+            merged = await in_steps(merging)
+            if merged.misfits or edit.mode is Mode.REPLACE:
+                return merged, None
+            if merged.restored_rows and any(space in merged.rewritten for space in schema.session_spaces):
+                clones |= {space.name for space in schema.session_spaces}
+            if not dry:
+                if writes.revision > writes.feeding.revision:
+                    await self._writing.wait(writes, live=0)
+                lineage = await in_steps(writes.begin_admission(merged))
+        if not dry:
+            await self._writing.wait(writes, live=0)
+        follows_the_latest = edit.mode is not Mode.UNDO
+        return merged, Kept(lineage, merged.catalog.encode(), clones, follows_the_latest)
+
+    async def clones_to_keep(
+        self, deployment: Deployment, schema: Schema, left_out: Set[str]
+    ) -> frozenset[str]:
+        """Name the tables of sessions that the coming version needs by now.
+
+        If it may do without those that a build has `left_out`, that stays so: no first session is written.
+        """
+        async with self._opened(deployment) as writes:
+            now, coming = ({space.name for space in each.session_spaces} for each in (writes.schema, schema))
+            has_them_now = bool(now & left_out) or (bool(now) and coming <= left_out)
+            if has_them_now and not writes.has_sessions:
+                writes.refuse_sessions()
+            return _clones_to_keep(writes, schema)
+
+    async def make_room(
+        self, deployment: Deployment, build: Build, catalog: bytes, *, dry: bool
+    ) -> dict[str, int]:
+        """Have writes leave room for a coming build's entries, in the segments that it keeps.
+
+        If they have taken that room already, return the size of each table that lacks it.
+        """
+        async with self._turn(deployment):
+            writes = self._writer.deployment(deployment.id)
+            is_unwritten = not (writes.has_writes or writes.revision > writes.feeding.revision)
+            if is_unwritten and not dry:
+                writes.leave_room_for(build, catalog)
+        if is_unwritten:
+            return {}
+        async with self._opened(deployment) as writes:
+            overfull = await in_steps(writes.overfull_tables(build, catalog))
+            if not (overfull or dry):
+                writes.leave_room_for(build, catalog)
+            return overfull
+
+    def end_admission(self, deployment: Deployment) -> None:
+        with contextlib.suppress(NotFoundError):
+            self._writer.deployment(deployment.id).end_admission()
+
+    async def hold_writes(self, deployment: Deployment) -> None:
+        """Have writes wait until `release_writes`. Return once none is being decided."""
+        self._holds.add(deployment.id)
+        async with self._turn(deployment):
+            pass
+
+    def release_writes(self, deployment: Deployment) -> None:
+        self._holds.discard(deployment.id)
+
+    def give_up_claim(self, deployment: str, claim: str) -> None:
+        if self._claims.get(deployment) == claim:
+            del self._claims[deployment]
+
+    def _is_held(self, deployment: Deployment, how: Write) -> bool:
+        return deployment.id in self._holds or self._claims.get(deployment.id, how.claim) != how.claim
+
+    def oldest_version(self, deployment: str) -> int:
+        """Return the oldest version that a write would have to fit."""
+        return min((release.version for release in self._writer.deployment(deployment).releases), default=0)
+
+    async def meter_rates(self, deployment: Deployment) -> Mapping[str, Mapping[bytes, bytes]]:
+        """Return the present rates of its direct meters' rows, which say where their buckets are."""
+        latest = self._state.deployments.get(deployment.id)  # It may have moved or gone since the edit began.
+        target = self._state.release(latest.target) if latest else None
+        if target is None or not any(each.name.startswith(BUCKETS_PREFIX) for each in target.build.registers):
+            return {}
+        with contextlib.suppress(NotFoundError):  # They are damaged, and this very edit may heal them.
+            async with self._opened(deployment) as writes:
+                return rates_of_direct_meters(writes.view(writes.latest))
+        return {}
+
+    def write_count(self, deployment: str) -> int:
+        return self._writer.deployment(deployment).write_count
+
+    async def _write(
+        self, name: str, check: Callable[[Schema], Awaitable[Checked]], how: Write, tenant: str | None
+    ) -> Written:
+        deployment, is_charged = intent.find(self._state, name), False
+        guard, payer = commit_guard(), tenant or deployment.id
+        while True:
+            writes = self._writer.deployment(deployment.id)
+            while not writes.is_open:
+                async with self._opened(deployment):
+                    pass
+            schema = writes.schema
+            updates = await check(schema)
+            if not is_charged:
+                if any(map(_takes_room, updates)):
+                    require_room(self._term, tenant)
+                is_charged = True
+                if wait_s := self._rates.wait_s(payer, sum(map(_weight, updates)), time.monotonic()):
+                    await asyncio.sleep(wait_s)
+            if owed_s := self._byte_rates.owed_s(payer, time.monotonic()):
+                await asyncio.sleep(owed_s)
+            await self._until_writable(deployment, how)
+            async with self._opened(deployment) as writes:
+                await in_steps(writes.count_banks())
+                is_overtaken = not writes.is_ready_to_decide or self._is_held(deployment, how)
+                is_overtaken |= self._byte_rates.owed_s(payer, time.monotonic()) > _OWED_IN_PASSING_S
+                if not is_overtaken and writes.schema is schema:
+                    bytes_before = writes.written_bytes
+                    written = await in_steps(
+                        writes.decide(replace(how, updates=updates)), lambda: guard(self._state)
+                    )
+                    self._byte_rates.charge(payer, writes.written_bytes - bytes_before, time.monotonic())
+                    self.give_up_claim(deployment.id, how.claim)
+                    if how.claim and how.is_a_trial and not written.rejections:
+                        self._claims[deployment.id] = how.claim
+                    break
+        is_all_rejected = written.rejections and (
+            how.atomic or len(written.rejections) == count_updates(updates)
+        )
+        has_changed_nothing = how.is_a_trial or is_all_rejected
+        live = 0 if has_changed_nothing else written.revision
+        ports = await self._writing.wait(writes, live=live, where_reachable=how.where_reachable)
+        return replace(written, unreachable_ports=ports) if ports else written
+
+    async def _until_writable(self, deployment: Deployment, how: Write) -> None:
+        """Wait for an edit or a claim, and for the hosts to show that the store is not behind."""
+        deadline_s = time.monotonic() + writer.LONGEST_WAIT_S
+        while not self.frozen and (
+            self._is_held(deployment, how) or self._writer.awaits_a_host(deployment.id)
+        ):
+            if self._writing.has_ended:
+                raise DeposedError("This orchestrator no longer leads.")
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(
+                    "Nothing is written yet: it waits for an edit, an atomic batch or a switch."
+                )
+            await asyncio.sleep(_POLL_S)
+        if self.frozen:
+            raise UnavailableError(self.frozen)
+
+    def _turn(self, deployment: Deployment) -> asyncio.Lock:
+        return self._turns.setdefault(deployment.id, asyncio.Lock())
+
+    @contextlib.asynccontextmanager
+    async def _opened(self, deployment: Deployment) -> AsyncIterator[DeploymentWrites]:
+        """Take a deployment's turn, with the entries of all its versions in memory."""
+        async with self._turn(deployment):
+            writes = self._writer.deployment(deployment.id)
+            while not writes.is_open:
+                for name in writes.missing_catalogs():
+                    writes.catalogs[name] = Catalog.decode(await self._blobs.get(name))
+                if not writes.missing_catalogs():
+                    await in_steps(writes.open())
+            yield writes
+
+    # For the leader
+
+    @property
+    def lagging(self) -> frozenset[int]:
+        return self._writer.lagging
+
+    @property
+    def failing(self) -> frozenset[str]:
+        return self._writer.failing
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether a switch has writes that the store lacks."""
+        return self._writer.is_behind
+
+    def follow(self, situation: Situation) -> None:
+        self._state = situation.state
+        self._writer.follow(situation)
+        self._writing.wake()
+
+    def hear(self, node: str, fed: Fed) -> None:
+        self._writer.hear(node, fed)
+        self._writing.wake()
+
+    async def run(self, on_caught_up: Callable[[], None]) -> None:
+        await self._writing.run(on_caught_up)
+
+
+async def _check_each(updates: Iterable[Update], schema: Schema) -> Checked:
+    checked, size_bytes, pace = [], 0, BulkPace()
+    for update in updates:
+        checked.append(each := schema.check(update))
+        size_bytes += len(each.body or b"") if isinstance(each, CheckedUpdate) else 0
+        if size_bytes > MOST_BYTES_IN_A_WRITE:
+            raise QuotaError(f"A write may have {MOST_BYTES_IN_A_WRITE >> 20} MiB, with its groups' weights.")
+        await pace.step()
+    return checked
+
+
+def _takes_room(part: CheckedUpdate | Run | Rejection) -> bool:
+    return bool(part.bodies if isinstance(part, Run) else isinstance(part, CheckedUpdate) and part.body)
+
+
+def _weight(part: CheckedUpdate | Run | Rejection) -> int:
+    """Say how many updates it counts as, against its tenant's rate."""
+    return 1 + (len(part.keys) // ROWS_OF_A_RUN_FOR_AN_UPDATE if isinstance(part, Run) else 0)
+
+
+def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
+    """With a session, a new version may leave out only those clones that are left out already."""
+    names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions)
+    return names.difference(tables_left_out(writes.latest.chain.warnings))
+
+
+def _read_packed(document: bytes, schema: bytes) -> bytes:
+    """Parse a write in a worker. Both ways go as MessagePack, which the leader reads ten times faster."""
+    decoded = Schema.decode(schema)
+    runs = read_runs(document, decoded)
+    return encode((runs, []) if runs else ([], read_write(document, decoded)))

@@ -1,0 +1,1 @@
+"""The way of a version up to its acknowledgement. Start at `admission.py`."""

@@ -1,0 +1,253 @@
+"""New releases between the gate and the store, while workers rehearse them.
+
+On full links a rehearsal takes seconds, and the leader goes on with repairs and other edits meanwhile. So the
+state in which a release is stored is not the one on which it was rehearsed. Four rules make up for that.
+
+1. A release that has passed the gate is a *candidate*. Later placements and rehearsals see an *outlook*, in
+   which every candidate is accepted already. Of two releases, the later is thus rehearsed beside the earlier.
+2. The gate runs again on the state that is stored. The rehearsal is repeated if its deployment has changed,
+   or if something has been granted that would have had to respect the release.
+3. What fails beside a candidate that is then turned back itself is tried again. So is what passed
+   beside one that hid an unfinished rollout.
+4. Whichever is stored first, the schedule that stays is that of the later, since only that allows for both.
+"""
+
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import NamedTuple
+
+from tasuki.errors import TasukiError
+from tasuki.fabric import Refusal
+from tasuki.rollout.draining import loading_first, rehearsal
+from tasuki.rollout.draining.rehearsal import Rehearsed
+from tasuki.rollout.model.deployment_records import Deployment, Release
+from tasuki.rollout.model.indexed import differences
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing.schedule import Schedule
+from tasuki.rollout.view.jobs import Procedure, commit, in_worker, until
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.walkthrough import Obstacle
+
+Decide = Callable[[Situation], State | Refusal]
+"""Gives the state in which one deployment has a new release, unless the gate turns that back."""
+
+_OUT_OF_DATE = Refusal(())
+_MOST_SECOND_CHANCES = 2
+"""After that many, the caller had better try another placement."""
+
+
+@dataclass(eq=False, slots=True)
+class Candidate:
+    """A release, and its deployment before and after it. `is_accepted` is None until that is decided."""
+
+    before: Deployment | None
+    after: Deployment
+    release: Release
+    is_accepted: bool | None = None
+
+    @property
+    def hides_a_rollout(self) -> bool:
+        """Whether it replaces an unfinished release, which later rehearsals then do not see."""
+        return self.before is not None and self.before.serving != self.before.target
+
+    @property
+    def is_an_edit(self) -> bool:
+        return self.before is None or self.before.version != self.after.version
+
+    def put_into(self, draft: State) -> None:
+        draft.deployments[self.after.id] = self.after
+        draft.releases[self.release.serial] = self.release
+
+
+class _Turn(NamedTuple):
+    """A rehearsal's place in the order in which they began, and its schedule."""
+
+    number: int
+    schedule: Schedule
+
+
+class Candidates:
+    """One leader's. `now` gives the latest situation, which any wait makes stale."""
+
+    def __init__(self, now: Callable[[], Situation]) -> None:
+        self._now = now
+        self._by_deployment: dict[str, Candidate] = {}
+        self._held: list[tuple[str, Candidate]] = []
+        self._awaited: dict[str, Callable[[], Procedure[None]]] = {}
+        self._turns = itertools.count(1)
+        self._latest = _Turn(0, Schedule())
+        # Planning goes on, and takes the serial that a candidate was given. No stored one is negative.
+        self._own_serials = itertools.count(-1, -1)
+
+    @contextlib.contextmanager
+    def holding(self, planned: Sequence[tuple[str, Release]]) -> Iterator[None]:
+        """Keep others out of the room of these deployments' releases, which are to be accepted one by one.
+
+        Each is shown as the paused first version of a deployment of its own, so that it holds only room.
+        """
+        held = []
+        for deployment, release in planned:
+            serial = next(self._own_serials)
+            name = f"{deployment}{serial}"
+            stand_in = Deployment(name, name, "", release.version, serial, paused=True)
+            held.append((deployment, Candidate(None, stand_in, replace(release, serial=serial))))
+        self._held += held
+        try:
+            yield
+        finally:
+            for each in held:
+                self._held.remove(each)
+                each[1].is_accepted = False  # Whoever failed beside it tries again, beside what came of it.
+
+    @contextlib.contextmanager
+    def awaiting(self, deployment: str, procedure: Callable[[], Procedure[None]]) -> Iterator[None]:
+        """Have a deployment's candidate wait for this procedure between its rehearsal and the store."""
+        self._awaited[deployment] = procedure
+        try:
+            yield
+        finally:
+            del self._awaited[deployment]
+
+    def outlook(self, deployment: str, *, has_held_room: bool = False) -> tuple[Situation, list[Candidate]]:
+        """Return the situation that a deployment meets if all candidates are accepted, and those."""
+        situation = self._now()
+        for name, candidate in list(self._by_deployment.items()):
+            if situation.state.deployments.get(name) != candidate.before:
+                del self._by_deployment[name]  # It has been stored, or it has been overtaken.
+        rivals = list(self._by_deployment.values())
+        if not has_held_room:
+            rivals += [candidate for owner, candidate in self._held if owner != deployment]
+        if rivals:
+            situation = situation.draft()
+        for candidate in rivals:
+            candidate.put_into(situation.state)
+        return situation, rivals
+
+    def accept(
+        self, deployment: str, decide: Decide, *, has_held_room: bool = False
+    ) -> Procedure[State | Refusal]:
+        """Store what `decide` gives, if the new release's rollout can finish. Otherwise give an `Obstacle`.
+
+        Any other refusal is the gate's, and may be for the sake of a candidate.
+        """
+        second_chances = _MOST_SECOND_CHANCES
+        while True:
+            yield from until(lambda: deployment not in self._by_deployment)
+            outlook, rivals = self.outlook(deployment, has_held_room=has_held_room)
+            try:
+                outcome = yield from self._rehearse_and_store(outlook, rivals, decide)
+            except TasukiError:
+                if (yield from were_all_accepted(rivals)):
+                    raise
+                continue
+            may_be_undeserved = isinstance(outcome, Obstacle) and second_chances > 0
+            if may_be_undeserved and not (yield from were_all_accepted(rivals)):
+                second_chances -= 1
+            elif outcome is not _OUT_OF_DATE:
+                return outcome
+            else:
+                # Two that each began again beside the other would turn each other back for ever.
+                yield from until(lambda: not any(c.hides_a_rollout for c in self._by_deployment.values()))
+
+    def _rehearse_and_store(
+        self, outlook: Situation, rivals: Sequence[Candidate], decide: Decide
+    ) -> Procedure[State | Refusal]:
+        decided = decide(outlook)
+        if isinstance(decided, Refusal):
+            return decided
+        candidate = _candidate_between(outlook.state, decided)
+        if candidate.release.serial not in outlook.state.releases:
+            _renumber(candidate, next(self._own_serials))
+        name, granted = candidate.after.id, rehearsal.grants(outlook)
+        number = next(self._turns)
+
+        def store(verdict: Rehearsed, ordered: frozenset[str], situation: Situation) -> State | Refusal:
+            is_overtaken = situation.state.deployments.get(name) != candidate.before
+            is_withdrawn = self._by_deployment.get(name) is not candidate
+            if is_overtaken or is_withdrawn or not rehearsal.grants(situation) <= granted:
+                return _OUT_OF_DATE
+            decided = _with_verdict(situation.state, decide(situation), verdict)
+            if isinstance(decided, State) and ordered:
+                loading_first.add_to_timeline(replace(situation, state=decided), candidate.after, ordered)
+            if isinstance(decided, State) and number > self._latest.number:
+                self._latest = _Turn(number, verdict.schedule)
+            elif isinstance(decided, State):
+                self._latest.schedule.put_into(decided)
+            return decided
+
+        self._by_deployment[name] = candidate
+        outcome: State | Refusal = _OUT_OF_DATE
+        try:
+            ordered = yield from self._load_first(candidate)
+            verdict = yield from in_worker(outlook, partial(_rehearse, candidate))
+            if isinstance(verdict, Obstacle):
+                outcome = verdict
+            elif (yield from were_all_accepted([rival for rival in rivals if rival.hides_a_rollout])):
+                if candidate.is_an_edit and name in self._awaited:
+                    yield from self._awaited[name]()
+                outcome = yield from commit(partial(store, verdict, ordered))
+            return outcome
+        finally:
+            candidate.is_accepted = isinstance(outcome, State)
+            if self._by_deployment.get(name) is candidate:
+                del self._by_deployment[name]
+
+    def _load_first(self, candidate: Candidate) -> Procedure[frozenset[str]]:
+        """Have the switches that an edit lacks reprogrammed at once, if they are idle. Return those."""
+        subject = candidate.after, candidate.release
+        if not candidate.is_an_edit:
+            return frozenset()
+        if loading_first.possible_orders(self._now(), *subject):
+            yield from commit(partial(loading_first.give_orders, *subject))
+        return loading_first.under_way(self._now(), candidate.release)
+
+
+def were_all_accepted(rivals: Sequence[Candidate]) -> Procedure[bool]:
+    """Wait until these candidates are decided. A refusal that was found beside them stands only if so."""
+    yield from until(lambda: all(rival.is_accepted is not None for rival in rivals))
+    return all(rival.is_accepted for rival in rivals)
+
+
+def try_out(situation: Situation, decide: Decide) -> Procedure[State | Refusal]:
+    """Give what `Candidates.accept` would store if nothing else changed, and hold no room for it."""
+    decided = decide(situation)
+    if isinstance(decided, Refusal):
+        return decided
+    candidate = _candidate_between(situation.state, decided)
+    verdict = yield from in_worker(situation, partial(_rehearse, candidate))
+    return verdict if isinstance(verdict, Obstacle) else _with_verdict(situation.state, decided, verdict)
+
+
+def _candidate_between(before: State, after: State) -> Candidate:
+    [release] = filter(None, differences(before.releases, after.releases).values())
+    [owner] = [each for each in after.deployments.values() if release.serial in (each.target, each.interim)]
+    return Candidate(before.deployments.get(owner.id), owner, release)
+
+
+def _renumber(candidate: Candidate, serial: int) -> None:
+    if candidate.after.target == candidate.release.serial:
+        candidate.after = replace(candidate.after, target=serial)
+    else:
+        candidate.after = replace(candidate.after, interim=serial)
+    candidate.release = replace(candidate.release, serial=serial)
+
+
+def _with_verdict(before: State, decided: State | Refusal, verdict: Rehearsed) -> State | Refusal:
+    """Add a rehearsal's schedule, and the way round drained switches that it reserves for the new release."""
+    if isinstance(decided, Refusal):
+        return decided
+    for detour in verdict.detours.values():
+        if detour.routes:
+            release = _candidate_between(before, decided).release
+            decided.releases[release.serial] = release.with_detour(detour)
+    verdict.schedule.put_into(decided)
+    return decided
+
+
+def _rehearse(candidate: Candidate, before: Situation) -> Obstacle | Rehearsed:
+    after = before.draft()
+    candidate.put_into(after.state)
+    return rehearsal.rehearse(before, after, candidate.after, candidate.release, is_edit=candidate.is_an_edit)

@@ -1,0 +1,166 @@
+"""What a worker does to place an edit or a move on a situation."""
+
+from dataclasses import dataclass, replace
+
+from tasuki.fabric import Refusal
+from tasuki.place import (
+    Chain,
+    Placement,
+    each_copy,
+)
+from tasuki.place.transit import backbone
+from tasuki.rollout.admitting import crowding
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.policy import Policy
+from tasuki.rollout.model.room import stale_switches
+from tasuki.rollout.view import frequent_editors
+from tasuki.rollout.view.jobs import PlaceJob
+from tasuki.rollout.view.misfits import misfits
+from tasuki.rollout.view.occupancies import occupancy
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import intent
+from tasuki.rollout.wishes.fairness import quota_of
+from tasuki.rollout.wishes.growth import reserve_faults
+
+
+@dataclass(frozen=True, slots=True)
+class Move:
+    """A release to place again, off some switches. A `successor` that is paused or stalled waits behind it.
+
+    Its copies stay where they can, unless it is placed `afresh`, or `loosely` to shorten its routes.
+    """
+
+    old: Release
+    avoid: frozenset[str]
+    successor: Release | None = None
+    afresh: bool = False
+    loosely: bool = False
+
+
+def find_placement(
+    deployment: str,
+    chain: Chain,
+    move: Move | None,
+    undrainable: frozenset[str],
+    seed: int,
+    tenant: str | None,
+    situation: Situation,
+    *,
+    is_filling_up: bool = False,
+) -> Placement | Refusal:
+    """Place an edit or a move, and give up one precaution after another if it does not fit."""
+    if move is None and (reasons := reserve_faults(situation, deployment, chain)):
+        return Refusal(reasons)
+    job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
+    if job.serving and crowding.is_crowded(situation):
+        job = replace(job, occupancy=replace(job.occupancy, twins=crowding.twins(situation)))
+    if is_filling_up:
+        job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
+    placement = job.run(network)
+    earlier_hosts = {copy.switch for placed in (job.previous, job.serving) for _, copy in each_copy(placed)}
+    if isinstance(placement, Refusal) and move is None and earlier_hosts & situation.switches_to_avoid():
+        # An edit moves its copies off absent switches only if there is room.
+        job = replace(job, avoid=job.avoid & undrainable)
+        placement = job.run(network)
+    if isinstance(placement, Refusal) and move and (keeping := _keeping_loaded_copies(situation, job, move)):
+        other = keeping.run(network)
+        placement = other if isinstance(other, Placement) else placement
+    # A switch that holds the fabric together may divide none of its flows. The rehearsal will tell.
+    doubtful = job.occupancy.pinned & situation.fabric.cut_switches
+    doubtful -= undrainable.union(situation.state.requested(), situation.observed.down)
+    if isinstance(placement, Refusal) and doubtful and not placement.is_final:
+        job = replace(job, occupancy=replace(job.occupancy, pinned=job.occupancy.pinned - doubtful))
+        placement = job.run(network)
+    quota = quota_of(situation, tenant, deployment)
+    if quota and isinstance(placement, Placement) and quota.overdrawn_link(placement):
+        # Only now, since a quota touches every link, and would slow down and skew every placement.
+        spread = replace(job, occupancy=quota.confine(job.occupancy)).run(network)
+        return spread if isinstance(spread, Placement) else placement
+    return placement
+
+
+def _keeping_loaded_copies(situation: Situation, job: PlaceJob, move: Move) -> PlaceJob | None:
+    """Return a job that takes from switches which cannot be drained only the copies that they never loaded.
+
+    A release that went live without its spares may need those switches for the copies that it has.
+    """
+    old, state = move.old, situation.state
+    if move.successor or job.serving != old.placed or misfits(situation).of(old):
+        return None
+    blocked = set(filter(situation.up, job.avoid.intersection(state.nodes.blocked)))
+    blocked -= situation.switches_to_avoid()
+    rows = []
+    for segment, copies in zip(old.chain.segments, old.placement.copies, strict=True):
+        lacking = {switch for switch in blocked if segment.id not in situation.loaded(switch)}
+        rows.append(tuple(copy for copy in copies if copy.switch not in lacking))
+    loaded = replace(old.placement, copies=tuple(rows))
+    if not all(rows) or loaded.copies == old.placement.copies or blocked.isdisjoint(loaded.hosts()):
+        return None
+    return replace(
+        job,
+        occupancy=replace(job.occupancy, pinned=job.occupancy.pinned | blocked),
+        previous=None,
+        serving=(old.chain, loaded),
+        avoid=job.avoid - blocked,
+        loosely=True,  # Or else it would stay as it is.
+    )
+
+
+def place_move(deployment: str, move: Move, situation: Situation) -> Placement | Refusal:
+    """Place a release again, with one try."""
+    return place_job(situation, deployment, move.old.chain, move).run(situation.network)
+
+
+def place_job(
+    situation: Situation,
+    deployment: str,
+    chain: Chain,
+    move: Move | None,
+    undrainable: frozenset[str] = frozenset(),
+    seed: int = 0,
+) -> PlaceJob:
+    """Describe the room for an edit or a move. Switches that are `undrainable` keep just what they hold."""
+    state = situation.state
+    known = state.deployments.get(deployment)
+    serving = state.release(known.serving if known else None)
+    previous = move.old if move else state.release(known.target if known else None)
+    avoid = set(move.avoid if move else situation.switches_to_avoid())
+    for release in filter(None, (previous, serving)):
+        for segment, copy in release.copies():
+            if copy.switch in undrainable and segment.id not in situation.loaded(copy.switch):
+                avoid.add(copy.switch)
+    if move and move.afresh:
+        previous = None
+    if known and known.paused and move and move.successor:
+        situation = situation.draft()  # The paused release has no traffic, so it pins none of its switches.
+        situation.update_deployment(known, target=known.serving)
+    room = occupancy(situation, besides=deployment)
+    if not frequent_editors.is_edited_often(situation, known):
+        room = replace(room, busy=room.busy | frequent_editors.kept_switches(situation))
+    if serving and backbone(situation.network):
+        room = replace(room, loaded=_loaded_on_free_switches(situation, chain))
+    return PlaceJob(
+        chain,
+        replace(room, pinned=room.pinned | undrainable, hops_per_s=_hops_per_s(situation.policy, move)),
+        previous=intent.placed(previous),
+        serving=intent.placed(serving),
+        successor=intent.placed(move.successor if move else None),
+        avoid=frozenset(avoid),
+        seed=seed,
+        loosely=bool(move and move.loosely),
+    )
+
+
+def _loaded_on_free_switches(situation: Situation, chain: Chain) -> dict[str, list[str]]:
+    """Find the switches that hold a segment for no release: ahead of its edit, or since it retired."""
+    state, stale = situation.state, sorted(stale_switches(situation.state))
+    return {
+        segment.id: [switch for switch in stale if segment.id in state.node(switch).segments]
+        for segment in chain.segments
+    }
+
+
+def _hops_per_s(policy: Policy, move: Move | None) -> float:
+    if move is None:
+        return policy.edit_hops_per_s
+    return 0.0 if move.loosely else policy.move_hops_per_s

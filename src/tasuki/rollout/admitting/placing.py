@@ -1,0 +1,246 @@
+"""Has workers place a chain, again and again, until the gate and a rehearsal accept a placement."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+
+from tasuki.errors import UnavailableError
+from tasuki.fabric import Refusal
+from tasuki.place import (
+    Chain,
+    Placement,
+    each_copy,
+    lacks_room,
+)
+from tasuki.rollout.admitting import crowding
+from tasuki.rollout.admitting.candidates import Candidate, Candidates, try_out, were_all_accepted
+from tasuki.rollout.admitting.place_jobs import Move, find_placement
+from tasuki.rollout.admitting.queue import Queue, Rank
+from tasuki.rollout.admitting.retries import Races, Search, SearchLog
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing import rest
+from tasuki.rollout.view.jobs import Procedure, in_worker, until
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.walkthrough import Obstacle
+
+Decide = Callable[[Situation, Placement], State | Refusal]
+
+_MOST_BLIND_RETRIES = 2
+"""After an obstacle that blames no switch, only the seed can change."""
+
+
+@dataclass(frozen=True, slots=True)
+class _Placing:
+    """The arguments of `Placer.place`."""
+
+    deployment: str
+    chain: Chain
+    decide: Decide
+    move: Move | None
+    dry: bool
+    tenant: str | None
+    searches: SearchLog
+    at_rest: bool = False
+
+    @property
+    def stalled(self) -> str | None:
+        """Its deployment, if the release moves ahead of another. At rest that one has not taken over."""
+        return self.deployment if self.move and self.move.successor else None
+
+
+class Placer:
+    """One leader's. `now` gives the latest situation, which any wait makes stale."""
+
+    def __init__(self, now: Callable[[], Situation]) -> None:
+        self._now = now
+        self._tenants_placing: set[str] = set()
+        self._races = Races(now)
+        # A drain moves most deployments at once, and an edit must not wait for one of those to end.
+        self._placers = Queue(now, lambda rank: max(1, now().policy.placers - (rank is Rank.MOVE)))
+        self.right_of_way = rest.RightOfWay(now)
+        self.arrivals = crowding.Arrivals(now)
+        self.candidates = Candidates(now)
+        self.would_rather_carve: set[str] = set()
+
+    def place(
+        self,
+        deployment: str,
+        chain: Chain,
+        decide: Decide,
+        *,
+        move: Move | None = None,
+        may_wait: bool = True,
+        dry: bool = False,
+        tenant: str | None = None,
+        searches: SearchLog | None = None,
+    ) -> Procedure[State | Refusal]:
+        """Place a chain, and commit what `decide` makes of that placement, unless the run is `dry`.
+
+        If it fits only once other rollouts have ended, it `may_wait` for that, ahead of later edits. A
+        `tenant` who asks is held to its quota, and to one placement at a time.
+        """
+        placing = _Placing(deployment, chain, decide, move, dry, tenant, searches or SearchLog())
+        if move is None and not dry:
+            yield from self.right_of_way.give_way()
+        was_at_rest = rest.is_at_rest(self._now(), stalled=placing.stalled)
+        outcome = yield from self._place_in_turn(placing)
+        if not (may_wait and isinstance(outcome, Refusal)) or outcome.is_final:
+            return outcome
+        if deployment in self.would_rather_carve and lacks_room(outcome):
+            return outcome
+        if was_at_rest and rest.is_at_rest(self._now(), stalled=placing.stalled):
+            return outcome
+
+        outcome = yield from self._place_in_turn(replace(placing, dry=True, at_rest=True))
+        if dry or isinstance(outcome, Refusal):
+            return outcome
+        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
+        owner = outcome.deployments[deployment]
+        planned = max(outcome.releases_of(owner), key=lambda release: release.serial).placement
+        return (yield from self.right_of_way.take(deployment, self._await_room(placing, planned, deadline_s)))
+
+    def _await_room(
+        self, placing: _Placing, planned: Placement, deadline_s: float
+    ) -> Procedure[State | Refusal]:
+        """Take the placement that fits at rest as soon as its room is free. Failing that, place at rest."""
+        deciding = partial(_decide_on, placing.decide, planned)
+        awaited = rest.just_failed(self._now()) & planned.route_entries.keys()
+
+        def is_free() -> bool:
+            return all(map(self._now().up, planned.hosts())) and isinstance(deciding(self._now()), State)
+
+        # Steady edits never let a crowded fabric rest. They may take the planned room, and free other room.
+        while crowding.is_crowded(self._now()) and self._now().now_s < deadline_s:
+            next_try_s = self._now().now_s + self._now().policy.place_again_when_crowded_s
+            yield from rest.until_free(self._now, next_try_s, is_free, stalled=placing.stalled)
+            if self._now().now_s < next_try_s:
+                break
+            if isinstance(sooner := (yield from self._place_in_turn(placing)), State):
+                return sooner
+        yield from rest.until_free(self._now, deadline_s, is_free, stalled=placing.stalled)
+        if is_free():
+            outcome = yield from self.candidates.accept(placing.deployment, deciding)
+            if isinstance(outcome, State):
+                return outcome
+        yield from rest.until_free(self._now, deadline_s, stalled=placing.stalled)
+        outcome = yield from self._place_in_turn(placing)
+        # A switch is given up, and the fabric then counts as at rest, sooner than an edit stops waiting.
+        is_final = rest.is_at_rest(self._now()) and all(map(self._now().up, awaited))
+        if isinstance(outcome, Refusal) and placing.move is None and not is_final:
+            raise UnavailableError(f"The room for {placing.chain.name} is not free yet. Try again shortly.")
+        return outcome
+
+    def _place_in_turn(self, placing: _Placing) -> Procedure[State | Refusal]:
+        tenants = {placing.tenant} if placing.tenant else set()
+        yield from until(lambda: tenants.isdisjoint(self._tenants_placing))
+        self._tenants_placing |= tenants
+        try:
+            return (yield from self._place_until_accepted(placing))
+        finally:
+            self._tenants_placing -= tenants
+
+    def _supposed(self, placing: _Placing) -> Situation:
+        """Return the situation on which a dry run is made."""
+        return rest.at_rest(self._now(), stalled=placing.stalled) if placing.at_rest else self._now()
+
+    def _place_until_accepted(self, placing: _Placing) -> Procedure[State | Refusal]:
+        """Place again whenever another deployment took the room first, or the rollout could not finish."""
+        search = placing.searches.begin(placing.chain, is_dry=placing.dry)
+        for _ in range(self._now().policy.most_placements):
+            placement: Placement | Refusal | None = search.placement
+            if not isinstance(placement, Placement) or placement.hosts() & self._now().switches_to_avoid():
+                placement = yield from self._ask_placer(placing, search)
+            if isinstance(placement, Refusal):
+                # With switches ruled out, its reasons alone would mislead, and prove nothing.
+                return search.obstacle or placement
+            search.placement = placement
+            deciding = partial(_decide_on, placing.decide, placement)
+            if placing.dry:
+                outcome = yield from try_out(self._supposed(placing), deciding)
+            else:
+                outcome = yield from self.candidates.accept(placing.deployment, deciding)
+            if isinstance(outcome, State):
+                return outcome
+            search.placement, search.seed = None, search.seed + 1
+            if not isinstance(outcome, Obstacle):
+                search.races_lost += 1
+                continue
+            search.obstacle = search.obstacle or outcome
+            if outcome.switches <= search.undrainable:
+                search.blind_retries += 1
+            if search.blind_retries > _MOST_BLIND_RETRIES:
+                break
+            search.undrainable |= outcome.switches
+        if search.obstacle:
+            return search.obstacle
+        raise UnavailableError(f"Other changes kept taking the room for {placing.chain.name}.")
+
+    def _ask_placer(self, placing: _Placing, search: Search) -> Procedure[Placement | Refusal]:
+        """Place beside the candidates, and again if room was lacking for one that came to nothing."""
+        policy = self._now().policy
+        # With one placer they take turns anyway. To stand back would only let the next want the same room.
+        is_favoured = (
+            not placing.dry and search.races_lost >= policy.races_before_favour and policy.placers > 1
+        )
+        for is_last_try in (False, False, True):
+            were_away = self._now().reprogramming()
+            attempt = self._place_once(placing, search, sees_rivals=not (placing.dry or is_last_try))
+            placement, rivals = yield from self._races.favour(search, attempt) if is_favoured else attempt
+            is_first_of_an_edit = not (placing.move or placing.dry or search.races_lost or is_last_try)
+            if (
+                isinstance(placement, Placement)
+                and is_first_of_an_edit
+                and _has_missed_a_wave(self._now(), placing.chain, placement, were_away)
+            ):
+                search.races_lost += 1
+            elif isinstance(placement, Placement) or (yield from were_all_accepted(rivals)):
+                break
+        if isinstance(placement, Placement) and not placing.dry:
+            yield from self._races.stand_back()
+        return placement
+
+    def _place_once(
+        self, placing: _Placing, search: Search, *, sees_rivals: bool
+    ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
+        is_new = placing.deployment not in self._now().state.deployments
+        rank = Rank.MOVE if placing.move else Rank.FIRST_VERSION if is_new else Rank.EDIT
+        work = self._place_now(placing, search, sees_rivals=sees_rivals)
+        return (yield from self._placers.in_turn(rank, work, at_once=self._races.favoured is search))
+
+    def _place_now(
+        self, placing: _Placing, search: Search, *, sees_rivals: bool
+    ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
+        outlook, rivals = self.candidates.outlook(placing.deployment)
+        if not sees_rivals:
+            outlook, rivals = self._supposed(placing), []
+        arguments = placing.deployment, placing.chain, placing.move, search.undrainable, search.seed
+        placement = yield from in_worker(
+            outlook,
+            partial(
+                find_placement,
+                *arguments,
+                placing.tenant,
+                is_filling_up=self.arrivals.would_fill_the_fabric(),
+            ),
+        )
+        return placement, rivals
+
+
+def _has_missed_a_wave(
+    situation: Situation, chain: Chain, placement: Placement, were_away: frozenset[str]
+) -> bool:
+    """Say whether an outage has begun, during a placement, on a switch that then lacks one of its copies.
+
+    To place again takes far less time than to wait for a second outage.
+    """
+    newly_loading = set(situation.switches_in(AdminState.REPROGRAMMING)) - were_away
+    copies = each_copy((chain, placement)) if newly_loading else ()
+    return any(
+        copy.switch in newly_loading and segment.id not in situation.state.node(copy.switch).segments
+        for segment, copy in copies
+    )
+
+
+def _decide_on(decide: Decide, placement: Placement, situation: Situation) -> State | Refusal:
+    return decide(situation, placement)

@@ -1,0 +1,67 @@
+"""The line in which procedures wait for one of a few places, by their class and their age.
+
+A place is handed on at the moment when it is freed. So those who wait cost next to nothing, however many.
+"""
+
+import enum
+from bisect import insort
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tasuki.rollout.view.jobs import Outcome, Procedure, until
+from tasuki.rollout.view.situation import Situation
+
+
+class Rank(enum.IntEnum):
+    """Each counts as having come `Policy.head_start_s` after the one before it. So none starves."""
+
+    EDIT = 0
+    MOVE = 1
+    FIRST_VERSION = 2
+
+
+@dataclass(eq=False, slots=True)
+class _Turn:
+    rank: Rank
+    due_s: float
+    has_come: bool = False
+
+
+class Queue:
+    """`places` says how many may be at work, at most, once one of some rank has joined them."""
+
+    def __init__(self, now: Callable[[], Situation], places: Callable[[Rank], float]) -> None:
+        self._now = now
+        self._places = places
+        self._waiting: list[_Turn] = []
+        self._working = 0
+
+    def in_turn(self, rank: Rank, work: Procedure[Outcome], *, at_once: bool = False) -> Procedure[Outcome]:
+        """Do some work once it has a place, or `at_once` and beyond their number."""
+        turn = _Turn(rank, self._now().now_s + rank * self._now().policy.head_start_s)
+        insort(self._waiting, turn, key=lambda each: each.due_s)
+        try:
+            if at_once:
+                self._let_in(turn)
+            self._fill_places()
+            yield from until(lambda: turn.has_come)
+            return (yield from work)
+        finally:
+            if turn.has_come:
+                self._working -= 1
+            else:
+                self._waiting.remove(turn)
+            self._fill_places()
+
+    def _fill_places(self) -> None:
+        while self._waiting:
+            ranks = [rank for rank in Rank if self._working < self._places(rank)]
+            turn = next((each for each in self._waiting if each.rank in ranks), None) if ranks else None
+            if turn is None:
+                return
+            self._let_in(turn)
+
+    def _let_in(self, turn: _Turn) -> None:
+        self._waiting.remove(turn)
+        self._working += 1
+        turn.has_come = True

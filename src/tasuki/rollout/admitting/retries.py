@@ -1,0 +1,106 @@
+"""What keeps a placement that must be tried again and again from starting from nothing each time.
+
+Placements are made side by side, and the first at the gate takes the room. On a full fabric they all want the
+same, so a slow one could lose every race: `Races` lets it win. And a request may run out of time while its
+search is getting on well: its repeat takes up the `Search` where that stopped.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from tasuki.place import Chain, Placement
+from tasuki.rollout.view.jobs import Outcome, Procedure, until
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.walkthrough import Obstacle
+
+
+class Races:
+    """Favours one placement at a time. Others go on beside it, and let it come to the gate first.
+
+    The `favoured` search waits in no line for a placer. All those ahead of it would be placed on the same
+    fabric while they stand back, and all but one of them would lose.
+    """
+
+    def __init__(self, now: Callable[[], Situation]) -> None:
+        self._now = now
+        self.favoured: Search | None = None
+        self._standing_back = 0
+
+    def favour(self, search: "Search", placing: Procedure[Outcome]) -> Procedure[Outcome]:
+        """Make a placement that nobody overtakes. If its turn is long in coming, it takes its chance."""
+        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
+        yield from until(lambda: self._is_free() or self._now().now_s >= deadline_s)
+        if not self._is_free():
+            return (yield from placing)
+        self.favoured = search
+        try:
+            return (yield from placing)
+        finally:
+            self.favoured = None
+
+    def stand_back(self) -> Procedure[None]:
+        """Wait for the favoured placement. That is bounded, so that one tenant cannot stall the others."""
+        deadline_s = self._now().now_s + self._now().policy.give_way_s
+        self._standing_back += 1
+        try:
+            yield from until(lambda: self.favoured is None or self._now().now_s >= deadline_s)
+        finally:
+            self._standing_back -= 1
+
+    def _is_free(self) -> bool:
+        return self.favoured is None and not self._standing_back
+
+
+@dataclass(slots=True)
+class Search:
+    """How far the search for one chain's placement has come. `placement` has yet to be accepted.
+
+    `obstacle` is the first that a rehearsal met, and `undrainable` are the switches that any has blamed.
+    """
+
+    chain: Chain
+    is_dry: bool
+    seed: int = 0
+    placement: Placement | None = None
+    obstacle: Obstacle | None = None
+    undrainable: frozenset[str] = frozenset()
+    blind_retries: int = 0
+    races_lost: int = 0
+
+
+@dataclass(slots=True)
+class SearchLog:
+    """An edit's searches: those that it has `begun`, and those `inherited` from the request it repeats."""
+
+    inherited: list[Search] = field(default_factory=list)
+    begun: list[Search] = field(default_factory=list)
+
+    def begin(self, chain: Chain, *, is_dry: bool) -> Search:
+        """Take up the first inherited search of this chain, or else start one."""
+        search = Search(chain, is_dry)
+        for index, earlier in enumerate(self.inherited):
+            if (earlier.chain, earlier.is_dry) == (chain, is_dry):
+                search = self.inherited.pop(index)
+                break
+        self.begun.append(search)
+        return search
+
+
+@dataclass(frozen=True, slots=True)
+class CutShort:
+    """An edit that ran out of time. Its segments are named for `deployment`, which may never have existed."""
+
+    deployment: str
+    version: int
+    document: str
+    searches: tuple[Search, ...]
+    hindrances: frozenset[str]
+    at_s: float
+
+    def searches_for_a_repeat(self, situation: Situation) -> SearchLog:
+        """Once a switch is back or a deployment gone, what was ruled out may be possible after all."""
+        if self.hindrances <= situation.hindrances():
+            return SearchLog(list(self.searches))
+        return SearchLog(
+            [Search(each.chain, each.is_dry, placement=each.placement) for each in self.searches]
+        )

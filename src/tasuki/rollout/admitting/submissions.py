@@ -1,0 +1,101 @@
+"""What a caller asks admission for, and what a dry run answers."""
+
+from dataclasses import dataclass, field
+
+from tasuki.errors import ConflictError
+from tasuki.fabric import Service
+from tasuki.place import (
+    Placement,
+)
+from tasuki.rollout.admitting.making_room import PlannedMove
+from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
+from tasuki.rollout.model.state import State, Tenant, version_key
+from tasuki.rollout.routing import rest
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import intent
+
+
+@dataclass(frozen=True, slots=True)
+class Caller:
+    """Who is asking. `tenant` and `rights` are None for the operator."""
+
+    name: str
+    tenant: str | None = None
+    rights: Tenant | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Submission:
+    """A version that a caller wants, known by the digest of its `document`.
+
+    `fresh_id` becomes the deployment's id if the name is new. `restores` is the number of the earlier version
+    whose document this is, if that is what was asked for. `sent` is the digest of what the caller sent, if
+    the document was made from that.
+    `as_submitted` is that of the document before settings were added to it, if any were.
+
+    With its acknowledgement, one that `pauses` pauses the rollout. One that `clears_arrays` has new
+    registers, and has the counters cleared once it is live.
+    """
+
+    name: str
+    service: Service
+    document: str
+    caller: Caller
+    fresh_id: str
+    idempotency_key: str | None = None
+    base_version: int | None = None
+    restores: int | None = None
+    arrived_s: float | None = None
+    message: str = ""
+    sent: str = ""
+    entries: EntriesChange = field(default_factory=EntriesChange)
+    as_submitted: str = ""
+    pauses: bool = False
+    clears_arrays: bool = False
+    has_a_file: bool = True
+    """A controller's version that keeps the entries has none: its document says nothing of rows."""
+    after: tuple["Proposal", ...] = ()
+    """A dry run takes these for live."""
+
+
+@dataclass(frozen=True, slots=True)
+class Proposal:
+    """What a dry run would have stored, and the `moves` of others that would have made room for it."""
+
+    build: Build
+    placement: Placement
+    edit: intent.Edit
+    split: bytes
+    """The blob that the build names. A dry run stores none."""
+    moves: tuple[PlannedMove, ...] = ()
+
+    def suppose_live(self, draft: Situation) -> None:
+        """Edit a draft of the fabric at rest, as if this had been carried out."""
+        state, edit = draft.state, self.edit
+        for move in self.moves:
+            if other := state.deployments.get(move.deployment):
+                rest.suppose_live(draft, other, move.version, move.compiled.build, move.placement)
+        new = Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
+        rest.suppose_live(draft, state.deployments.get(new.id, new), edit.version, self.build, self.placement)
+
+
+@dataclass(frozen=True, slots=True)
+class Subject:
+    """The version that is being split and placed, and the tenant whose share of the workers that takes."""
+
+    deployment: str
+    name: str
+    version: int
+    document: str
+    service: Service
+    tenant: str | None = None
+    clears_arrays: bool = False
+    restores: int | None = None
+
+
+def subject_of(state: State, deployment: Deployment, release: Release) -> Subject:
+    """Describe the version of a release, to have it split or placed again."""
+    version = state.versions.get(version_key(deployment.id, release.version))
+    if version is None:
+        raise ConflictError(f"{deployment.name} has changed meanwhile.")
+    return Subject(deployment.id, deployment.name, release.version, version.document, release.chain.service)

@@ -1,0 +1,1 @@
+"""Moves and better splits that nobody asked for. Start at `upkeep.py`."""

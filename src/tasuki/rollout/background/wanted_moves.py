@@ -1,0 +1,182 @@
+"""Which releases must be placed again, and whether an attempt that has failed is worth repeating."""
+
+from collections.abc import Hashable, Iterator
+from functools import partial
+
+from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.model.deployment_records import Deployment, Release
+from tasuki.rollout.model.plans import plans_of, unsettled_deployments, users_of_releases
+from tasuki.rollout.model.room import releases_by_host
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing import rest
+from tasuki.rollout.view.misfits import misfits
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import intent
+
+
+def wanted_moves(situation: Situation) -> dict[str, Move]:
+    """Give the move of each deployment that ought to be placed again, even if that has failed before.
+
+    Those that are dropping packets come first.
+    """
+    state = situation.state
+    avoid = situation.switches_to_avoid()
+    if (
+        situation.memory.routes
+        or state.nodes.blocked
+        or misfits(situation)
+        or (avoid and situation.memory.drains)
+    ):
+        suspects = list(state.deployments.values())
+    else:
+        suspects = _with_copies_on(state, avoid)
+    moves = {}
+    for deployment in sorted(suspects, key=partial(_is_whole, state)):
+        if move := next(_moves_of(situation, deployment, avoid), None):
+            moves[deployment.id] = move
+    return moves
+
+
+def _with_copies_on(state: State, switches: frozenset[str]) -> list[Deployment]:
+    if not switches:
+        return []
+    by_host, users = releases_by_host(state.releases), users_of_releases(plans_of(state))
+    names = {
+        name for switch in switches for serial in by_host.get(switch, ()) for name in users.get(serial, ())
+    }
+    return [
+        state.deployments[name] for name in filter(names.__contains__, state.deployments if names else ())
+    ]
+
+
+def forget_what_is_unstuck(situation: Situation) -> None:
+    """Withdraw the report that a release cannot move, once it no longer has to."""
+    state = situation.state
+    for deployment in [each for each in unsettled_deployments(state) if each.stuck]:
+        goes_first = deployment.serving is not None and not deployment.paused
+        if goes_first and deployment.stuck_release == deployment.interim:
+            # It went ahead of the target only to get there sooner, and must not hold that back for good.
+            situation.update_deployment(deployment, interim=None, stuck=(), stuck_release=None)
+            continue
+        moves = _moves_of(situation, deployment, situation.switches_to_avoid())
+        if not any(deployment.is_stuck_on(stuck_if_it_fails(state, deployment, move)) for move in moves):
+            situation.update_deployment(deployment, stuck=(), stuck_release=None)
+
+
+def stuck_if_it_fails(state: State, deployment: Deployment, move: Move) -> Release:
+    """Return the release on which a move's failure is reported. Drains wait for the next one only."""
+    return move.successor if move.successor and not state.is_held(deployment) else move.old
+
+
+def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str]) -> Iterator[Move]:
+    """Yield its moves, the most urgent first. A target that a pause holds back moves last."""
+    state = situation.state
+    coming, target = state.next_release(deployment), state.release(deployment.target)
+    movable: list[tuple[Release, Release | None]] = []
+    if coming and coming is not target:
+        movable.append((coming, target))
+    if target and deployment.interim in (None, deployment.serving):
+        movable.append((target, None))
+    in_the_way = misfits(situation)
+    for old, successor in movable:
+        unusable = (old.switches & avoid) | _long_blocked(situation, old)
+        if old is coming:
+            afresh = _cannot_flip(situation, deployment, old)
+        else:
+            afresh = _holds_up_a_drain(situation, deployment, old)
+        if in_the_way.of(old):
+            unusable |= in_the_way.full_switches
+        if unusable or afresh or in_the_way.of(old):
+            yield Move(old, avoid | unusable | down_switches(situation), successor, afresh=afresh)
+    if _is_stalled(situation, deployment) and (ahead := move_ahead_of_target(situation, deployment)):
+        yield ahead
+
+
+def down_switches(situation: Situation) -> set[str]:
+    """Return the switches that a release leaves if it moves anyway: news of a failure takes seconds."""
+    return situation.observed.down.keys() & situation.fabric.switches.keys()
+
+
+def move_ahead_of_target(situation: Situation, deployment: Deployment) -> Move | None:
+    """Return the move of the release that serves, if it must leave switches and is waiting for a flip."""
+    state = situation.state
+    serving, target = state.release(deployment.serving), state.release(deployment.target)
+    if serving is None or target in (None, serving) or state.is_held(deployment):
+        return None
+    if not intent.must_leave(situation, deployment):
+        return None
+    return Move(serving, situation.switches_to_avoid() | down_switches(situation), target)
+
+
+def _is_stalled(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether the target cannot be counted on to take over soon."""
+    state, policy = situation.state, situation.policy
+    serving, target = state.release(deployment.serving), state.release(deployment.target)
+    if serving is None or target is None or target is serving:
+        return False
+    if target.version - serving.version >= policy.most_versions_behind:
+        return True
+    setback = situation.memory.routes.get(deployment.id)
+    if setback and situation.now_s > max(setback.first_s, target.created_s) + policy.move_after_s:
+        return True
+    return target.version != serving.version and situation.now_s > target.created_s + policy.stalled_after_s
+
+
+def _long_blocked(situation: Situation, release: Release) -> set[str]:
+    """Return the switches that lack one of its copies, and have long been impossible to drain."""
+    switches = set()
+    for segment, copy in release.copies() if situation.state.nodes.blocked else ():
+        node = situation.state.node(copy.switch)
+        is_overdue = node.blocked and situation.now_s > node.blocked_s + situation.policy.move_after_s
+        if is_overdue and segment.id not in situation.loaded(copy.switch):
+            switches.add(copy.switch)
+    return switches
+
+
+def _cannot_flip(situation: Situation, deployment: Deployment, coming: Release) -> bool:
+    """Say whether its copies have long been ready, and the routes to them would do harm.
+
+    A target may wait for a rack that is down. A move ahead of it may not: drains and edits wait for that.
+    """
+    setback = situation.memory.routes.get(deployment.id)
+    if setback is None or coming.serial == deployment.serving:
+        return False
+    has_its_endpoints = all(situation.up(port.endpoint) for port in coming.chain.service.ports)
+    if not has_its_endpoints and coming.serial == deployment.target:
+        return False
+    if deployment.id in rest.flips_awaiting_rest(situation):
+        return False
+    return situation.now_s > max(setback.first_s, coming.created_s) + situation.policy.move_after_s
+
+
+def _holds_up_a_drain(situation: Situation, deployment: Deployment, held: Release) -> bool:
+    """Say whether a drain has been found to leave a paused release, where it is now, unable to go live."""
+    for switch in situation.state.under_maintenance():
+        setback = situation.memory.drains.get(switch)
+        if setback and setback.last_s > held.created_s:
+            for reason in setback.reasons:
+                if reason.code in ("rollout", "paused") and reason.subjects == (deployment.name,):
+                    return True
+    return False
+
+
+def _is_whole(state: State, deployment: Deployment) -> bool:
+    current = state.current(deployment.id)
+    return current is None or not current.routing.stranded
+
+
+def may_try_moving(situation: Situation, deployment: str, move: Move) -> bool:
+    earlier = situation.memory.moves.get(deployment)
+    if earlier is None:
+        return True
+    owner = situation.state.deployments[deployment]
+    is_stuck = owner.is_stuck_on(stuck_if_it_fails(situation.state, owner, move))
+    policy = situation.policy
+    if not is_stuck:
+        # The last attempt lost a race, or was for another release or request.
+        return not earlier.last_s <= situation.now_s < earlier.last_s + policy.tick_s
+    return situation.may_retry(earlier, facts_of_a_move(situation, move), after_s=policy.retry_move_s)
+
+
+def facts_of_a_move(situation: Situation, move: Move) -> Hashable:
+    return situation.facts(), move.avoid

@@ -1,0 +1,1 @@
+"""Keeps the counts of packets and of lost writes whole across restarts and failures."""

@@ -1,0 +1,305 @@
+"""Counts that outlive the nodes that made them, and register writes that may have been lost.
+
+A node counts from its boot. Its last counts are kept as a *tally*, and once it has forgotten them they move
+to its deployments' *totals*. A deployment's counts are the sum of both.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+
+from msgspec import structs
+
+from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
+from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
+from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, ENTERED_OR_REPLICATED, SHED_EXCESS
+from tasuki.rollout.counts.counters import retire_pipeline
+from tasuki.rollout.model.count_records import Tally
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import differences, inverted, mapped
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.state import Event, State
+from tasuki.rollout.model.totals import add_to_totals, is_kept
+from tasuki.rollout.view.observed import Observed
+from tasuki.rollout.view.situation import Situation
+
+_OUTSIDE_THE_ROUTES = ("fabric_overload", "endpoint_overload", "host_unreachable", OVER_RATE, UNREAD)
+"""The drops of packets that never entered, or that count as delivered as well."""
+
+# Packets and counters
+
+
+def absorb(
+    state: State, node: str, report: NodeReport, before_restart: NodeReport | None, now_s: float
+) -> None:
+    """Take in a node's counts. What it has forgotten since the last report moves to the totals."""
+    tally = state.tallies.get(node) or Tally()
+    if (report.boot, report.sequence) == (tally.boot, tally.sequence):
+        return
+    if before_restart and before_restart.boot == tally.boot != report.boot:
+        absorb(state, node, before_restart, None, now_s)
+        tally = state.tallies[node]
+    if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
+        retire_pipeline(state, node, now_s)
+        tally = structs.replace(tally, counters={})
+    if report.boot != tally.boot:
+        for deployment, counts in tally.counts.items():
+            add_to_totals(state, deployment, counts=counts)
+        _count_lost_strays(state, node, tally.strays)
+        _count_lost_queues(state, node, tally, now_s)
+
+    balances = {number: each for number, each in tally.balances.items() if number in state.generations}
+    earlier = {**tally.admitted, **report.once_admitted}
+    stand_ins = {n: stand_in for n, stand_in in tally.stand_ins.items() if stand_in in state.generations}
+    admitted = {n: each for n, each in earlier.items() if n in state.generations or n in stand_ins}
+    closed = {number for number in tally.closed if number in state.generations}
+    for number, progress in report.generations.items():
+        if progress.phase is Phase.CLOSED:
+            closed.add(number)
+        if progress.balance or number in balances:
+            balances[number] = progress.balance
+        if progress.admitted:
+            admitted[number] = progress.admitted
+    left = state.generations.keys() & {*tally.left, *(report.generations if report.has_left else ())}
+    kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
+    state.tallies[node] = Tally(
+        boot=report.boot,
+        sequence=report.sequence,
+        pipeline=report.pipeline,
+        counts=kept,
+        balances=balances,
+        counters={**tally.counters, **report.idle_counters},
+        admitted=admitted,
+        deleted=tuple(name for name in report.counts if name not in kept),
+        elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
+        closed=tuple(sorted(closed)),
+        left=tuple(sorted(left)),
+        counting=_counting(state, node, tally, report),
+        strays=report.strays,
+        former_users=report.former_users,
+        heard_s=now_s,
+        queued_packet_ins=report.queued_packet_ins,
+        queued_digests=report.queued_digests,
+        stand_ins=stand_ins,
+    )
+
+
+def date_silences(situation: Situation, before: State, reporters: Iterable[str]) -> None:
+    """Store since when each node that is out of reach has been so, and forget it once the node is back."""
+    tallies, observed = situation.state.tallies, situation.observed
+    for node in tallies.keys() & observed.down.keys():
+        if tallies[node].silent_since_s is None:
+            tallies[node] = structs.replace(
+                tallies[node], silent_since_s=silent_since_s(situation, node, before)
+            )
+    for node in reporters:
+        if tallies[node].silent_since_s is not None and node in observed.back and node not in observed.down:
+            tallies[node] = structs.replace(tallies[node], silent_since_s=None)
+
+
+def silent_since_s(situation: Situation, node: str, state: State) -> float:
+    """Say when a node that is out of reach was last heard, or an earlier time if that is not known.
+
+    One that this leader has never heard, and that the last did not miss, fell silent after that one's end.
+    A rack with ports reports every 2 s, and may answer keepalives for a while after its stream has died.
+    """
+    observed, tally = situation.observed, state.tallies.get(node)
+    if node in situation.fabric.endpoints and node in observed.reports and observed.reports[node].generations:
+        return observed.heard_s[node]
+    missed_s = observed.down[node]
+    if tally and node not in observed.reports:
+        if tally.silent_since_s is not None:
+            return min(tally.silent_since_s, missed_s)
+        missed_s = min(missed_s, max(each.heard_s for each in state.tallies.values()) or missed_s)
+    return missed_s - situation.policy.noticing_silence_s
+
+
+def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -> None:
+    """Count them as their endpoint would have, had it lived to give them up."""
+    if not strays:
+        return
+    unclaimed = dict(strays)
+    for deployment in state.deployments.values():
+        serving = state.release(deployment.serving)
+        for port in serving.chain.service.host_ports if serving else ():
+            if port.endpoint == endpoint and (packets := unclaimed.pop(port.vni, 0)):
+                add_to_totals(state, deployment.id, counts={"entered": packets, "no_path": packets})
+    if unclaimed:
+        add_to_totals(state, NO_DEPLOYMENT, counts={"unknown_vni": sum(unclaimed.values())})
+
+
+def book_dead_queues(situation: Situation) -> None:
+    """Count what waited for controllers on the nodes that have died. Those nodes may never restart."""
+    state = situation.state
+    for node in sorted(situation.observed.dead):
+        if (tally := state.tallies.get(node)) and (tally.queued_packet_ins or tally.queued_digests):
+            _count_lost_queues(state, node, tally, situation.now_s)
+            state.tallies[node] = structs.replace(tally, queued_packet_ins={}, queued_digests={})
+
+
+def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> None:
+    """Count what waited for controllers on a node that is gone. Only it knew of any since its report.
+
+    The gap for packet-ins is left to `settlement.py`, which reports one for every crash of a rack.
+    """
+    for reason, queued in ((UNREAD, tally.queued_packet_ins), (DIGEST_SWITCH_FAILURE, tally.queued_digests)):
+        for deployment, waiting in queued.items():
+            add_to_totals(state, deployment, counts={reason: waiting})
+    for deployment in tally.queued_digests:
+        if is_kept(state, deployment):
+            add_to_totals(state, deployment, count_gaps=1)
+            message = f"The counts may lack digests that {node} made after its last report."
+            state.record(Event(now_s, "packets_lost", message, deployment=deployment))
+
+
+def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tuple[str, ...]:
+    """Return the segments that may be counting. On a switch that was found empty, none can have begun to.
+
+    It may still install routes that had been called off by then. It reports those, and no packet takes them.
+    """
+    node = state.node(switch)
+    was_emptied = node.pipeline.number > report.pipeline or node.admin_state is AdminState.DRAINED
+    if was_emptied and (report.boot, report.pipeline) == (tally.boot, tally.pipeline):
+        return tuple(segment for segment in report.counting if segment in tally.counting)
+    return report.counting
+
+
+def with_latest_counts(given: State, observed: Observed) -> State:
+    """Bring the tallies' packet counts up to date. `absorb` takes the same reports later."""
+    state = replace(given, tallies=given.tallies.copy())
+    for node, tally in given.tallies.items():
+        for report in (observed.reports.get(node), observed.before_restart.get(node)):
+            if report and report.boot == tally.boot and report.sequence > tally.sequence:
+                kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
+                balances = _with_buffered(tally.balances, report)
+                state.tallies[node] = structs.replace(
+                    tally,
+                    counts=kept,
+                    balances=balances,
+                    strays=report.strays,
+                    queued_packet_ins=report.queued_packet_ins,
+                    queued_digests=report.queued_digests,
+                )
+    return state
+
+
+def _with_buffered(balances: Mapping[int, int], report: NodeReport) -> Mapping[int, int]:
+    """Raise a node's balances where it buffers packets, of which no other node could tell after its crash.
+
+    None may fall here. What has come out is dated against its sources' reports, as only a step can do.
+    """
+    raised = dict(balances)
+    for number, progress in report.generations.items():
+        if progress.buffered and progress.balance > balances.get(number, 0):
+            raised[number] = progress.balance
+    return raised
+
+
+def have_tallies_moved(before: State, after: State) -> bool:
+    """Say whether any tally differs in more than its date. An idle rack reports only to show the time."""
+    for node, tally in differences(before.tallies, after.tallies).items():
+        earlier = before.tallies.get(node)
+        if tally is None or earlier is None or _redated(tally, earlier) != earlier:
+            return True
+    return False
+
+
+def _redated(tally: Tally, like: Tally) -> Tally:
+    return structs.replace(tally, sequence=like.sequence, heard_s=like.heard_s)
+
+
+def retire_node(state: State, node: str, now_s: float) -> None:
+    """Move the last counts of a node that has left the fabric to the totals."""
+    tally = state.tallies[node]
+    retire_pipeline(state, node, now_s)
+    del state.tallies[node]
+    _count_lost_strays(state, node, tally.strays)
+    _count_lost_queues(state, node, tally, now_s)
+    for deployment, counts in tally.counts.items():
+        add_to_totals(state, deployment, counts=counts)
+
+
+@inverted
+def _counts_by_deployment(tally: Tally) -> Mapping[str, Mapping[str, int]]:
+    return tally.counts
+
+
+@mapped
+def _added_up(by_node: Mapping[str, Mapping[str, int]]) -> Mapping[str, int]:
+    total: dict[str, int] = {}
+    for by_reason in by_node.values():
+        for reason, packets in by_reason.items():
+            total[reason] = total.get(reason, 0) + packets
+    return total
+
+
+def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict[str, Counter[str]]:
+    """Add up each deployment's packets since its first version: entered, delivered, and dropped by reason.
+
+    Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
+    NO_DEPLOYMENT. The generations' `losses` count too, whether or not the planner has stored them yet.
+    """
+    losses = losses or {}
+    counts, tallied = {}, _added_up(_counts_by_deployment(state.tallies))
+    for name in (*state.deployments, NO_DEPLOYMENT):
+        counts[name] = Counter(tallied.get(name))
+        if totals := state.totals.get(name):
+            counts[name].update(totals.counts)
+
+    for generation in state.generations.values():
+        if lost := max(generation.lost, losses.get(generation.number, 0)):
+            counts[generation.deployment]["switch_failure"] += lost
+    return counts
+
+
+def inside(counts: Counter[str]) -> int:
+    """Return how many of a deployment's packets have entered and not come out, by its counts."""
+    drops = sum(count for reason, count in counts.items() if reason not in (*NOT_DROPS, *_OUTSIDE_THE_ROUTES))
+    gone_in = counts["entered"] + counts["replicated"] + counts[ENTERED_OR_REPLICATED]
+    return gone_in - (counts["delivered"] + drops - counts[SHED_EXCESS])
+
+
+def balance_of(state: State, generation: Generation) -> int:
+    """Return how many packets the stored reports show inside a generation, less those counted as lost."""
+    return sum(tally.balances.get(generation.number, 0) for tally in state.tallies.values()) - generation.lost
+
+
+def unexplained_packets(state: State, deployment: str) -> int:
+    """Return how many packets have gone in and not come out, and are in no present generation's books."""
+    in_generations = sum(balance_of(state, each) for each in state.generations_of(deployment))
+    return inside(packet_counts(state)[deployment]) - in_generations
+
+
+def report_count_gap(situation: Situation, deployment: str, why: str) -> None:
+    """Report that a deployment's packet counts may lack packets, and that nobody can know how many."""
+    add_to_totals(situation.state, deployment, count_gaps=1)
+    message = f"An unknown number of packets may be missing from the counts. {why}"
+    situation.record("packets_lost", message, deployment=deployment)
+
+
+# Registers
+
+
+def book_lost_writes(situation: Situation, generation: Generation) -> None:
+    """Book the holders' recoveries at once: they may be reprogrammed before the generation closes."""
+    doubtful: defaultdict[int, set[str]] = defaultdict(set)
+    for node in {node for holders in generation.routing.holders.values() for node in holders}:
+        progress = situation.progress(node, generation)
+        for register, number in progress.recovered.items() if progress else ():
+            doubtful[number].add(register)
+    for number in sorted(doubtful.keys() & situation.state.generations.keys()):
+        book_lost_registers(situation, situation.state.generations[number], doubtful[number])
+
+
+def book_lost_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:
+    """Report, once for each generation, that these registers may have lost writes."""
+    known = situation.state.generations[generation.number].doubtful
+    if news := registers - known:
+        situation.update_generation(generation, doubtful=known | news)
+        report_lost_registers(situation, generation.deployment, news)
+
+
+def report_lost_registers(situation: Situation, deployment: str, registers: set[str]) -> None:
+    add_to_totals(situation.state, deployment, register_losses=1)
+    message = f"Writes may have been lost from {', '.join(sorted(registers))}."
+    situation.record("register_writes_lost", message, deployment=deployment)

@@ -1,0 +1,402 @@
+"""Chooses the switches that begin to drain, to be reprogrammed or for maintenance.
+
+A switch is claimed only together with new routes for all that cross it, and only if those do no harm.
+"""
+
+import enum
+import math
+from collections.abc import Mapping
+from functools import partial
+
+from tasuki.fabric import Reason
+from tasuki.forwarding import LoadedSegment, NodeReport
+from tasuki.rollout.draining import rehearsal
+from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
+from tasuki.rollout.draining.garbage import stale_to_collect
+from tasuki.rollout.draining.necessities import needs_by_switch, outlasts_the_drains
+from tasuki.rollout.draining.recalls import end_recalls, recall_before_first_routes, recall_for_edits
+from tasuki.rollout.draining.switches import (
+    are_flows_waiting,
+    has_waited,
+    lacks_a_segment,
+    mark_blocked,
+    reserve_detours,
+)
+from tasuki.rollout.hardware import restarts
+from tasuki.rollout.model.indexed import inverted, keys_where
+from tasuki.rollout.model.lifecycle import AdminState, Cause
+from tasuki.rollout.model.plans import Plan, plans_of, unsettled, unsettled_deployments
+from tasuki.rollout.model.room import releases_by_host, wanted_segments
+from tasuki.rollout.model.state import Node, State
+from tasuki.rollout.routing import rest
+from tasuki.rollout.routing.flips import lent_releases
+from tasuki.rollout.routing.router import Router, route_job
+from tasuki.rollout.view.budget import generations_to_reprogram
+from tasuki.rollout.view.giving_up import said_off
+from tasuki.rollout.view.jobs import Procedure, in_worker
+from tasuki.rollout.view.situation import Situation, in_words
+from tasuki.rollout.wishes import fairness
+
+
+@keys_where
+def _unloaded(
+    wanted: Mapping[str, LoadedSegment] | None, node: Node | None, report: NodeReport | None
+) -> bool:
+    """Say whether a switch lacks one of the segments that are wanted on it, as far as is known."""
+    is_as_ordered = node and report and report.pipeline == node.pipeline.number
+    return bool(wanted and not (node and is_as_ordered and node.segments.issuperset(wanted)))
+
+
+_FEW_SWITCHES = 8
+"""To halve so many takes about as many attempts as to try each by itself."""
+
+
+class Claims(enum.Enum):
+    """Which switches a step may claim."""
+
+    UNCROSSED = "those to be loaded that no routes cross"
+    QUICK = "those to be loaded that have not been tried in vain, once their detours have been found"
+    ALL = "any, even if the step has to wait for workers"
+
+
+def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situation]:
+    """Begin to drain as many more switches as can safely go together. Maintenance goes first.
+
+    Returns the draft to go on with, which may be another than the one that it was given.
+    """
+    state, wanted = situation.state, wanted_segments(situation.state)
+    end_recalls(situation, wanted)
+    recall_for_edits(situation)
+    recall_before_first_routes(situation)
+    maintained = state.under_maintenance()
+    lacking = sorted(
+        filter(situation.up, _unloaded(wanted, state.nodes, situation.observed.outlines) - maintained)
+    )
+    for switch in state.nodes.blocked:
+        if switch not in maintained and switch not in lacking and switch not in restarts.due(situation):
+            situation.update_node(switch, blocked=())
+
+    ready, worthwhile = _ready_to_drain(situation), fairness.without_waiting(situation, wanted)
+    lacking = [switch for switch in lacking if lacks_a_segment(situation, switch, worthwhile)]
+    for switch in _awaiting_rest(situation):
+        if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in (*ready, *lacking):
+            del situation.memory.awaiting_rest[switch]
+    _forget_unexplained_setbacks(situation, [*ready, *lacking])
+    to_drain = _due(situation, ready) if claims is Claims.ALL else []
+    if situation.reprogramming():
+        # One that needs its leave to drop must be due at the moment when none is away, however short that is.
+        needing_drops = state.may_drop().intersection(situation.memory.drains)
+        to_drain = [switch for switch in to_drain if switch not in needing_drops]
+    if to_drain and lent_releases(situation):
+        # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
+        return situation
+    # To seek the harmless ones among switches that are off takes dozens of rehearsals, and saves no packet.
+    off = [
+        each
+        for each in sorted(said_off(state).intersection(to_drain))
+        if not deployments_crossing(state, [each])
+    ]
+    situation = yield from _claim_or_halve(situation, off, allow_drops=True)
+    to_drain = [switch for switch in to_drain if switch not in off]
+    situation = yield from _claim_harmless(situation, to_drain, claims)
+    if not situation.reprogramming():
+        refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
+        if _has_taken_long(situation):  # Some have yet to be tried without drops.
+            refused = [switch for switch in refused if switch in situation.memory.drains]
+        to_force = [switch for switch in refused if switch in state.may_drop()]
+        situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
+    elif any(situation.in_service(switch) for switch in state.may_drop().intersection(ready)):
+        # Drops are allowed only once all that are away for a moment are back, so no more may leave.
+        return situation
+
+    if are_flows_waiting(situation):
+        # They have no routes yet, so nothing would show that they need the next switch too.
+        return situation
+    to_load = _due(situation, _longest_awaited_first(state, lacking))
+    is_rest_awaited = _awaiting_rest(situation) and not rest.are_routes_at_rest(situation)
+    if is_rest_awaited or rest.flips_awaiting_rest(situation):
+        to_load = [switch for switch in to_load if switch in situation.memory.awaiting_rest]
+    elif not to_load:
+        if not (to_restart := restarts.to_claim(situation)):
+            return (yield from _collect(situation, claims))
+        to_load = _due(situation, to_restart)
+    return (yield from _claim_harmless(situation, to_load, claims))
+
+
+def _longest_awaited_first(state: State, switches: list[str]) -> list[str]:
+    """Order switches by the oldest release whose flip waits for each."""
+    oldest: dict[str, int] = {}
+    for plan in unsettled(state) if len(switches) > 1 else ():
+        if plan.coming and plan.coming is not plan.serving:
+            for segment, copy in plan.coming.copies():
+                if not copy.late and segment.id not in state.node(copy.switch).segments:
+                    oldest[copy.switch] = min(plan.coming.serial, oldest.get(copy.switch, state.serial))
+    return sorted(switches, key=lambda switch: oldest.get(switch, state.serial))
+
+
+def _forget_unexplained_setbacks(situation: Situation, awaited: list[str]) -> None:
+    """Have each awaited switch tried again that is not shown as blocked, even against the same facts.
+
+    Its reasons went with an earlier request or edit, and nothing else would ever store new ones.
+    """
+    memory = situation.memory
+    for switch in memory.drains.keys() & awaited:
+        if not situation.state.node(switch).blocked and switch not in memory.awaiting_rest:
+            del memory.drains[switch]
+
+
+def _awaiting_rest(situation: Situation) -> list[str]:
+    """List the switches that have the right of way, the one that has waited longest first."""
+    return [name for name in situation.memory.awaiting_rest if name in situation.fabric.switches]
+
+
+def is_a_drain_overdue(situation: Situation) -> bool:
+    """Say whether a switch that was asked for long ago waits only to be claimed, perhaps with drops."""
+    state, long_ago_s = situation.state, situation.now_s - situation.policy.stalled_after_s
+    overdue: set[str] = set()
+    for request in state.maintenance.values():
+        overruled = ("no_path", "copies") if request.allow_drops else ()
+        for switch in filter(
+            situation.in_service, request.switches if request.created_s < long_ago_s else ()
+        ):
+            if all(reason.code in overruled for reason in state.node(switch).blocked):
+                overdue.add(switch)
+    return bool(overdue) and not overdue.isdisjoint(_ready_to_drain(situation))
+
+
+def _ready_to_drain(situation: Situation) -> list[str]:
+    """List the switches under maintenance that no copy is still to leave.
+
+    While a crowd of deployments is moving, those that routes cross wait for a while too. Otherwise each that
+    became free would have everyone who crosses it routed again. The others then go in batches, since each
+    claim must rehearse all the moves.
+    """
+    state, policy, plan = situation.state, situation.policy, situation.memory.drain_plan
+    if not (maintained := state.under_maintenance()):
+        return []
+    awaiting = _awaiting_moves(plans_of(state)).keys() & maintained
+    awaiting -= _tired_of_waiting(situation, awaiting)
+    ready = maintained - awaiting
+    if ready and (
+        len(awaiting) >= policy.fewest_in_a_crowd or (plan.is_crowded and (awaiting or plan.to_detour))
+    ):
+        age_s = situation.now_s - max(request.created_s for request in state.maintenance.values())
+        if 0 <= age_s < policy.patience_s(len(maintained)):
+            if situation.now_s < plan.claimed_s + policy.crowded_claims_every_s:
+                return sorted(ready - plan.leaving)
+            ready = ready.difference(*(each.routing.lasting for each in state.newest_generations().values()))
+    return sorted(ready)
+
+
+def _tired_of_waiting(situation: Situation, awaiting: set[str]) -> set[str]:
+    """Pick the switches that were asked for long ago, and whose copies each have another in service.
+
+    The request's age is stored, so a drain ends even if leaders change faster than moves finish.
+    """
+    state, policy, tired = situation.state, situation.policy, set()
+    for request in state.maintenance.values() if awaiting else ():
+        wave_s = max(model.reprogram_ms for model in situation.network.models) / 1000
+        patience_s = policy.stalled_after_s + policy.patience_s(len(request.switches))
+        if situation.now_s > request.created_s + patience_s + policy.most_moves * wave_s:
+            for switch in awaiting.intersection(request.switches):
+                releases = releases_by_host(state.releases)[switch].values()
+                if all(outlasts_the_drains(situation, release) for release in releases):
+                    tired.add(switch)
+    return tired
+
+
+@inverted
+def _awaiting_moves(plan: Plan) -> Mapping[str, bool]:
+    """Name the switches that stay in service until the copies that replace theirs have taken over."""
+    releases = () if plan.deployment.is_stuck_on(plan.coming) else filter(None, (plan.serving, plan.coming))
+    return {switch: True for release in releases for switch in release.switches}
+
+
+def _due(situation: Situation, switches: list[str]) -> list[str]:
+    """Keep the switches that are in service, and have not been tried in vain against the present facts.
+
+    Those with the right of way go first, once the rest that they await has come. Those that were slow to
+    fail go last.
+    """
+    in_service = [switch for switch in switches if situation.admin_state(switch) is AdminState.IN_SERVICE]
+    setbacks, after_s = situation.memory.drains, situation.policy.retry_drain_s
+    if setbacks.keys().isdisjoint(in_service):
+        return in_service
+    facts, awaiting = situation.facts(), _awaiting_rest(situation)
+    due = [switch for switch in awaiting if switch in in_service and has_waited(situation, switch)]
+    slow_tries_s = {switch: each.last_s for switch, each in setbacks.items() if each.rest_s}
+    for switch in sorted(in_service, key=lambda each: slow_tries_s.get(each, -math.inf)):
+        if switch not in awaiting and situation.may_retry(setbacks.get(switch), facts, after_s=after_s):
+            due.append(switch)
+    return due
+
+
+def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -> Procedure[Situation]:
+    """Pick by cheap checks those that might go together, and give routing the last word on them."""
+    if claims is Claims.UNCROSSED:
+        switches = [switch for switch in switches if not situation.state.generations.on(switch)]
+    if not switches:
+        return situation
+    outage = situation.outage()
+    away, chosen = {*outage.nodes, *outage.draining}, []
+    returning = set(situation.reprogramming())
+    needs, maintained = needs_by_switch(situation, switches), situation.state.under_maintenance()
+    for switch in switches:
+        unmet = [need for need in needs.get(switch, ()) if need.one_of - away == {switch}]
+        if not unmet:
+            chosen.append(switch)
+            away.add(switch)
+            if situation.up(switch) and switch not in maintained:
+                returning.add(switch)
+        elif any(returning.isdisjoint(need.one_of) for need in unmet):
+            mark_blocked(situation, switch, tuple(need.reason for need in unmet))
+    if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
+        chosen = _with_detours_at_hand(situation, chosen)
+    elif claims is not Claims.ALL:
+        return situation
+    has_just_failed = situation.now_s < situation.memory.slow_to_fail_s + situation.policy.wait_for_rest_s
+    is_hopeful = maintained.isdisjoint(chosen) or not has_just_failed
+    if len(chosen) > 1 and is_hopeful and situation.memory.drains.keys().isdisjoint(chosen):
+        trial, reasons, _ = yield from try_claiming(situation, chosen, allow_drops=False)
+        if not reasons and not (yield from _lasting_harm(trial, chosen, allow_drops=False)):
+            return _begin_draining(trial, chosen)
+    return (yield from _claim_sifted(situation, chosen))
+
+
+def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str]:
+    """Order the detours round these switches, and keep those that need not await any.
+
+    Those that become due together go together, so that a deployment detours once. None joins a wave whose
+    detours are ordered, or those would have to be ordered again.
+    """
+    state, orders = situation.state, situation.memory.orders
+    waves = [kept for wave in orders.waves if (kept := [switch for switch in wave if switch in switches])]
+    detouring = {each.id for wave in waves for each in deployments_crossing(state, wave)}
+    waiting, new_wave = set(), []
+    for switch in sorted(set(switches).difference(*waves)):
+        crossing = {each.id for each in deployments_crossing(state, [switch])}
+        if not crossing.isdisjoint(detouring):
+            waiting.add(switch)
+        elif crossing:
+            new_wave.append(switch)
+    orders.waves = []
+    for wave in filter(None, (*waves, new_wave)):
+        trial = situation.draft()
+        for switch in wave:
+            trial.transition(switch, Cause.CLAIMED)
+        if Router.order(trial, deployments_crossing(trial.state, wave)):
+            orders.waves.append(wave)
+            waiting.update(wave)
+    return [switch for switch in switches if switch not in waiting]
+
+
+def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]:
+    """Claim those that a rough routing lets go together. If none can, the others are tried one by one."""
+    rejected: dict[str, tuple[Reason, ...]] = {}
+    if len(switches) > 1:
+        jobs = []
+        for deployment in deployments_crossing(given.state, switches):
+            with given.containing_faults(deployment.id):
+                if release := given.state.release(given.state.generations_of(deployment.id)[-1].release):
+                    jobs.append(route_job(given, deployment, release))
+        rejected = yield from in_worker(given, partial(rehearsal.sift, switches, jobs), is_the_planners=True)
+    together = [switch for switch in switches if switch not in rejected]
+    if any(switch in rejected and switch in given.memory.awaiting_rest for switch in switches[:1]):
+        together = []  # It has the right of way, and may yet go by itself, on borrowed room.
+    situation = yield from _claim_or_halve(given, together, allow_drops=False)
+    has_tried = bool(together)
+    for switch, reasons in rejected.items():
+        if situation is given:
+            if has_tried and _has_taken_long(given):
+                break
+            situation, has_tried = (yield from _claim_or_halve(given, [switch], allow_drops=False)), True
+        else:
+            mark_blocked(situation, switch, reasons, may_pass=True)
+    return situation
+
+
+def _has_taken_long(situation: Situation) -> bool:
+    """Say whether a step that has decided some switch should leave the others to the next step.
+
+    Nothing is committed while it lasts. If it were dropped for that, all that it has found would be lost.
+    """
+    return situation.memory.clock_s > situation.now_s + situation.policy.slow_step_s
+
+
+def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: bool) -> Procedure[Situation]:
+    """Claim all these switches at once, or else each half of them, down to single ones that are blocked.
+
+    The last resort for a single one is its step of the schedule.
+    """
+    if not switches:
+        return situation
+    attempt = partial(try_claiming, situation, switches, allow_drops=allow_drops)
+    trial, reasons, harmed = yield from attempt()
+    if len(switches) == 1 and reasons and reasons[0].code == "link_capacity":
+        if lenders := _waiting_for(situation, switches[0]):
+            trial, reasons, harmed = yield from attempt(lenders=lenders)
+        if harmed:
+            # Another's detour may have taken the only room that this one could use.
+            trial, reasons, _ = yield from attempt(lenders=lenders, first=harmed)
+    for step in situation.state.steps.get(switches[0], ()) if len(switches) == 1 else ():
+        if reasons:
+            lenders = _waiting_for(situation, switches[0])
+            scheduled, flaws, _ = yield from attempt(lenders=lenders, step=step)
+            if not flaws:
+                trial, reasons = scheduled, ()
+    may_pass = bool(reasons)
+    if not (reasons := reasons or (yield from _lasting_harm(trial, switches, allow_drops=allow_drops))):
+        return _begin_draining(trial, switches)
+    if len(switches) == 1:
+        mark_blocked(situation, switches[0], reasons, may_pass=may_pass)
+        return situation
+    middle = 1 if len(switches) <= _FEW_SWITCHES and _has_taken_long(situation) else len(switches) // 2
+    situation = yield from _claim_or_halve(situation, switches[:middle], allow_drops=allow_drops)
+    if _has_taken_long(situation):
+        return situation
+    return (yield from _claim_or_halve(situation, switches[middle:], allow_drops=allow_drops))
+
+
+def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
+    trial.memory.claimed_s = trial.now_s
+    trial.memory.orders.forget(each.deployment for each in trial.state.generations.on(*switches))
+    trial.record("draining", f"Draining begins on {in_words(switches)}.", switches=tuple(switches))
+    for switch in switches:
+        trial.memory.drains.pop(switch, None)
+        trial.memory.awaiting_rest.pop(switch, None)
+    return trial
+
+
+def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
+    """Return the releases that do not flip before a switch is loaded, and can lend its detours their room.
+
+    Nothing is lent while switches are drained for maintenance, since detours round those do not end.
+    """
+    state, serials = situation.state, set()
+    if switch in state.under_maintenance() or rehearsal.granted_switches(situation):
+        return frozenset()
+    for deployment in unsettled_deployments(state):
+        coming = state.next_release(deployment)
+        if coming and coming.serial != deployment.serving:
+            for segment, copy in coming.copies():
+                if copy.switch == switch and not copy.late and segment.id not in situation.loaded(switch):
+                    serials.add(coming.serial)
+    return frozenset(serials)
+
+
+def _lasting_harm(
+    trial: Situation, switches: list[str], *, allow_drops: bool
+) -> Procedure[tuple[Reason, ...]]:
+    if switches[0] not in trial.state.under_maintenance() or not rehearsal.is_anything_at_stake(trial):
+        return ()
+    rehearsing = partial(rehearsal.rehearse_drain, switches=switches, allow_drops=allow_drops)
+    return reserve_detours(trial, (yield from in_worker(trial, rehearsing, is_the_planners=True)))
+
+
+def _collect(situation: Situation, claims: Claims) -> Procedure[Situation]:
+    """Claim some stale switches. Only those that begin to drain are charged to the budget."""
+    stale = _due(situation, stale_to_collect(situation))
+    after = yield from _claim_harmless(situation, stale, claims)
+    cost = generations_to_reprogram(after.state, [each for each in stale if not after.in_service(each)])
+    after.memory.collecting.spend(after.now_s, cost, per_s=after.policy.tidying_generations_per_s)
+    return after

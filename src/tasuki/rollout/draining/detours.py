@@ -1,0 +1,127 @@
+"""Routes every deployment that crosses some switches round them, in a draft, or says what that would harm."""
+
+from dataclasses import replace
+
+from tasuki.fabric import Reason, Refusal
+from tasuki.rollout.draining.switches import cannot_empty
+from tasuki.rollout.model.deployment_records import Deployment, Release, Step
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.lifecycle import Cause
+from tasuki.rollout.model.room import lasting_entries
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing import buffering, custody, standbys
+from tasuki.rollout.routing.harms import harm, needless_harm, newly_stranded
+from tasuki.rollout.routing.router import Router, unreserved_entries
+from tasuki.rollout.routing.routes import install, record_detour
+from tasuki.rollout.view.jobs import Procedure
+from tasuki.rollout.view.situation import Situation
+
+
+def deployments_crossing(state: State, switches: list[str]) -> list[Deployment]:
+    """List the deployments that need new routes if these switches go, in the order in which they get them."""
+    crossing = []
+    for name in sorted({generation.deployment for generation in state.generations.on(*switches)}):
+        if state.current(name) and _would_lose_a_part(state, state.generations_of(name)[-1], switches):
+            crossing.append(state.deployments[name])
+    return crossing
+
+
+def _would_lose_a_part(state: State, newest: Generation, switches: list[str]) -> bool:
+    """An early generation takes over only after an outage, so the current one must leave the switches too."""
+    current = state.current(newest.deployment) if newest.loading else None
+    return any(each and not each.routing.lasting.isdisjoint(switches) for each in (newest, current))
+
+
+def try_claiming(
+    situation: Situation,
+    switches: list[str],
+    *,
+    allow_drops: bool,
+    lenders: frozenset[int] = frozenset(),
+    first: str | None = None,
+    step: Step = (),
+) -> Procedure[tuple[Situation, tuple[Reason, ...], str | None]]:
+    """Claim switches in a new draft, with routes around them for all that cross them, `first` before others.
+
+    Returns the draft, any reasons against it, and the deployment that they concern unless it went first.
+    """
+    trial = situation.draft()
+    for switch in filter(situation.up, switches):
+        if held := cannot_empty(situation, switch):
+            return trial, held, None
+    for switch in switches:
+        trial.transition(switch, Cause.CLAIMED)
+        trial.update_node(switch, blocked=())
+    state = trial.state
+    crossing = sorted(deployments_crossing(state, switches), key=lambda deployment: deployment.id != first)
+    router = yield from Router.prepared(trial, crossing, lenders, step=step)
+    for deployment in crossing:
+        message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
+        reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
+        with trial.containing_faults(deployment.id):
+            reasons = yield from _detour(
+                trial, router, deployment, frozenset(switches), allow_drops=allow_drops
+            )
+        if reasons:
+            reasons = tuple(_naming(deployment, reason) for reason in reasons)
+            return trial, reasons, None if deployment is crossing[0] else deployment.id
+    return trial, (), None
+
+
+def _naming(deployment: Deployment, reason: Reason) -> Reason:
+    """Say whose detour a full link has no room for, since the operator cannot tell that from the link."""
+    if reason.code != "link_capacity":
+        return reason
+    return replace(
+        reason,
+        message=f"The detour of {deployment.name} does not fit. {reason.message}",
+        remedy="Add capacity beside this link, or lower the demand of a deployment that crosses it.",
+    )
+
+
+def _detour(
+    trial: Situation, router: Router, deployment: Deployment, switches: frozenset[str], *, allow_drops: bool
+) -> Procedure[tuple[Reason, ...]]:
+    """Install one deployment's routes around the switches, unless there are reasons not to."""
+    state = trial.state
+    current, before = state.current(deployment.id), state.generations_of(deployment.id)[-1]
+    if current and before.loading:
+        before = current
+    if current and allow_drops and not buffering.is_dropping(trial, current):
+        # A silent node may be forwarding as well as ever, and the leave does not cover its registers.
+        for node in sorted(current.routing.lasting - current.invited):
+            if not trial.up(node):
+                message = f"{deployment.name} cannot move until {node}, which is out of reach, answers again."
+                return (Reason("out_of_reach", message, subjects=(deployment.name, node)),)
+    after, _ = yield from router.propose(trial, deployment)
+    if isinstance(after, Refusal):
+        return after.reasons
+    other = yield from router.still_cut_off(trial, deployment, after)
+    if other and not newly_stranded(before.routing, other.routing):
+        after = other
+    if after.release is not None and (
+        reasons := harm(before.routing, after.routing, allow_drops=allow_drops)
+    ):
+        return reasons
+    if current and not allow_drops and (reasons := needless_harm(trial, current, after)):
+        return reasons
+    if reasons := custody.pinned_by(trial, current, after, switches):
+        return reasons
+    if reasons := standbys.lost_standbys(trial, before.routing, after.routing, switches):
+        return reasons
+    release = state.release(after.release)
+    is_to_last = not switches.isdisjoint(state.under_maintenance())
+    if release and is_to_last and (reasons := _takes_more_entries(trial, deployment, release, before, after)):
+        return reasons
+    install(state, after)
+    record_detour(trial, before, after, switches)
+    return ()
+
+
+def _takes_more_entries(
+    situation: Situation, deployment: Deployment, release: Release, before: Generation, after: Generation
+) -> tuple[Reason, ...]:
+    """List the nodes on which a detour grows into the entries that a later generation will need."""
+    old, new = lasting_entries(before.routing), lasting_entries(after.routing)
+    shortages = unreserved_entries(situation, deployment, release, after.routing)
+    return tuple(each for each in shortages if new[each.subjects[0]] > old.get(each.subjects[0], 0))

@@ -1,0 +1,69 @@
+"""The sets of switches of which traffic needs one each: a cheap test of whether some can drain together."""
+
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from tasuki.fabric import Reason
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.indexed import inverted
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.plans import Plan, plans_of
+from tasuki.rollout.view.situation import Situation
+
+
+class Necessity(NamedTuple):
+    """Traffic needs one of these switches, and `reason` says so to whoever asks for the last."""
+
+    one_of: frozenset[str]
+    reason: Reason
+
+
+def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[str, list[Necessity]]:
+    """List for each of these the segments of which it runs a copy, and the endpoints that it serves."""
+    state, needs = situation.state, defaultdict(list)
+    fabric, users = situation.fabric, _serving_by_host_or_rack(plans_of(state))
+    racks = fabric.endpoints.keys() & set[str]().union(*(fabric.neighbours[switch] for switch in switches))
+    nearby = {name: each for node in (*switches, *racks) for name, each in users.get(node, {}).items()}
+    for _, serving in sorted(nearby.items()):
+        for need in _necessities(situation, serving):
+            for switch in need.one_of:
+                needs[switch].append(need)
+    return needs
+
+
+@inverted
+def _serving_by_host_or_rack(plan: Plan) -> Mapping[str, Release]:
+    if (serving := plan.serving) is None or plan.deployment.lacks_routes:
+        return {}
+    return dict.fromkeys(
+        (*serving.switches, *(port.endpoint for port in serving.chain.service.ports)), serving
+    )
+
+
+def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
+    name, needs = serving.chain.name, []
+    for number, segment in enumerate(serving.chain.segments):
+        hosts = set()
+        for copy in serving.placement.copies[number]:
+            is_loading = situation.admin_state(copy.switch) is AdminState.REPROGRAMMING
+            if is_loading or segment.id in situation.loaded(copy.switch):
+                hosts.add(copy.switch)
+        message = f"It runs the last copy of segment {number} of {name}, which all its flows need."
+        reason = Reason("copies", message, subjects=(name,), remedy="Make room for another copy.")
+        needs.append(Necessity(frozenset(hosts), reason))
+    for port in serving.chain.service.ports:
+        endpoint = port.endpoint
+        message = f"It is the last switch of {endpoint}: all flows of {name} at port {port.port} need it."
+        reason = Reason(
+            "no_path", message, subjects=(name, endpoint), remedy="Allow drops, or move the port."
+        )
+        needs.append(Necessity(frozenset(situation.fabric.neighbours.get(endpoint, ())), reason))
+    return needs
+
+
+def outlasts_the_drains(situation: Situation, release: Release) -> bool:
+    """Say whether a release has copies on switches under maintenance, and one of each segment elsewhere."""
+    requested = situation.state.requested()
+    away = requested.union(situation.observed.down)
+    return not requested.isdisjoint(release.switches) and not any(map(away.issuperset, release.hosts))

@@ -1,0 +1,254 @@
+"""Moves on the switches that have been claimed: reprograms or grants them once empty, and brings them back.
+
+A switch is touched only once it has reported that every entry on it is closed. `claims.py` decides which
+switches begin to drain, and `lifecycle.py` has the legal moves.
+"""
+
+from collections.abc import Mapping
+
+from tasuki.fabric import Reason, Refusal
+from tasuki.forwarding import LoadedSegment, Phase, Pipeline
+from tasuki.rollout.draining import rehearsal
+from tasuki.rollout.draining.garbage import being_collected
+from tasuki.rollout.hardware import restarts
+from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.lifecycle import AdminState, Cause
+from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
+from tasuki.rollout.routing import custody, generations, rest
+from tasuki.rollout.routing.phases import note_moments
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import fairness
+
+
+def advance(situation: Situation, *, may_take: bool = True) -> None:
+    """Move on the switches that have begun to drain. Empty ones stay, unless it `may_take` those."""
+    state = situation.state
+    if not state.nodes.out_of_service:
+        return
+    wanted, maintained = wanted_segments(state), state.under_maintenance()
+    maybe_needed = situation.recallable() if are_flows_waiting(situation) else frozenset()
+    for switch in situation.switches_in(AdminState.REPROGRAMMING):
+        _finish_loading(situation, switch)
+    for switch in situation.switches_in(AdminState.DRAINED):
+        if switch in maintained or state.node(switch).is_restarting:
+            continue
+        if lacks_a_segment(situation, switch, wanted_when_empty(state)):
+            _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
+        else:
+            situation.transition(switch, Cause.RELEASED)
+    to_collect, worthwhile = being_collected(situation), fairness.without_waiting(situation, wanted)
+    to_restart = restarts.due(situation)
+    for switch in situation.switches_in(AdminState.DRAINING):
+        if situation.up(switch) and (reasons := cannot_empty(situation, switch)):
+            mark_blocked(situation, switch, reasons)
+            situation.transition(switch, Cause.RELEASED)
+            continue
+        if switch in maintained:
+            if may_take and switch not in maybe_needed and is_empty(situation, switch):
+                situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
+                situation.record("drained", f"{switch} is drained.", switches=(switch,))
+            continue
+        if switch in to_restart and not state.node(switch).blocked:
+            continue
+        is_to_be_loaded = switch in to_collect or lacks_a_segment(situation, switch, worthwhile)
+        if state.node(switch).blocked or not is_to_be_loaded:
+            situation.transition(switch, Cause.RELEASED)
+        elif may_take and is_empty(situation, switch):
+            _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
+
+
+def take_back_loaded(situation: Situation) -> None:
+    """Put switches whose outage has ended in service, so that early routes can be committed in this step."""
+    loading = filter(situation.up, situation.switches_in(AdminState.REPROGRAMMING))
+    if any(situation.observed.reports[switch].generations and situation.loaded(switch) for switch in loading):
+        advance(situation, may_take=False)
+
+
+def reload(situation: Situation, restarted: list[str]) -> None:
+    """Load switches that have restarted, before routes return: on full links those may never leave again."""
+    wanted, maintained = wanted_when_empty(situation.state), situation.state.under_maintenance()
+    for switch in restarted:
+        if situation.admin_state(switch) is AdminState.REPROGRAMMING:
+            _end_loading(situation, switch)
+        admin_state = situation.admin_state(switch)
+        is_leaving = admin_state is AdminState.DRAINING and switch in maintained
+        if switch in wanted and not is_leaving and admin_state is not AdminState.DRAINED:
+            _start_loading(situation, switch, Cause.EMPTY_AFTER_RESTART)
+
+
+def lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
+    return not situation.loaded(switch).issuperset(wanted.get(switch, ())) and situation.up(switch)
+
+
+def is_empty(situation: Situation, switch: str) -> bool:
+    """Say whether no packet and no register write can be on a switch, or come to it, nor any cells."""
+    if custody.is_keeper(situation, switch) or (
+        situation.up(switch) and situation.observed.reports[switch].counting
+    ):
+        return False
+    for generation in situation.state.generations.on(switch):
+        if generation.stage is Stage.PENDING:
+            return False
+        has_closed = situation.reached(switch, generation, Phase.CLOSED)
+        if switch in generation.routing.lasting and generation.stage is Stage.COMMITTED:
+            if not has_closed or generation is situation.state.current(generation.deployment):
+                return False
+        elif situation.up(switch) and not has_closed:
+            return False
+    return not may_carry_unheard(situation, switch)
+
+
+def may_carry_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch that is out of reach is not taken for empty. Leave to drop packets overrules that."""
+    if situation.up(switch) or switch in situation.state.may_drop():
+        return ()
+    return generations.out_of_reach(situation, switch)
+
+
+def cannot_empty(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch in reach would not become empty, however long it drained."""
+    return (
+        held_by_failing_writes(situation, switch)
+        or custody.held_for_silent_holders(situation, switch)
+        or custody.held_for_want_of_an_owner(situation, switch)
+    )
+
+
+def held_by_failing_writes(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch cannot be emptied, if a deployment crosses it whose detour would stay lagging.
+
+    One round a switch that only forwards has the same hosts, and does not wait for what they fail to apply.
+    """
+    state = situation.state
+    for name in sorted(situation.observed.failing & state.deployments.keys()):
+        deployment, current = state.deployments[name], state.current(name)
+        if current is None or deployment.target is None or switch not in current.routing.lasting:
+            continue
+        if any(switch in hosts for hosts in current.hosts) or _has_long_lagged(situation, name):
+            message = f"{deployment.name} cannot move, since a switch fails to apply a write to its entries."
+            remedy = "Mend what that switch's log names, or delete the deployment."
+            return (Reason("writes", message, subjects=(deployment.name,), remedy=remedy),)
+    return ()
+
+
+def _has_long_lagged(situation: Situation, name: str) -> bool:
+    pending = situation.state.pending(name)
+    if pending is None or pending.number not in situation.observed.lagging:
+        return False
+    return situation.now_s > pending.created_s + situation.policy.wait_for_rest_s
+
+
+def order_pipeline(
+    situation: Situation, switch: str, segments: Mapping[str, LoadedSegment], cause: Cause
+) -> None:
+    pipeline = Pipeline(situation.state.next_serial(), tuple(segments[name] for name in sorted(segments)))
+    situation.transition(switch, cause)
+    situation.update_node(switch, pipeline=pipeline, ordered_s=situation.now_s)
+
+
+def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
+    state = situation.state
+    segments = wanted_when_empty(state).get(switch, {})
+    added = segments.keys() - situation.loaded(switch)
+    order_pipeline(situation, switch, segments, cause)
+    if not segments:
+        message = f"{switch} holds only retired segments, and is being emptied."
+        situation.record("reprogramming", message, switches=(switch,))
+    for deployment in map(state.deployments.__getitem__, sorted(wanting(state, switch))):
+        coming = state.next_release(deployment)
+        if coming and any(segment.id in added for segment in coming.chain.segments):
+            note_moments(situation, deployment.id, coming.version, loading_s=situation.now_s)
+            details = {"deployment": deployment.id, "version": coming.version, "switches": (switch,)}
+            situation.record("reprogramming", f"{switch} is empty, and is being reprogrammed.", **details)
+
+
+def _finish_loading(situation: Situation, switch: str) -> None:
+    if not situation.up(switch):
+        # It stays out of service, since its order may yet be carried out.
+        if switch in situation.state.under_maintenance():
+            _grant_while_away(situation, switch)
+        return
+    report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
+    if report.reprogramming or situation.state.node(switch).is_restarting:
+        return
+    if report.pipeline == ordered.number:
+        _end_loading(situation, switch)
+        situation.record("reprogrammed", f"{switch} is reprogrammed.", switches=(switch,))
+        # If it lacks yet another segment it must be claimed anew: buffered packets cannot wait for ever.
+        if are_flows_waiting(situation) and switch in situation.reprogramming():
+            situation.transition(switch, Cause.NEEDED)
+        elif switch in situation.reprogramming() and switch not in releases_by_host(situation.state.releases):
+            situation.transition(switch, Cause.RELEASED)  # The release that it is for may yet be stored.
+    elif report.rejected and report.rejected_revision >= ordered.number:
+        _end_loading(situation, switch)
+        situation.record("rejected", f"{switch} rejected its pipeline: {report.rejected}", switches=(switch,))
+        was_for_a_draft = ordered.segments and switch not in releases_by_host(situation.state.releases)
+        if was_for_a_draft and situation.admin_state(switch) is AdminState.DRAINING:
+            _start_loading(
+                situation, switch, Cause.EMPTY_FOR_LOADING
+            )  # A draft is untried, and may be at fault.
+        else:
+            mark_blocked(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
+
+
+def _grant_while_away(situation: Situation, switch: str) -> None:
+    """Grant a switch that fell silent while it was being loaded, or say what cannot do without it."""
+    setback = situation.memory.drains.get(switch) if situation.state.node(switch).blocked else None
+    if not situation.may_retry(setback, situation.facts(), after_s=situation.policy.retry_drain_s):
+        return
+    allow_drops = switch in situation.state.may_drop()
+    if reasons := reserve_detours(
+        situation, rehearsal.rehearse_drain(situation, [switch], allow_drops=allow_drops)
+    ):
+        mark_blocked(situation, switch, reasons)
+    else:
+        situation.update_node(switch, blocked=())
+        situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
+
+
+def _end_loading(situation: Situation, switch: str) -> None:
+    situation.transition(switch, Cause.LOADING_ENDED)
+    if switch in situation.state.under_maintenance():
+        # It was claimed only for a moment. To stay away, it must be claimed for that.
+        situation.transition(switch, Cause.RELEASED)
+
+
+def are_flows_waiting(situation: Situation) -> bool:
+    """Say whether packets are buffered until a switch that is being reprogrammed returns."""
+    laid = situation.state.generations.unusual
+    return any(g.waits and g.routing.stranded for g in laid) and bool(situation.reprogramming())
+
+
+def has_waited(situation: Situation, switch: str) -> bool:
+    """Say whether a failure to drain a switch would now be final."""
+    since_s = situation.memory.awaiting_rest.get(switch, situation.now_s)
+    is_overdue = not since_s <= situation.now_s < since_s + situation.policy.wait_for_rest_s
+    return is_overdue or rest.are_routes_at_rest(situation)
+
+
+def reserve_detours(situation: Situation, verdict: Refusal | rehearsal.Rehearsed) -> tuple[Reason, ...]:
+    """Store the detours and the schedule that the rehearsal of a drain has found, or return its reasons."""
+    if isinstance(verdict, Refusal):
+        return verdict.reasons
+    for serial, detour in verdict.detours.items():
+        situation.state.releases[serial] = situation.state.releases[serial].with_detour(detour)
+    verdict.schedule.put_into(situation.state)
+    return ()
+
+
+def mark_blocked(
+    situation: Situation, switch: str, reasons: tuple[Reason, ...], *, may_pass: bool = False
+) -> None:
+    """Note why a switch cannot be drained. If that `may_pass` with others' detours, it first awaits rest."""
+    node, memory = situation.state.node(switch), situation.memory
+    memory.drains[switch] = situation.setback(memory.drains.get(switch), situation.facts(), reasons)
+    is_awaited = switch in situation.state.under_maintenance() or lacks_a_segment(
+        situation, switch, wanted_segments(situation.state)
+    )
+    if may_pass and is_awaited and not node.blocked and not has_waited(situation, switch):
+        memory.awaiting_rest.setdefault(switch, situation.now_s)
+        return
+    memory.awaiting_rest.pop(switch, None)
+    situation.update_node(
+        switch, blocked=reasons, blocked_s=node.blocked_s if node.blocked else situation.now_s
+    )

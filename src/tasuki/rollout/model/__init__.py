@@ -1,0 +1,1 @@
+"""All that is stored, and the indexes and sums that follow from it alone."""

@@ -1,0 +1,123 @@
+"""What is stored of the nodes' counts and the programs' counters."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import msgspec
+
+from tasuki.rollout.model.indexed import IndexedTable, mapped
+
+Cells = Mapping[int, tuple[int, int]]
+Arrays = Mapping[str, Cells]
+
+
+@dataclass(frozen=True, slots=True)
+class Elsewhere:
+    """What the other nodes of a generation had reported before an endpoint's last report.
+
+    `exits` are the packets that left it there, and `received` those that the switches had from the endpoint.
+    """
+
+    exits: int = 0
+    received: int = 0
+
+
+class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The last counts heard from a node, kept because the node may die.
+
+    `deleted` are the deployments that no longer exist, and of which the node still reports counts.
+    `closed` are the generations that it has reported as closed, in this boot or an earlier one.
+    `counting` are the segments that may have counted more than `counters` says.
+    """
+
+    boot: str = ""
+    sequence: int = 0
+    pipeline: int = 0
+    counts: Mapping[str, Mapping[str, int]] = {}
+    balances: Mapping[int, int] = {}
+    counters: Mapping[str, Mapping[str, Cells]] = {}
+    admitted: Mapping[int, Mapping[str, int]] = {}
+    deleted: tuple[str, ...] = ()
+    elsewhere: Mapping[int, Elsewhere] = {}
+    closed: tuple[int, ...] = ()
+    left: tuple[int, ...] = ()
+    """The generations of which it gave its final counts as it left, to be restarted."""
+    counting: tuple[str, ...] = ()
+    is_loss_booked: bool = False
+    """Whether it is known to have died while it was counting, and that has been reported."""
+    strays: Mapping[int, int] = {}
+    """By VNI, what it keeps for unopened ports. They are lost if it restarts."""
+    former_users: Mapping[int, str] = {}
+    """As in its report."""
+    heard_s: float = 0.0
+    """When a report of it was last taken in. A node with no news sends none."""
+    silent_since_s: float | None = None
+    """When it was last known to be in reach, while it is not. A new leader could not tell that."""
+    queued_packet_ins: Mapping[str, int] = {}
+    queued_digests: Mapping[str, int] = {}
+    """What waits here for a controller, by each deployment that can queue any. A restart loses it."""
+    stand_ins: Mapping[int, int] = {}
+    """By each of its generations that a restore has ended, the empty generation that stands for it."""
+
+
+@mapped
+def _tallies_with_queues(tally: Tally) -> Tally | None:
+    return tally if tally.queued_packet_ins or tally.queued_digests else None
+
+
+class Tallies(IndexedTable[str, Tally]):
+    """By node."""
+
+    @cached_property
+    def queues(self) -> Mapping[str, Mapping[str, Tally]]:
+        """By deployment, the nodes on which packet-ins or digests wait for its controllers."""
+        found: dict[str, dict[str, Tally]] = {}
+        for node, tally in _tallies_with_queues(self).items():
+            for deployment, waiting in (tally.queued_packet_ins or tally.queued_digests).items():
+                if waiting:
+                    found.setdefault(deployment, {})[node] = tally
+        return found
+
+
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    """The counters that were last read from a switch, by segment. They are of the pipeline of its tally.
+
+    `overruled` has the cells that were set while it was silent, with what they were taken to hold.
+    """
+
+    counters: Mapping[str, Arrays] = field(default_factory=dict)
+    overruled: Mapping[str, Arrays] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class AwaitedCounts:
+    """A node in this `boot` has yet to give its final counts of this generation, and of earlier ones."""
+
+    boot: str
+    generation: int
+    is_source: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Unsettled:
+    """The nodes whose final counts a deployment lacks: see `settlement.py`."""
+
+    awaited: Mapping[str, AwaitedCounts] = field(default_factory=dict)
+    crashed: frozenset[str] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
+class Totals:
+    """A deployment's counts from boots, pipelines and generations that are gone."""
+
+    counts: Mapping[str, int] = field(default_factory=dict)
+    counters: Mapping[str, Cells] = field(default_factory=dict)
+    register_losses: int = 0
+    counter_losses: int = 0
+    count_gaps: int = 0
+    """How often its packet counts may have missed packets, of which nobody knows how many."""
+    unsettled: Unsettled | None = None
+    overestimate: int = 0
+    """By how much `switch_failure` exceeded what the other counts explain, when they were last settled."""

@@ -1,0 +1,308 @@
+"""What is stored of a deployment: its versions, their builds, and where those are placed."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+
+from tasuki.fabric import Reason
+from tasuki.forwarding import Register
+from tasuki.place import (
+    SINGLE_FAILURE,
+    Chain,
+    ChainSegment,
+    Copy,
+    Load,
+    Placed,
+    Placement,
+    Route,
+    Routing,
+    SidePaths,
+    single_failures,
+)
+from tasuki.rollout.model.run_states import RunState
+from tasuki.shards import Sharding
+from tasuki.split.result import COMPILER_VERSION
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """One acknowledged deployment. `document` is the digest of its request.
+
+    The times are those at which its phases ended (see `phases.py`). `detoured` are the other deployments
+    whose traffic had to leave a switch for it.
+
+    `file` is the document whose entries the next edit's are compared with: its own, unless a controller made
+    it. `set_aside` names a blob with the writes that it did not keep as writes, for an undo to bring back.
+    One that `lacks_its_entries` kept some that are stored nowhere, and cannot be restored.
+    If an earlier version's settings were added to the request, `as_submitted` names it without those.
+    """
+
+    deployment: str
+    number: int
+    document: str
+    author: str
+    metadata_bytes: int
+    acknowledged_s: float
+    live_s: float | None = None
+    arrived_s: float | None = None
+    read_s: float | None = None
+    split_s: float | None = None
+    loading_s: float | None = None
+    routed_s: float | None = None
+    flipped_s: float | None = None
+    detoured: frozenset[str] = frozenset()
+    message: str = ""
+    file: str = ""
+    set_aside: str = ""
+    discarded_rows: int = 0
+    lacks_its_entries: bool = False
+    as_submitted: str = ""
+    counter_epoch: int = 0
+    row_texts: tuple[str, ...] = ()
+    """The blobs that its documents name: see `entries/large_files.py`."""
+
+    @property
+    def submitted(self) -> str:
+        return self.as_submitted or self.document
+
+    @property
+    def blobs(self) -> set[str]:
+        return {self.document, self.submitted, self.file, self.set_aside, *self.row_texts} - {""}
+
+
+@dataclass(frozen=True, slots=True)
+class EntriesChange:
+    """What a new version does to the present entries. `file` and `set_aside` are as in a `Version`."""
+
+    file: str = ""
+    set_aside: str = ""
+    discarded_rows: int = 0
+    restored_rows: int = 0
+    row_texts: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """What a request with an idempotency key was answered, for whoever asks again.
+
+    `restores` is the number of the version that it asked for, if it did not bring its own document.
+    """
+
+    document: str
+    version: int
+    metadata_bytes: int
+    serial: int
+    restores: int | None = None
+    discarded_rows: int = 0
+    restored_rows: int = 0
+    warnings: tuple[Reason, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class CarriedOut:
+    """A request that made no version, kept by its idempotency key so that a repeat changes nothing.
+
+    `request` is its digest. `token_sha256` is that of the token that it gave a tenant, if it did.
+    """
+
+    author: str
+    request: str
+    serial: int
+    token_sha256: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class Build:
+    """A version compiled into segments. `source` is the hash of its program, and the rest name blobs.
+
+    `lineage` names the log of the writes that it meets (see `writes/log.py`). `unused_registers` are still
+    declared, though no table uses them any more. They take no room on a switch, and their cells are stored.
+    If any of them has presets, `unused_presets` names a bank with only those. `counter_epoch` names the
+    last clearing of the counters (see `forwarding/epochs.py`).
+    """
+
+    chain: Chain
+    source: str
+    split: str
+    programs: tuple[str, ...]
+    banks: tuple[str, ...]
+    catalog: str = ""
+    lineage: int = 0
+    compiler: int = COMPILER_VERSION
+    unused_registers: tuple[Register, ...] = ()
+    unused_presets: str = ""
+    packet_out_fields: tuple[tuple[str, int], ...] | None = None
+    """The names and widths in the header of a controller's packets, if it has a CPU port."""
+    counter_epoch: int = 0
+    counter_sizes: Mapping[str, int] = field(default_factory=dict)
+    """Of its counters that have an index."""
+    lost_cells: tuple[Reason, ...] = ()
+    """One warning for each array that has fewer cells or bits than before this version, or is gone."""
+    was_misread: bool = False
+    """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
+    sharding: Sharding = field(default_factory=Sharding)
+    has_row_state: bool = True
+    """Whether its document may have direct counters, direct meters or `key_changes`."""
+
+    @property
+    def registers(self) -> list[Register]:
+        """All whose cells it keeps, in use or not."""
+        used = [register for segment in self.chain.segments for register in segment.registers]
+        return [*used, *self.unused_registers]
+
+    def bank_with_presets_of(self, register: Register) -> str:
+        holding = zip(self.chain.segments, self.banks, strict=True)
+        return next((bank for segment, bank in holding if register in segment.registers), self.unused_presets)
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether it was split by a compiler that has been mended since."""
+        return self.compiler < COMPILER_VERSION
+
+
+@dataclass(frozen=True, eq=False)
+class Release:
+    """A build and its placement. A repair or a better split is a new release of the same version."""
+
+    serial: int
+    version: int
+    build: Build
+    placement: Placement
+    created_s: float
+    detour_load: Load = field(default_factory=dict)
+    detour_routes: tuple[Route, ...] = ()
+    """Its way round drained switches, which is reserved if no generation keeps that room for it."""
+
+    def with_detour(self, detour: Routing) -> "Release":
+        routes = tuple(route for route in detour.routes if route.share)
+        return replace(self, detour_load=detour.load, detour_routes=routes)
+
+    def routes_without(self, absent: frozenset[str]) -> tuple[Route, ...]:
+        """Return the paths to keep to while these switches are away."""
+        is_detoured = self.detour_routes and not absent.isdisjoint(self.carrying)
+        return self.detour_routes if is_detoured else self.placement.routes
+
+    def is_flawed_on(self, routing: Routing, inevitable: frozenset[str]) -> bool:
+        """Say whether routes have a kind of flaw that its primary paths do not.
+
+        The single failures with the `inevitable` labels do not count.
+        """
+        expected = {SINGLE_FAILURE, *(warning.code for warning in self.placement.warnings)}
+        if not single_failures(routing.warnings) <= single_failures(self.placement.warnings) | inevitable:
+            return True
+        return bool(routing.stranded) or any(warning.code not in expected for warning in routing.warnings)
+
+    @property
+    def warnings_on_acknowledgement(self) -> tuple[Reason, ...]:
+        """What its tenant must hear at once: the cells that it loses, and the failures that would stop it."""
+        return (*self.build.lost_cells, *(w for w in self.placement.warnings if w.code == SINGLE_FAILURE))
+
+    @property
+    def reserved_for_passes(self) -> Load | None:
+        """Return its reserved load if packets may need another pass. Only that records their way back."""
+        return self.placement.load if self.chain.passes > 1 else None
+
+    @property
+    def chain(self) -> Chain:
+        return self.build.chain
+
+    @property
+    def placed(self) -> Placed:
+        return self.chain, self.placement
+
+    def copies(self) -> Iterator[tuple[ChainSegment, Copy]]:
+        """Yield every copy, with the segment that it is a copy of."""
+        for segment, copies in zip(self.chain.segments, self.placement.copies, strict=True):
+            for copy in copies:
+                yield segment, copy
+
+    @cached_property
+    def vnis(self) -> frozenset[int]:
+        return frozenset(port.vni for port in self.chain.service.ports)
+
+    @cached_property
+    def switches(self) -> frozenset[str]:
+        """The switches that are to hold a copy."""
+        return frozenset(copy.switch for _, copy in self.copies())
+
+    @cached_property
+    def hosts(self) -> tuple[tuple[str, ...], ...]:
+        """The switches that are to hold each segment, preferred first."""
+        return tuple(tuple(copy.switch for copy in copies) for copies in self.placement.copies)
+
+    @cached_property
+    def copy_ids(self) -> frozenset[tuple[str, str]]:
+        """The switch and the segment's id of each copy."""
+        return frozenset((copy.switch, segment.id) for segment, copy in self.copies())
+
+    @cached_property
+    def carrying(self) -> frozenset[str]:
+        """The switches that its packets and register writes cross while nothing is away."""
+        paths = [route.path for route in self.placement.routes if route.share]
+        return frozenset[str]().union(*paths, *self.placement.load)
+
+
+@dataclass(frozen=True, slots=True, weakref_slot=True)
+class ExplicitRoutes:
+    """All the paths of a routing that load a link, so that it can be laid again with no search.
+
+    `shape` names the chain that it is for, and `hosts` are the copies that it uses. The switches
+    `without_bypasses` have route entries for no more than these paths.
+    """
+
+    shape: str
+    hosts: tuple[tuple[str, ...], ...]
+    routes: tuple[Route, ...]
+    side_paths: SidePaths
+    load: Load
+    without_bypasses: frozenset[str] = frozenset()
+
+
+Step = tuple[ExplicitRoutes, ...]
+"""Detours that fit together, for every release that may have to leave a switch so that it can be loaded."""
+
+
+@dataclass(frozen=True, slots=True)
+class Deployment:
+    """A tenant's program, and the releases of it that matter now. Those are given by their serials.
+
+    `serving` has the traffic and `target` is to get it. A deleted deployment has no target. While the
+    target is paused or stalled, the serving version may have to move, and `interim` is where it moves to.
+    That goes before the target.
+
+    A planned stop or a restore takes its routes away, and leaves `serving` as it is: see `run_states.py`.
+
+    `id` differs between two deployments that had the same name. `stuck` says why `stuck_release`, which
+    ought to move to other switches, could not.
+    """
+
+    id: str
+    name: str
+    tenant: str
+    version: int
+    target: int | None
+    serving: int | None = None
+    live_version: int | None = None
+    paused: bool = False
+    stuck: tuple[Reason, ...] = ()
+    stuck_release: int | None = None
+    interim: int | None = None
+    run_state: RunState = RunState.RUNNING
+    counter_epoch: int = 0
+    """That of the version that serves. The counts of earlier epochs are dropped."""
+    reachable_version: int | None = None
+    unreachable_ports: tuple[int, ...] = ()
+    """No packet that enters at any other port gets a version older than `reachable_version`."""
+
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether it has served, and is not yet back from a stop or a restore."""
+        return self.serving is not None and self.run_state is not RunState.RUNNING
+
+    @property
+    def lacks_routes(self) -> bool:
+        """Whether a stop or a restore has taken the routes of a release that is to serve again."""
+        return self.is_interrupted and self.target is not None and not self.run_state.has_routes
+
+    def is_stuck_on(self, release: Release | None) -> bool:
+        return bool(self.stuck and release and release.serial == self.stuck_release)

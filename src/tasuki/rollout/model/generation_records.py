@@ -1,0 +1,126 @@
+"""What is stored of each set of a deployment's routes."""
+
+import enum
+from collections.abc import Mapping, Sized
+from dataclasses import dataclass, field
+from functools import cached_property
+
+from tasuki.forwarding import Deliver, Run
+from tasuki.forwarding.terms import ReplicaSet
+from tasuki.place import (
+    Routing,
+)
+from tasuki.rollout.model.indexed import IndexedTable, inverted, mapped
+
+
+class Stage(enum.Enum):
+    PENDING = "pending"
+    COMMITTED = "committed"
+    CLOSED = "closed"
+
+
+@dataclass(frozen=True, slots=True)
+class Wait:
+    """A next-hop group with no hops that buffers its packets, and what is to happen to them next."""
+
+    node: str
+    entry: int
+    group: int
+    goal: Run | Deliver
+
+
+@dataclass(frozen=True, eq=False)
+class Generation:
+    """One release on one set of routes. With no release it has no routes, and ends a deployment's traffic.
+
+    After a stop or a restore, the `load` of such an empty generation keeps room on links for the start.
+
+    `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
+    links in `missing` is back. `lost` is the packets that it is known so far to have lost to failures, and
+    `doubtful` the registers that may have lost writes. At most `unseen` packets entered it unreported.
+    `waits` are the next-hop groups that lack a route only while a switch is being reprogrammed, and
+    `silent_waits` those that would have one if silent switches woke. `invited` are the endpoints that were
+    silent. They have their entries all the same, and get them from their switches when they answer.
+    `unheard` are the nodes that were out of reach when it was closed, and may still have packets of it.
+    """
+
+    number: int
+    deployment: str
+    release: int | None
+    routing: Routing
+    first_tags: Mapping[str, int]
+    hosts: tuple[tuple[str, ...], ...]
+    missing: frozenset[str]
+    created_s: float
+    stage: Stage = Stage.PENDING
+    lost: int = 0
+    doubtful: frozenset[str] = frozenset()
+    unseen: int = 0
+    waits: tuple[Wait, ...] = ()
+    silent_waits: tuple[Wait, ...] = ()
+    invited: frozenset[str] = frozenset()
+    unheard: frozenset[str] = frozenset()
+    restarted: frozenset[str] = frozenset()
+    """Its racks and copiers that have restarted since it was committed."""
+    has_leave_to_drop: bool = False
+    """It strands flows, and has done so since a drain allowed that."""
+    borrows_from: frozenset[int] = frozenset()
+    """It is a detour through room that these releases have reserved, and do not use before their flip."""
+    keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
+    """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
+    fenced: frozenset[str] = frozenset()
+    """The switches that the operator has given up. One that returns is to drop these routes."""
+    awaits_machine_code: bool = False
+    """It has more demand than bytecode can be trusted to carry, and is no repair."""
+    loading: frozenset[str] = frozenset()
+    """Those of its switches that were being reprogrammed when it was laid. See `early_routes.py`."""
+    unswept: frozenset[str] = frozenset()
+    """Those of its nodes that no sweep has reached for long. They drop their stale packets as it wakes."""
+
+    @property
+    def is_usual(self) -> bool:
+        """Whether it is committed, with a path for every flow, and holds nothing beyond its own routes."""
+        lacks_paths = self.routing.stranded or self.waits or self.silent_waits
+        holds_more = self.keepers or self.borrows_from or self.routing.cells_only
+        return self.stage is Stage.COMMITTED and not (lacks_paths or holds_more)
+
+
+@inverted
+def _generations_by_deployment(generation: Generation) -> Mapping[str, Generation]:
+    return {generation.deployment: generation}
+
+
+@mapped
+def _oldest_first(by_number: Mapping[int, Generation]) -> list[Generation]:
+    return [by_number[number] for number in sorted(by_number)]
+
+
+@inverted
+def _entries_by_node(generation: Generation) -> Mapping[str, Sized]:
+    return generation.routing.entries
+
+
+@mapped
+def _unusual_generations(generation: Generation) -> Generation | None:
+    return None if generation.is_usual else generation
+
+
+class Generations(IndexedTable[int, Generation]):
+    @cached_property
+    def by_deployment(self) -> IndexedTable[str, list[Generation]]:
+        return _oldest_first(_generations_by_deployment(self))
+
+    @cached_property
+    def unusual(self) -> list[Generation]:
+        """Those that are not `is_usual`, oldest first."""
+        return [self[number] for number in sorted(_unusual_generations(self))]
+
+    @cached_property
+    def entries_by_node(self) -> Mapping[str, Mapping[int, Sized]]:
+        """Each node's route entries, by the number of their generation."""
+        return _entries_by_node(self)
+
+    def on(self, *nodes: str) -> list[Generation]:
+        """List those with route entries on any of these nodes, oldest first."""
+        numbers = set[int]().union(*(self.entries_by_node.get(node, ()) for node in nodes))
+        return [self[number] for number in sorted(numbers)]

@@ -1,0 +1,385 @@
+"""Everything that the control plane stores. A new leader needs this and the nodes' reports, no more."""
+
+from collections.abc import Mapping, Set
+from dataclasses import dataclass, field, fields, replace
+from functools import cached_property
+
+from tasuki.errors import NotFoundError
+from tasuki.fabric import Reason
+from tasuki.forwarding import Page, Pipeline
+from tasuki.rollout.model.count_records import Checkpoint, Tallies, Totals
+from tasuki.rollout.model.deployment_records import (
+    CarriedOut,
+    Deployment,
+    ExplicitRoutes,
+    Receipt,
+    Release,
+    Step,
+    Version,
+)
+from tasuki.rollout.model.generation_records import Generation, Generations, Stage
+from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.records import Machine, Topology
+from tasuki.rollout.model.retention import name_prefix, to_forget
+
+KEPT_EVENTS = 4096
+
+
+@dataclass(frozen=True)
+class Node:
+    """A switch or an endpoint, in one boot. `pipeline` is the last one that it was ordered to load.
+
+    `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
+    under maintenance for the time being, although a request names it, and those are the reasons.
+    `sweeps` has the number of the last sweep of each deployment that has packets buffered there. Its machine
+    has been told to end `ended_boot`.
+    """
+
+    boot: str = ""
+    admin_state: AdminState = AdminState.IN_SERVICE
+    pipeline: Pipeline = field(default_factory=Pipeline)
+    blocked: tuple[Reason, ...] = ()
+    blocked_s: float = 0.0
+    recalled: tuple[Reason, ...] = ()
+    sweeps: Mapping[str, int] = field(default_factory=dict)
+    ended_boot: str | None = None
+    probes: frozenset[str] = frozenset()
+    """The neighbours that it is to probe: see `links.py`."""
+    ordered_s: float = 0.0
+    """When it was ordered to load its `pipeline`."""
+
+    @property
+    def is_restarting(self) -> bool:
+        return self.ended_boot == self.boot
+
+    @property
+    def is_usual(self) -> bool:
+        is_marked = self.blocked or self.recalled or self.probes or self.is_restarting
+        return self.admin_state is AdminState.IN_SERVICE and not is_marked
+
+    @cached_property
+    def segments(self) -> frozenset[str]:
+        """The ids of those in its pipeline."""
+        return frozenset(segment.id for segment in self.pipeline.segments)
+
+
+@dataclass(frozen=True, slots=True, weakref_slot=True)
+class Maintenance:
+    switches: tuple[str, ...]
+    allow_drops: bool
+    created_s: float
+    links: tuple[tuple[str, str], ...] = ()
+    claimed_before: tuple[str, ...] = ()
+    """Those of its switches that had been claimed with no leave to drop when it was given that leave."""
+    said_off: tuple[str, ...] = ()
+    said_off_s: float = 0.0
+    """If it allows drops: its switches that were down when it was made, and have not answered since."""
+    given_up: tuple[str, ...] = ()
+    """Those of them for which nothing waits any more. See `giving_up.py`."""
+
+
+@dataclass(frozen=True, slots=True)
+class PlannedStop:
+    """The operator's wish that the cluster carry no traffic. `boots` are the nodes' when that was asked."""
+
+    asked_s: float
+    boots: Mapping[str, str]
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    """A line of the timeline. With an `author` it is also a line of the audit trail."""
+
+    at_s: float
+    kind: str
+    message: str
+    deployment: str | None = None
+    version: int | None = None
+    switches: tuple[str, ...] = ()
+    author: str | None = None
+
+    @property
+    def owner(self) -> tuple[str | None, str]:
+        """Whose share of the stored events it takes: its author's, or else its deployment's tenant's."""
+        return self.author, "" if self.author else name_prefix(self.deployment or "")
+
+
+@dataclass(frozen=True, slots=True)
+class Tenant:
+    """Who may do what. Only the hash of the token is kept.
+
+    Without `senders`, whoever reaches an endpoint may send. Without `receivers`, the cluster's list holds.
+    """
+
+    token_sha256: str
+    endpoints: frozenset[str] | None
+    vni_ranges: tuple[tuple[int, int], ...]
+    most_deployments: int
+    created_s: float
+    senders: tuple[str, ...] | None = None
+    receivers: tuple[str, ...] | None = None
+    most_port_pairs: int = 2048
+    link_share: float = 0.25
+    room_share: float = 0.4
+
+
+@mapped
+def _unusual_nodes(node: Node) -> Node | None:
+    return None if node.is_usual else node
+
+
+@mapped
+def _nodes_with_segments(node: Node) -> bool | None:
+    return bool(node.pipeline.segments) or None
+
+
+class Nodes(IndexedTable[str, Node]):
+    @cached_property
+    def _unusual(self) -> Mapping[str, Node]:
+        return dict(sorted(_unusual_nodes(self).items()))
+
+    @cached_property
+    def out_of_service(self) -> Mapping[str, Node]:
+        unusual = self._unusual.items()
+        return {name: node for name, node in unusual if node.admin_state is not AdminState.IN_SERVICE}
+
+    @cached_property
+    def with_segments(self) -> Set[str]:
+        return _nodes_with_segments(self).keys()
+
+    @cached_property
+    def blocked(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self._unusual.items() if node.blocked}
+
+    @cached_property
+    def probing(self) -> frozenset[str]:
+        return frozenset(name for name, node in self._unusual.items() if node.probes)
+
+    @cached_property
+    def restarting(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self._unusual.items() if node.is_restarting}
+
+    @cached_property
+    def recalled(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self._unusual.items() if node.recalled}
+
+
+@inverted
+def _deployments_by_name(deployment: Deployment) -> Mapping[str, Deployment]:
+    return {deployment.name: deployment}
+
+
+@inverted
+def _versions_by_deployment(version: Version) -> Mapping[str, Version]:
+    return {version.deployment: version}
+
+
+class Versions(IndexedTable[str, Version]):
+    """By `version_key`."""
+
+    def of(self, deployment: str) -> Mapping[str, Version]:
+        return _versions_by_deployment(self).get(deployment, {})
+
+
+@dataclass
+class State:
+    """Tables of immutable records. A published state never changes: a decision edits a `draft`.
+
+    `serial` is the last number given to anything, and the revision of every node's config.
+    `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
+    `saved_cells` has the registers that were saved by a planned stop, or for want of a standby.
+    `strings` has, by deployment, the numbers of its controllers' strings: see `p4runtime/strings.py`.
+    `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
+    """
+
+    serial: int = 0
+    deployments: IndexedTable[str, Deployment] = field(default_factory=IndexedTable)
+    versions: Versions = field(default_factory=Versions)
+    receipts: IndexedTable[str, Receipt] = field(default_factory=IndexedTable)
+    carried_out: IndexedTable[str, CarriedOut] = field(default_factory=IndexedTable)
+    releases: IndexedTable[int, Release] = field(default_factory=IndexedTable)
+    generations: Generations = field(default_factory=Generations)
+    nodes: Nodes = field(default_factory=Nodes)
+    hold_downs: dict[str, float] = field(default_factory=dict)
+    maintenance: dict[str, Maintenance] = field(default_factory=dict)
+    tenants: dict[str, Tenant] = field(default_factory=dict)
+    tallies: Tallies = field(default_factory=Tallies)
+    checkpoints: dict[str, Checkpoint] = field(default_factory=dict)
+    totals: dict[str, Totals] = field(default_factory=dict)
+    events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
+    saved_cells: dict[str, tuple[Page, ...]] = field(default_factory=dict)
+    strings: dict[str, Mapping[str, Mapping[bytes, int]]] = field(default_factory=dict)
+    steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)
+    resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
+    topologies: dict[str, Topology] = field(default_factory=dict)
+    machines: dict[str, Machine] = field(default_factory=dict)
+    stops: dict[str, PlannedStop] = field(default_factory=dict)
+
+    @property
+    def topology(self) -> Topology | None:
+        """The only record of its table. There is none until the fabric first changes."""
+        return self.topologies.get("fabric")
+
+    def set_topology(self, topology: Topology) -> None:
+        self.topologies["fabric"] = topology
+
+    @property
+    def stop(self) -> PlannedStop | None:
+        """The only record of its table, from a stop until the start."""
+        return self.stops.get("cluster")
+
+    def set_stop(self, stop: PlannedStop) -> None:
+        self.stops["cluster"] = stop
+
+    def draft(self) -> "State":
+        return replace(self, **{name: getattr(self, name).copy() for name in TABLES})
+
+    def outline(self) -> "State":
+        """Leave out the history and the counts, on which no placement or rehearsal depends."""
+        return State(self.serial, **{name: getattr(self, name) for name in OUTLINED_TABLES})
+
+    def changed_tables(self, other: "State") -> set[str]:
+        return {table for table in TABLES if differ(getattr(self, table), getattr(other, table))}
+
+    def next_serial(self) -> int:
+        self.serial += 1
+        return self.serial
+
+    def record(self, event: Event) -> None:
+        self.events[self.next_serial()] = event
+        if len(self.events) > KEPT_EVENTS:
+            for serial in to_forget((serial, kept.owner) for serial, kept in self.events.items()):
+                del self.events[serial]
+
+    def node(self, name: str) -> Node:
+        return self.nodes.get(name, _NEVER_SEEN)
+
+    def named(self, name: str) -> Deployment | None:
+        """Find the deployment that has this name now. Deleted ones keep theirs until they have gone."""
+        namesakes = _deployments_by_name(self.deployments).get(name, {}).values()
+        return next((each for each in namesakes if each.target is not None), None)
+
+    def release(self, serial: int | None) -> Release | None:
+        return None if serial is None else self.releases[serial]
+
+    def target(self, deployment: Deployment) -> Release:
+        """Return the latest release of a deployment that is not deleted."""
+        if deployment.target is None:
+            raise NotFoundError(f"{deployment.name} is deleted.")
+        return self.releases[deployment.target]
+
+    def is_held(self, deployment: Deployment) -> bool:
+        """Say whether a pause holds the target back, or a move of the version that serves goes first.
+
+        A pause holds back no such move.
+        """
+        if deployment.interim not in (None, deployment.serving):
+            return True
+        if not deployment.paused:
+            return False
+        serving = self.release(deployment.serving)
+        return serving is None or serving.version != self.target(deployment).version
+
+    def next_release(self, deployment: Deployment) -> Release | None:
+        """Return the release that is to serve next, or to go on serving."""
+        held = self.is_held(deployment)
+        return self.release((deployment.interim or deployment.serving) if held else deployment.target)
+
+    def awaits_flip(self, deployment: Deployment) -> bool:
+        """Say whether an acknowledged version is waiting to get the traffic, and is not held back."""
+        coming, serving = self.next_release(deployment), self.release(deployment.serving)
+        return coming is not None and (serving is None or serving.version != coming.version)
+
+    def releases_of(self, deployment: Deployment) -> list[Release]:
+        """List the releases that hold room: the one that serves first, and the target last."""
+        serials = dict.fromkeys((deployment.serving, deployment.interim, deployment.target))
+        return [self.releases[serial] for serial in serials if serial is not None]
+
+    def generations_of(self, deployment: str) -> list[Generation]:
+        """List a deployment's generations, oldest first."""
+        return list(self.generations.by_deployment.get(deployment, ()))
+
+    def newest_generations(self) -> dict[str, Generation]:
+        """Return each deployment's pending generation, or else its current one."""
+        return {generation.deployment: generation for generation in self.generations.values()}
+
+    def newest(self, deployment: str) -> Generation | None:
+        generations = self.generations.by_deployment.get(deployment)
+        return generations[-1] if generations else None
+
+    def current(self, deployment: str) -> Generation | None:
+        """Return the generation that was committed last, and that packets which enter now get."""
+        for generation in reversed(self.generations.by_deployment.get(deployment, ())):
+            if generation.stage is not Stage.PENDING:
+                return generation
+        return None
+
+    def last_routed(self, deployment: str) -> Generation | None:
+        """Return the last committed generation that has routes. It is the current one, except in a stop."""
+        for generation in reversed(self.generations.by_deployment.get(deployment, ())):
+            if generation.stage is not Stage.PENDING and generation.release is not None:
+                return generation
+        return None
+
+    def pending(self, deployment: str) -> Generation | None:
+        """Return the generation that is being installed. A deployment has one at most."""
+        for generation in self.generations.by_deployment.get(deployment, ()):
+            if generation.stage is Stage.PENDING:
+                return generation
+        return None
+
+    def requested(self) -> frozenset[str]:
+        """Return the switches that any request for maintenance names."""
+        return _named_by(*self.maintenance.values())
+
+    def under_maintenance(self) -> frozenset[str]:
+        """Return the switches that are to be drained, or to stay so."""
+        requested, recalled = self.requested(), self.nodes.recalled
+        return requested.difference(recalled) if recalled else requested
+
+    def may_drop(self) -> frozenset[str]:
+        """Return the switches that the operator wants drained even if that cuts flows off."""
+        switches: set[str] = set()
+        for request in self.maintenance.values():
+            if request.allow_drops:
+                switches.update(request.switches)
+        return frozenset(switches)
+
+    def given_up(self) -> frozenset[str]:
+        """Return the switches that are off by the operator's word."""
+        return frozenset[str]().union(*(request.given_up for request in self.maintenance.values()))
+
+
+TABLES = tuple(f.name for f in fields(State) if f.name != "serial")
+OUTLINED_TABLES = (
+    "deployments",
+    "releases",
+    "generations",
+    "nodes",
+    "hold_downs",
+    "maintenance",
+    "tenants",
+    "steps",
+    "resting",
+    "topologies",
+    "stops",
+)
+_NEVER_SEEN = Node()
+
+
+@cached_while_alive
+def _named_by(*requests: Maintenance) -> frozenset[str]:
+    return frozenset(switch for request in requests for switch in request.switches)
+
+
+def link_name(a: str, b: str) -> str:
+    return "\t".join(sorted((a, b)))
+
+
+def link_ends(name: str) -> frozenset[str]:
+    return frozenset(name.split("\t"))
+
+
+def version_key(deployment: str, number: int) -> str:
+    return f"{deployment}/{number}"

@@ -1,0 +1,1 @@
+"""Stops, restores, dry runs, and what a status shows."""

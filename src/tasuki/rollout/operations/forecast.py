@@ -1,0 +1,204 @@
+"""What an edit or a maintenance would do, worked out on a draft that is then thrown away."""
+
+import heapq
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, replace
+from functools import partial
+from statistics import median_low
+
+from tasuki.fabric import Reason, Refusal
+from tasuki.place import Chain, Placement, lacks_room
+from tasuki.rollout.admitting.admission import Admission
+from tasuki.rollout.admitting.making_room import RoomPlan
+from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.admitting.submissions import subject_of
+from tasuki.rollout.background.wanted_moves import wanted_moves
+from tasuki.rollout.draining.claims import claim
+from tasuki.rollout.draining.necessities import needs_by_switch
+from tasuki.rollout.model.deployment_records import Build, Deployment, Release
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing import early_routes, rest
+from tasuki.rollout.routing.phases import phases_of
+from tasuki.rollout.view.jobs import Compiled, Procedure
+from tasuki.rollout.view.memory import Memory
+from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes import intent, tenancy
+
+_USUAL_GENERATION_S = 0.15
+"""How long it takes to install a generation and flip to it, until some edit has been timed."""
+_VERSIONS_TO_LEARN_FROM = 5
+_FEWEST_OWN_VERSIONS = 2
+
+Reasons = dict[str, tuple[Reason, ...]]
+
+
+@dataclass(frozen=True, slots=True)
+class RolloutForecast:
+    switches: tuple[str, ...]
+    detoured: tuple[Deployment, ...]
+    waves: int
+    expected_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class DrainForecast:
+    """`drained` and `blocked` are of switches. The rest are of deployments, by name."""
+
+    drained: tuple[str, ...]
+    blocked: Reasons
+    moved: tuple[str, ...]
+    detoured: tuple[str, ...]
+    stuck: Reasons
+    stranded: Reasons
+
+
+def forecast_rollout(situation: Situation, chain: Chain, placement: Placement) -> RolloutForecast:
+    """Say which switches an edit would drain, and how long it would take to go live."""
+    lacking, early = set(), set()
+    for segment, copies in zip(chain.segments, placement.copies, strict=True):
+        for copy in copies:
+            if segment.id not in situation.loaded(copy.switch):
+                lacking.add(copy.switch)
+                if not copy.late:  # Late copies are loaded after the flip, and cost no time before it.
+                    early.add(copy.switch)
+    waves = list(_waves(situation, sorted(early)))
+    expected_s = generation_s = _generation_s(situation.state, chain.name)
+    for wave in waves:
+        expected_s += max(_time_to_load_s(situation, switch, generation_s) for switch in wave)
+    return RolloutForecast(tuple(sorted(lacking)), _crossing(situation, lacking), len(waves), expected_s)
+
+
+def _generation_s(state: State, name: str) -> float:
+    """Return how long the latest edits took to install and flip: the deployment's own, or else anyone's.
+
+    That depends on its rows and registers, and on the machines. First versions often come in crowds, and
+    say little about either.
+    """
+    known = state.named(name)
+    timed = [
+        each for each in state.versions.values() if each.number > 1 and each.arrived_s and each.flipped_s
+    ]
+    own = [version for version in timed if known and version.deployment == known.id]
+    timed = own if len(own) >= _FEWEST_OWN_VERSIONS else timed
+    latest = heapq.nlargest(_VERSIONS_TO_LEARN_FROM, timed, key=lambda version: version.acknowledged_s)
+    taken_s = [phases["install"] + phases["flip"] for phases in map(phases_of, latest) if "flip" in phases]
+    return median_low(taken_s) if taken_s else _USUAL_GENERATION_S
+
+
+def _time_to_load_s(situation: Situation, switch: str, generation_s: float) -> float:
+    """Any outage under way must end first, and routes that cross the switch must be replaced."""
+    waiting_s = generation_s if situation.state.generations.on(switch) else 0.0
+    if situation.admin_state(switch) is AdminState.REPROGRAMMING:
+        waiting_s = max(0.0, early_routes.due_s(situation, switch) - situation.now_s)
+    return waiting_s + situation.fabric.switches[switch].model.reprogram_ms / 1000
+
+
+def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:
+    """Group switches so that no wave takes all copies of a segment, or all switches of an endpoint in use."""
+    needs = needs_by_switch(situation, waiting)
+    while waiting:
+        wave = {waiting[0]}
+        for switch in waiting:
+            if not any(need.one_of - wave == {switch} for need in needs.get(switch, ())):
+                wave.add(switch)
+        yield wave
+        waiting = [switch for switch in waiting if switch not in wave]
+
+
+def _crossing(situation: Situation, names: Collection[str]) -> tuple[Deployment, ...]:
+    """Return the deployments whose packets cross any of these switches now."""
+    crossing = []
+    for deployment in situation.state.deployments.values():
+        current = situation.state.current(deployment.id)
+        if current and not current.routing.carrying.isdisjoint(names):
+            crossing.append(deployment)
+    return tuple(crossing)
+
+
+def forecast_drain(
+    present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool
+) -> Procedure[DrainForecast]:
+    """Move the copies and claim the switches, with the real placer, rehearsal and planner."""
+    draft, moved, stuck = yield from suppose_vacated(present, name, names, allow_drops=allow_drops)
+    state = (yield from claim(draft)).state
+    drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)
+    stranded = {}
+    for deployment in state.deployments.values():
+        if (pending := state.pending(deployment.id)) and pending.routing.stranded:
+            stranded[deployment.name] = pending.routing.stranded
+    return DrainForecast(
+        drained=drained,
+        blocked={switch: state.node(switch).blocked for switch in names if switch not in drained},
+        moved=tuple(sorted(moved)),
+        detoured=tuple(sorted(deployment.name for deployment in _crossing(present, drained))),
+        stuck=stuck,
+        stranded=stranded,
+    )
+
+
+def suppose_vacated(
+    present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool = False
+) -> Procedure[tuple[Situation, set[str], Reasons]]:
+    """Return a draft in which copies have left these switches, those who moved, and those who could not."""
+    asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
+    draft = replace(present, state=asked, memory=Memory(), policy=replace(present.policy, wait_for_rest_s=0))
+    moved, stuck = set[str](), {}
+    for key, move in wanted_moves(draft).items():
+        deployment = draft.state.deployments[key]
+        if deployment.name in moved:
+            continue  # It has made room for another.
+        outcome = yield from _suppose_move(draft, deployment, move)
+        if isinstance(outcome, Refusal):
+            stuck[deployment.name] = outcome.reasons
+            draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
+        else:
+            moved.update(outcome)
+    return draft, moved, stuck
+
+
+def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Procedure[list[str] | Refusal]:
+    """Try what `Upkeep` would, and edit the draft as if that had ended. Name the deployments that moved."""
+    admission, old = Admission(lambda: draft, 1), move.old
+
+    def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
+        return intent.rearrange(situation, old, build, placement, "")
+
+    def fit(compiled: Compiled) -> Procedure[State | Refusal]:
+        deciding = partial(decide, compiled.build)
+        return admission.placer.place(
+            deployment.id, compiled.build.chain, deciding, move=move, dry=True, may_wait=False
+        )
+
+    outcome = yield from fit(whole := Compiled(old.build, {}))
+    if isinstance(outcome, Refusal) and not move.successor:
+        outcome = yield from admission.fitter.fit_in_pieces(
+            subject_of(draft.state, deployment, old), whole, fit, outcome
+        )
+    if isinstance(outcome, Refusal) and not move.successor:
+        subject = subject_of(draft.state, deployment, old)
+        plan = (
+            (yield from admission.fitter.room_maker(subject, decide).plan(old.build))
+            if lacks_room(outcome)
+            else None
+        )
+        if plan:
+            return _suppose_room_made(draft, deployment, old, plan)
+        outcome = yield from admission.fitter.first_split_that_fits(subject, fit)
+    if isinstance(outcome, Refusal):
+        return outcome
+    rest.suppose_moved(draft, deployment, old, outcome.releases[max(outcome.releases)])
+    return [deployment.name]
+
+
+def _suppose_room_made(draft: Situation, deployment: Deployment, old: Release, plan: RoomPlan) -> list[str]:
+    moved = []
+    for move in plan.moves:
+        other = draft.state.deployments[move.deployment]
+        release = draft.state.target(other)
+        placed = replace(release, build=move.compiled.build, placement=move.placement)
+        rest.suppose_moved(draft, other, release, placed)
+        moved.append(other.name)
+    latest = draft.state.deployments[deployment.id]
+    rest.suppose_moved(draft, latest, draft.state.target(latest), replace(old, placement=plan.placement))
+    return [*moved, deployment.name]

@@ -1,0 +1,313 @@
+"""Fits a state from a backup to the fabric that it is restored onto, or says why it does not fit.
+
+A backup says what was acknowledged. What it says of the nodes and the fabric is out of date, so that part
+is dropped, and every deployment is loaded afresh.
+
+Packet counts go on from those of the store that is replaced. A closed, empty generation stands for the routes
+that ran, until each of their racks has given its final counts. What had entered those routes and not come out
+is counted as lost. Where that takes a count which nobody has, the gap is reported as unknown.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+
+from msgspec import structs
+
+from tasuki.fabric import Fabric, Reason
+from tasuki.p4 import is_added
+from tasuki.place import Network, gate
+from tasuki.rollout.counts import accounts, counters
+from tasuki.rollout.hardware.changes import forget_lost_detours
+from tasuki.rollout.model.count_records import Tally, Totals
+from tasuki.rollout.model.deployment_records import Deployment, Release
+from tasuki.rollout.model.generation_records import Generation, Generations, Stage
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.records import RETIREMENT
+from tasuki.rollout.model.run_states import RunCause, RunState
+from tasuki.rollout.model.state import Event, Node, Nodes, State
+from tasuki.rollout.model.totals import add_to_totals, is_kept
+from tasuki.rollout.routing.generations import empty_generation, empty_successor
+from tasuki.rollout.view.misfits import conflicts_of_edit
+from tasuki.rollout.view.observed import Observed
+from tasuki.rollout.view.occupancies import occupancy
+from tasuki.rollout.view.situation import Situation, in_words
+
+
+def restored(
+    saved: State,
+    fabric: Fabric,
+    *,
+    after_serial: int,
+    now_s: float,
+    latest: State | None = None,
+    is_its_past: bool = True,
+) -> State:
+    """Return the state to start from. No running node has seen a serial above `after_serial`.
+
+    `latest` is the state that it replaces, if that is the same store's. That knows what became of the
+    backup's cells only if the backup `is_its_past`: it may be an old copy, or come from an earlier backup.
+    """
+    state = saved.draft()
+    state.serial = max(state.serial, after_serial)
+    for generation in state.generations.values():
+        if generation.lost:
+            add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
+    situation = Situation(Network(fabric), state, Observed(), now_s)
+    if latest:
+        _keep_losses(state, latest, now_s)
+    if latest and latest.serial < saved.serial:
+        latest = None  # It is an old copy. Serials never fall, even in a restore.
+    _book_unsaved_registers(situation, latest if is_its_past else None)
+    for deployment in saved.deployments.values():
+        _take_back(situation, deployment, latest)
+    forget_lost_detours(state, fabric)
+    state.nodes, state.hold_downs, state.stops = Nodes(), {}, {}
+    for node in saved.tallies.keys() - fabric.neighbours.keys():
+        accounts.retire_node(state, node, now_s)
+    if latest:
+        _keep_packet_counts(state, latest, now_s)
+        _raise_packet_counts(state, saved)
+    for name, counts in accounts.packet_counts(state).items():
+        is_from_the_backup = name in state.deployments and not (latest and name in latest.deployments)
+        if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
+            add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
+    _fit_maintenance(state, saved, fabric)
+    for name, tenant in saved.tenants.items():
+        if tenant.endpoints:
+            state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
+    state.topologies, state.machines = {}, {}
+    state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
+    return state
+
+
+def _take_back(situation: Situation, deployment: Deployment, latest: State | None) -> None:
+    """Have a deployment start again. `latest` is the state that is replaced, if that is the same store's."""
+    state, saved_current = situation.state, situation.state.current(deployment.id)
+    for generation in state.generations_of(deployment.id):
+        del state.generations[generation.number]
+    replaced = latest.deployments.get(deployment.id) if latest else None
+    if latest is None or replaced is None:
+        accounts.report_count_gap(situation, deployment.id, "No store has what was counted after the backup.")
+        add_to_totals(state, deployment.id, counter_losses=1)
+    elif replaced.run_state is not RunState.STOPPED and (racks := _racks(situation, latest, replaced)):
+        ended = replace(empty_generation(situation, deployment.id), stage=Stage.CLOSED, unheard=racks)
+        state.generations[ended.number] = ended
+    if saved_current:
+        empty = empty_successor(situation, saved_current)
+        state.generations[empty.number] = empty
+    situation.change_run_state(deployment, RunCause.RESTORE)
+    situation.update_deployment(deployment, stuck=())
+
+
+def _racks(situation: Situation, state: State, deployment: Deployment) -> frozenset[str]:
+    """Return the racks at which a deployment's packets may enter or leave."""
+    racks = {node for each in state.generations_of(deployment.id) for node in each.routing.entries}
+    racks.update(*(each.unheard for each in state.generations_of(deployment.id)))
+    return frozenset(racks & situation.fabric.endpoints.keys())
+
+
+def count_lost_packets(situation: Situation, deployment: Deployment, *, before: State) -> None:
+    """Count what was inside the routes that a restore has ended, as their racks give their final counts.
+
+    `before` is the state that had not yet taken in this step's reports.
+    """
+    for ended in situation.state.generations_of(deployment.id):
+        if ended.release is not None or not ended.unheard:
+            continue
+        gone = {rack for rack in ended.unheard if _has_lost_its_counts(situation, rack, before)}
+        final = {rack for rack in ended.unheard if _has_dropped_routes_before(situation, rack, ended)}
+        if not (gone or final):
+            continue
+        ended = situation.update_generation(ended, unheard=ended.unheard - gone - final)
+        if gone:
+            _book_unreported_entries(situation.state, ended, gone)
+            why = f"The last counts of {in_words(gone)} were lost in a restore."
+            accounts.report_count_gap(situation, deployment.id, why)
+        if not any(map(situation.up, ended.unheard)):
+            _book_unexplained_packets(situation, deployment.id)
+
+
+def _has_lost_its_counts(situation: Situation, rack: str, before: State) -> bool:
+    if rack in situation.observed.dead or rack not in situation.fabric.endpoints:
+        return True
+    return rack in before.tallies and before.tallies[rack].boot != situation.state.tallies[rack].boot
+
+
+def _has_dropped_routes_before(situation: Situation, rack: str, ended: Generation) -> bool:
+    return situation.up(rack) and all(n > ended.number for n in situation.observed.reports[rack].generations)
+
+
+def _book_unreported_entries(state: State, ended: Generation, racks: Iterable[str]) -> None:
+    """Count as entered what switches got from these racks, beyond what the racks lived to report."""
+    for rack in racks:
+        stand_ins = state.tallies.get(rack, Tally()).stand_ins
+        for number in (number for number, stand_in in stand_ins.items() if stand_in == ended.number):
+            by_node = {
+                node: each.admitted.get(number, {}).get(rack, 0) for node, each in state.tallies.items()
+            }
+            reported = by_node.pop(rack)
+            add_to_totals(
+                state, ended.deployment, counts={"entered": max(0, sum(by_node.values()) - reported)}
+            )
+
+
+def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
+    """Count as lost what has entered and not come out, unless later routes have it in their books."""
+    state = situation.state
+    if (lost := accounts.unexplained_packets(state, deployment)) > 0:
+        add_to_totals(state, deployment, counts={"switch_failure": lost})
+        message = f"Up to {lost} packets were lost in the restore."
+        situation.record("packets_lost", message, deployment=deployment)
+
+
+def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
+    for name, request in saved.maintenance.items():
+        switches = tuple(switch for switch in request.switches if switch in fabric.switches)
+        links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
+        state.maintenance[name] = replace(request, switches=switches, links=links)
+    state.maintenance.pop(RETIREMENT, None)
+    for switch in state.requested():
+        if saved.node(switch).admin_state is AdminState.DRAINED:  # Its operator may have unplugged it.
+            state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
+
+
+def _keep_losses(state: State, latest: State, now_s: float) -> None:
+    """Losses stay booked. A program's counts go back too, if they have left their switches since."""
+    for name in sorted(state.deployments.keys() & latest.deployments.keys()):
+        ours, theirs = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
+        in_backup, is_short = dict(counters.last_known(state, name)), theirs.counters != ours.counters
+        for (switch, segment), arrays in counters.last_known(latest, name):
+            may_forget = latest.stop is not None or latest.tallies[switch].silent_since_s is not None
+            is_short |= may_forget and any(arrays.values()) and arrays != in_backup.get((switch, segment))
+        state.totals[name] = replace(
+            ours,
+            register_losses=max(ours.register_losses, theirs.register_losses),
+            counter_losses=max(ours.counter_losses, theirs.counter_losses) + is_short,
+            count_gaps=max(ours.count_gaps, theirs.count_gaps),
+        )
+        if is_short:
+            message = "Counts that were made after the backup may have been lost."
+            state.record(Event(now_s, "counts_lost", message, deployment=name))
+
+
+def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
+    """Let packet counts go on, as the running nodes' do. Only then can they show what the restore loses."""
+    stand_in_of = {each.deployment: each.number for each in state.generations.values() if each.unheard}
+    for node, tally in latest.tallies.items():
+        if node in state.tallies and state.tallies[node].boot != tally.boot:
+            accounts.retire_node(state, node, now_s)
+        counts = {name: each for name, each in tally.counts.items() if is_kept(state, name)}
+        for name, in_backup in state.tallies.get(node, Tally()).counts.items():
+            if name in counts or is_kept(latest, name):
+                continue
+            if name in tally.deleted:  # It was deleted since, and the node has yet to forget its counts.
+                counts[name] = in_backup
+            else:
+                add_to_totals(state, name, counts=in_backup)
+        ended = {n: g for n, g in latest.generations.items() if node in g.routing.entries}
+        ended |= {n: latest.generations[s] for n, s in tally.stand_ins.items() if s in latest.generations}
+        state.tallies[node] = structs.replace(
+            state.tallies.get(node, Tally(boot=tally.boot)),
+            counts=counts,
+            admitted=tally.admitted,
+            stand_ins={n: stand_in_of[g.deployment] for n, g in ended.items() if g.deployment in stand_in_of},
+            queued_packet_ins=tally.queued_packet_ins,
+            queued_digests=tally.queued_digests,
+        )
+    for name in sorted(state.deployments.keys() & latest.deployments.keys()):
+        in_backup_totals, so_far = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
+        state.totals[name] = replace(
+            in_backup_totals,
+            counts=so_far.counts,
+            unsettled=so_far.unsettled,
+            overestimate=so_far.overestimate,
+        )
+        if lost := sum(generation.lost for generation in latest.generations_of(name)):
+            add_to_totals(state, name, counts={"switch_failure": lost})
+
+
+def _raise_packet_counts(state: State, saved: State) -> None:
+    """A deployment that an earlier backup has brought back has lower counts than this one."""
+    present = accounts.packet_counts(state)
+    for name, counts in accounts.packet_counts(saved).items():
+        if counts["entered"] > present[name]["entered"]:
+            add_to_totals(state, name, counts=counts - present[name])
+
+
+def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
+    """Book the registers whose cells were on the switches, and so are in no backup, or have changed since.
+
+    One with no standby has an older copy in the store. It starts afresh all the same, like the others.
+    If the store is lost, nobody knows whether the cells of a stop are the latest. They are used, and booked.
+    """
+    state = situation.state
+    for name, deployment in state.deployments.items():
+        lost, current = _in_switches(state, name), state.current(name)
+        doubtful = _registers(state, deployment) - lost
+        outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}
+        for register in (*outdated, *(current.routing.holders if current else ())):
+            state.saved_cells.pop(register, None)
+        lost |= outdated if latest else doubtful
+        if current:
+            accounts.book_lost_registers(situation, current, lost)
+        elif lost:
+            accounts.report_lost_registers(situation, name, lost)
+
+
+def _registers(state: State, deployment: Deployment) -> set[str]:
+    """Return the tenant's registers in each version that has served or could."""
+    releases = state.releases_of(deployment)
+    return {each.id for release in releases for each in release.build.registers if not is_added(each.name)}
+
+
+def _in_switches(state: State, deployment: str) -> set[str]:
+    current = state.current(deployment)
+    return {*current.routing.holders, *current.keepers} if current else set()
+
+
+def _has_changed(register: str, deployment: str, saved: State, latest: State) -> bool:
+    is_in_use = register in _in_switches(latest, deployment)
+    return is_in_use or latest.saved_cells.get(register) != saved.saved_cells.get(register)
+
+
+def misfits(state: State, fabric: Fabric) -> list[Reason]:
+    """List why the deployments of a restored state could not run as placed, now or after a change."""
+    reasons = []
+    deployments = [each for each in state.deployments.values() if each.target is not None]
+    for deployment in deployments:
+        for release in state.releases_of(deployment):
+            reasons += _about(release, _missing_parts(release, fabric))
+            reasons += _about(release, conflicts_of_edit(state, release.chain, fabric))
+    if reasons:
+        return reasons
+
+    # A version that a pause holds back may reuse its predecessor's room, so it is no neighbour of others.
+    running = replace(state.draft(), generations=Generations())
+    for deployment in state.deployments.values():
+        first = state.next_release(deployment) or state.release(deployment.target)
+        alone = replace(deployment, target=first.serial if first else None, serving=None, interim=None)
+        running.deployments[deployment.id] = alone
+    situation = Situation(Network(fabric), running, Observed(), 0.0)
+    for deployment in deployments:
+        others = occupancy(situation, besides=deployment.id)
+        for release in state.releases_of(deployment):
+            reasons += _about(release, gate(fabric, release.chain, release.placement, others, is_stored=True))
+    return reasons
+
+
+def _missing_parts(release: Release, fabric: Fabric) -> Iterator[Reason]:
+    placement = release.placement
+    switches, links = {*release.switches, *placement.route_entries}, {*placement.load, *placement.spare_load}
+    for route in placement.routes:
+        switches.update(route.path)
+    endpoints = {port.endpoint for port in release.chain.service.ports}
+    missing = sorted(switches - fabric.switches.keys()) + sorted(endpoints - fabric.endpoints.keys())
+    if not missing:
+        missing = [f"a link from {a} to {b}" for a, b in sorted(links - fabric.capacity_mbps.keys())]
+    if missing:
+        yield Reason("no_path", f"It uses {', '.join(missing)}, which this fabric lacks.")
+
+
+def _about(release: Release, reasons: Iterable[Reason]) -> list[Reason]:
+    subject = f"{release.chain.name}, version {release.version}"
+    return [replace(reason, message=f"{subject}: {reason.message}") for reason in reasons]

@@ -1,0 +1,257 @@
+"""A planned stop of the whole cluster, which loses no packet, no counter and no register.
+
+Every deployment gets a generation with no routes, as if it were deleted, and goes through the states of
+`run_states.py`. Its last routes close in order, so each packet in flight is delivered and counted, and each
+switch reports its final counters. The planner goes on repairing meanwhile. Buffered packets get routes as at
+any other time, but those routes are ended in the save that commits them, and so let no new packet in.
+
+The holders of the registers become the keepers of the empty generation, and are let go once the cells are
+stored. What could not be stored stays in their custody. So it is handed over if they are still there at the
+start, and is booked as lost if they are not, however the stop ended.
+
+Each deployment later starts again with the release that served, from its saved cells. That happens when the
+operator says so, or once every node in reach has been restarted.
+"""
+
+from collections.abc import Callable, Mapping
+from functools import partial
+
+from tasuki.errors import ConflictError
+from tasuki.forwarding import Phase
+from tasuki.rollout.counts import accounts, losses
+from tasuki.rollout.counts.counters import counting_copies
+from tasuki.rollout.model.count_records import Tally
+from tasuki.rollout.model.deployment_records import Deployment
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.run_states import RunCause, RunState
+from tasuki.rollout.model.state import PlannedStop, State
+from tasuki.rollout.model.totals import owner_of
+from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
+from tasuki.rollout.view.situation import Situation
+
+# The operator's request
+
+
+def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
+    """Bring all traffic to rest, and save what the switches hold. Returns what could not be saved, in words.
+
+    It waits for the packets with no limit. It gives up only on nodes that do not answer, once all else is
+    done. To repeat it does no harm, and saves what has been missed.
+    """
+    yield from until(lambda: now().observed.is_complete)
+    may_have_strays = _has_unopened_port(now())
+    yield from commit(lambda situation: _begin(situation, author))
+    if may_have_strays:
+        yield from _sleep(now, now().policy.strays_reported_within_s)
+    deadline_s = now().now_s + now().policy.stop_waits_s
+    while _in(now().state, RunState.CLOSING, RunState.SAVING) and now().now_s <= deadline_s:
+        before = now().state
+        has_saved_some = yield from _save_registers(now)
+        yield from until(partial(_is_worth_another_look, now, before, now().now_s + now().policy.tick_s))
+        if has_saved_some or _in(before, RunState.CLOSING) or _in(now().state, RunState.CLOSING):
+            deadline_s = now().now_s + now().policy.stop_waits_s
+    unfinished = _in(now().state, RunState.SAVING)
+    unsaved = [each for deployment in unfinished for each in _unsaved(now(), deployment)]
+    yield from commit(_save_counts)
+    return list(dict.fromkeys(unsaved))
+
+
+def _in(state: State, *run_states: RunState) -> list[Deployment]:
+    """List the deployments in any of these states. A stop does not wait for one that is deleted."""
+    deployments = state.deployments.values()
+    return [each for each in deployments if each.run_state in run_states and each.target is not None]
+
+
+def _is_worth_another_look(now: Callable[[], Situation], before: State, due_s: float) -> bool:
+    return now().state.deployments.stamp is not before.deployments.stamp or now().now_s >= due_s
+
+
+def _sleep(now: Callable[[], Situation], duration_s: float) -> Procedure[None]:
+    end_s = now().now_s + duration_s
+    yield from until(lambda: now().now_s >= end_s)
+
+
+def _has_unopened_port(situation: Situation) -> bool:
+    """Say whether a rack may be keeping packets for a port. With no routes to close, it is not waited for."""
+    state = situation.state
+    for deployment in state.deployments.values():
+        serving, current = state.release(deployment.serving), state.current(deployment.id)
+        for port in serving.chain.service.host_ports if serving else ():
+            progress = situation.progress(port.endpoint, current) if current else None
+            if situation.up(port.endpoint) and (progress is None or progress.phase < Phase.AWAKE):
+                return True
+    return False
+
+
+def _begin(given: Situation, author: str) -> State:
+    situation = given.draft()
+    state = situation.state
+    if not state.stop:
+        situation.record("stopped", "The cluster is stopped, and carries no traffic.", author=author)
+    boots = {name: node.boot for name, node in state.nodes.items()}
+    boots.update((name, report.boot) for name, report in situation.observed.reports.items())
+    state.set_stop(PlannedStop(state.stop.asked_s if state.stop else situation.now_s, boots))
+    for deployment in list(state.deployments.values()):
+        situation.change_run_state(deployment, RunCause.STOP)
+        situation.update_deployment(deployment, stuck=())
+        _call_off_pending_routes(state, deployment)
+        generations.end_routes(situation, deployment)
+    return state
+
+
+def _call_off_pending_routes(state: State, deployment: Deployment) -> None:
+    if pending := state.pending(deployment.id):
+        custody.abandon(state, pending)
+
+
+def _save_registers(now: Callable[[], Situation]) -> Procedure[bool]:
+    """Store each deployment's registers by themselves, so that an interruption loses only the rest.
+
+    Those with the fewest cells go first. Returns whether any register's keepers could be let go.
+    """
+    state, has_saved_some = now().state, False
+    for deployment in sorted(_in(state, RunState.SAVING), key=partial(_count_cells, state)):
+        empty = now().state.current(deployment.id)
+        if empty is None or not empty.keepers:
+            continue
+        holders = {}
+        for register in empty.keepers:
+            sets = custody.replica_sets(now(), empty, register)
+            survivors = dict.fromkeys(switch for each in sets for switch in each.switches)
+            holders[register] = tuple(filter(now().up, survivors))
+        found: Mapping[str, CellsRead] = yield ForJob(ReadCellsJob(holders))
+        saved = yield from commit(partial(_save_cells, number=empty.number, found=found))
+        after = saved.generations.get(empty.number)
+        has_saved_some |= after is None or len(after.keepers) < len(empty.keepers)
+    return has_saved_some
+
+
+def _count_cells(state: State, deployment: Deployment) -> int:
+    serving = state.release(deployment.serving)
+    return sum(register.size for register in serving.build.registers) if serving else 0
+
+
+def _save_cells(given: Situation, *, number: int, found: Mapping[str, CellsRead]) -> State:
+    """Store the best copy of each register. Its keepers may go only if that has the last writes of all."""
+    situation = given.draft()
+    state, empty = situation.state, situation.state.generations.get(number)
+    if empty is None or empty is not state.current(empty.deployment):
+        return given.state
+    if state.deployments[empty.deployment].run_state is not RunState.SAVING:
+        return given.state
+    whole = []
+    for register in empty.keepers.keys() & found.keys():
+        pages, answered = found[register].pages, found[register].answered
+        has_all = answered.issuperset(custody.with_latest_writes(situation, empty, register))
+        is_whole = has_all and not found[register].may_change
+        if pages and (is_whole or pages != state.saved_cells.get(register)):
+            state.saved_cells[register] = pages
+        if is_whole:
+            whole.append(register)
+    custody.leave_to_the_store(situation, empty, whole)
+    return state
+
+
+def _save_counts(given: Situation) -> State:
+    """Store the very latest counts. Racks still count the packets that they turn away."""
+    situation = given.draft()
+    state = situation.state
+    if not state.stop:
+        raise ConflictError("The cluster was started again before its stop had ended.")
+    for node, report in situation.observed.reports.items():
+        accounts.absorb(state, node, report, situation.observed.before_restart.get(node), situation.now_s)
+    losses.date_reports(situation, given.state, situation.observed.reports)
+    if accounts.have_tallies_moved(given.state, state):
+        # Without an event, counts alone might not be stored at once.
+        situation.record("stopped", "The final counts are saved.")
+    return state
+
+
+# The planner's part
+
+
+def advance(situation: Situation, deployment: Deployment) -> None:
+    """Move a deployment on towards `STOPPED`, as far as the nodes' reports and the store allow."""
+    if deployment.run_state not in (RunState.CLOSING, RunState.SAVING):
+        return
+    is_empty = _is_empty(situation, deployment)
+    if is_empty != (deployment.run_state is RunState.SAVING):
+        situation.change_run_state(deployment, RunCause.EMPTY if is_empty else RunCause.NOT_EMPTY)
+    if is_empty and not _unsaved(situation, deployment):
+        situation.change_run_state(deployment, RunCause.SAVED)
+
+
+def _is_empty(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether no node in reach has a packet of a deployment, or can still get one.
+
+    A node calls a generation closed only once it has nothing of it queued, held or buffered.
+    """
+    state = situation.state
+    if state.pending(deployment.id):
+        return False
+    for generation in state.generations_of(deployment.id):
+        in_reach = filter(situation.up, generation.routing.entries)
+        if not all(situation.reached(node, generation, Phase.CLOSED) for node in in_reach):
+            return False
+    return not any(map(situation.up, _still_counting(state, deployment)))
+
+
+def _still_counting(state: State, deployment: Deployment) -> set[str]:
+    return {copy.switch for copy in counting_copies(state) if owner_of(copy.segment) == deployment.id}
+
+
+def _unsaved(situation: Situation, deployment: Deployment) -> list[str]:
+    """Name what the switches and racks have of a deployment, and the store lacks."""
+    state, unsaved = situation.state, []
+    if empty := state.current(deployment.id):
+        for register in sorted(empty.keepers):
+            switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
+            unsaved.append(f"the register {register} on {switches}")
+    silent = _still_counting(state, deployment)
+    for generation in state.generations_of(deployment.id):
+        silent.update(_silent_racks(situation, generation))
+    return unsaved + [f"the latest counts on {node}" for node in sorted(silent - situation.observed.dead)]
+
+
+def _silent_racks(situation: Situation, generation: Generation) -> list[str]:
+    """List the racks that are not heard, and have not given their final counts for a generation."""
+    if generation.release is None:  # It stands for routes that a restore has ended, if it waits for any.
+        return sorted(generation.unheard)
+    silent = (rack for rack in situation.endpoints_of(generation) if not situation.up(rack))
+    tallies = situation.state.tallies
+    return [rack for rack in silent if generation.number not in tallies.get(rack, Tally()).closed]
+
+
+def awaits_silent_nodes(situation: Situation) -> bool:
+    """Say whether a stop has only just begun. It then drops no packet that waits for a silent switch.
+
+    No later packet can be held up by that one, and the stop would wait as long for the switch anyway.
+    """
+    asked = situation.state.stop
+    return asked is not None and 0 <= situation.now_s - asked.asked_s < situation.policy.stop_waits_s
+
+
+# The start
+
+
+def resume(given: Situation, author: str | None = None) -> State:
+    """Let every deployment have routes again, however far its stop has come."""
+    situation = given.draft()
+    state = situation.state
+    if state.stop:
+        state.stops.clear()
+        for deployment in list(state.deployments.values()):
+            situation.change_run_state(deployment, RunCause.START)
+            _call_off_pending_routes(state, deployment)
+        situation.record("started", "The cluster starts again.", author=author)
+    return state
+
+
+def has_restarted(situation: Situation) -> bool:
+    """Say whether the cluster is stopped, some nodes are in reach, and each has booted since the stop."""
+    asked, reports = situation.state.stop, situation.observed.reports
+    if asked is None:
+        return False
+    in_reach = list(filter(situation.up, reports))
+    return bool(in_reach) and all(asked.boots.get(name) != reports[name].boot for name in in_reach)

@@ -1,0 +1,1 @@
+"""Gives each deployment its generations of routes, and carries them from pending to closed."""

@@ -1,0 +1,536 @@
+"""Packets that failures have left with no route, and how the next generation picks them up.
+
+Backups cover one failure. After several, a next-hop group may have no live hop, and its node buffers the
+packets. The next generation gets a `Resume` entry for each such group, which takes them on.
+
+Sometimes the only route left leads through a switch that is being reprogrammed, or a link in hold-down. The
+generation goes ahead all the same, so that no other flow waits, and the groups that lack a route get a
+`Wait`: they go on buffering.
+
+Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
+be slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back,
+and the leader keeps *sweeping* its packets, to count them in time: see `sweeps.py`.
+"""
+
+from collections.abc import Container, Iterable, Iterator, Sequence
+from functools import cache, partial
+from itertools import permutations
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Hop, Ingress, Phase, Resume, Run
+from tasuki.forwarding.cpu_port import fit_packet_outs
+from tasuki.p4 import PASS_PORT
+from tasuki.place import FAR, Outage, PickUp, Routing
+from tasuki.place.network import View
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.generation_records import Generation, Stage, Wait
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.room import wanted_segments
+from tasuki.rollout.model.state import link_ends
+from tasuki.rollout.model.totals import owner_of
+from tasuki.rollout.routing import custody
+from tasuki.rollout.view.giving_up import in_service_on_return
+from tasuki.rollout.view.situation import Situation
+
+
+class _Group(NamedTuple):
+    """One next-hop group of one entry of one node."""
+
+    node: str
+    entry: int
+    number: int
+
+
+# Where packets are, or will be, buffered
+
+
+def is_dropping(situation: Situation, current: Generation) -> bool:
+    """Say whether packets that enter now can come to a group with no live hop."""
+    groups = _groups_without_route(situation, current)
+    return not all(may_wait_in_vain(situation, current, group) for group in groups)
+
+
+def needs_pickup(situation: Situation, deployment: str) -> bool:
+    """Say whether packets are buffered that no generation resumes, and that a new one could."""
+    for generation in situation.state.generations_of(deployment):
+        groups = _not_resumed(situation, generation, buffering_groups(situation, generation))
+        if groups and not _must_all_wait(situation, generation, groups):
+            return True
+    return False
+
+
+def would_overtake(situation: Situation, pending: Generation) -> bool:
+    """Say whether switches buffer packets for a register, and a generation was laid before that was known.
+
+    Its packets would meet the register first, and the buffered ones would be dropped as `overtaken`.
+    """
+    for generation in situation.state.generations_of(pending.deployment):
+        release = situation.state.release(generation.release)
+        for group in _not_resumed(situation, generation, buffering_groups(situation, generation)):
+            if release is None or group.node not in situation.fabric.switches:
+                continue
+            is_ordered = has_register_ahead(release, _goal(generation, group))
+            if is_ordered and not _resumes(pending, generation, group):
+                return True
+    return False
+
+
+def would_drop(situation: Situation, pending: Generation) -> bool:
+    """Say whether a generation would resume buffered packets only to drop them."""
+    for generation in situation.state.generations_of(pending.deployment):
+        for group in buffering_groups(situation, generation):
+            resume = Resume(generation.number, group.entry, group.number)
+            for index, entry in enumerate(pending.routing.entries.get(group.node, ())):
+                is_a_dead_end = entry.action == resume and not any(entry.groups.values())
+                if is_a_dead_end and not _wait_at(pending, _Group(group.node, index, 0)):
+                    return True
+    return False
+
+
+def has_register_ahead(release: Release, goal: Run | Deliver) -> bool:
+    """Say whether packets that are headed for an entry have yet to meet a register of the tenant's."""
+    chain = release.chain
+    if not (isinstance(goal, Run) and chain.stateful_segments):
+        return False
+    return (goal.earlier_passes, goal.segment) <= (chain.passes - 1, max(chain.stateful_segments))
+
+
+def may_be_buffering(situation: Situation, deployment: str) -> bool:
+    """Say whether packets are buffered, or are on backups, where a second failure may not have shown yet."""
+    for generation in situation.state.generations_of(deployment):
+        groups = _not_resumed(situation, generation, buffering_groups(situation, generation))
+        if not all(may_wait_in_vain(situation, generation, group) for group in groups):
+            return True
+        if generation.stage is Stage.COMMITTED and generation.number in situation.observed.troubled:
+            heard = (situation.heard(node, generation) for node in generation.routing.lasting)
+            if any(progress and progress.cut for progress in heard):
+                return True
+    return False
+
+
+def may_await_cells(situation: Situation, deployment: str) -> bool:
+    """Say whether a register's owner has yet to get its cells, and holds the packets that come meanwhile."""
+    for generation in situation.state.generations_of(deployment):
+        release = situation.state.release(generation.release)
+        if release and any(_owners_without_cells(situation, generation, release)):
+            return True
+    return False
+
+
+def buffers_begun_packets(situation: Situation, generations: Iterable[Generation]) -> bool:
+    """Say whether switches buffer packets that may have met some entries, other than for silent switches."""
+    for generation in generations:
+        for group in buffering_groups(situation, generation):
+            is_swept_soon = _wait_at(generation, group) in generation.silent_waits
+            if group.node in situation.fabric.switches and not is_swept_soon:
+                return True
+    return False
+
+
+def is_undecided(situation: Situation, generation: Generation) -> bool:
+    """Say whether packets are buffered of which only new routes or probes can show that they have a path."""
+    groups = (group for group in buffering_groups(situation, generation) if situation.up(group.node))
+    waits = [_wait_at(generation, group) for group in groups]
+    if any(wait in generation.waits for wait in waits) and _unanswered(situation) - situation.dead_links():
+        return True
+    return None in waits
+
+
+def _unanswered(situation: Situation) -> frozenset[frozenset[str]]:
+    """Return the links in hold-down over which no probe has been answered."""
+    links, reports = map(link_ends, situation.state.hold_downs), situation.observed.reports
+    return frozenset(
+        link
+        for link in links
+        if not any(situation.up(end) and reports[end].probed.get(other) for end, other in permutations(link))
+    )
+
+
+def buffering_groups(situation: Situation, generation: Generation) -> Iterator[_Group]:
+    """Yield the groups at which nodes report packets."""
+    if generation.number not in situation.observed.troubled:
+        return
+    for node in generation.routing.entries:
+        if progress := situation.progress(node, generation):
+            for entry, number in sorted(progress.buffered):
+                yield _Group(node, entry, number)
+
+
+def _groups_without_route(
+    situation: Situation, current: Generation, silent: Container[str] = ()
+) -> Iterator[_Group]:
+    """Follow the packets from every ingress, as the nodes would, to the groups that would buffer them.
+
+    The `silent` switches are taken for dead, although their neighbours may not have fenced them yet.
+    """
+    entries, lasting = current.routing.entries, current.routing.lasting
+    may_wait = current.waits or current.silent_waits or any(node in silent for node in lasting)
+    if not may_wait and lasting <= situation.observed.faultless_on(current.number):
+        return
+    ahead = []
+    for endpoint in situation.endpoints_of(current):
+        for index, entry in enumerate(entries[endpoint]):
+            if isinstance(entry.action, Ingress):
+                ahead.append(Hop(endpoint, index))
+    seen: set[Hop] = set()
+    while ahead:
+        at = ahead.pop()
+        for number, hops in entries[at.node][at.entry].groups.items():
+            if number == TO_STANDBY:
+                continue
+            group = _Group(at.node, at.entry, number)
+            live = [hop for hop in hops if not _is_link_dead(situation, current, at.node, hop.node)]
+            live = [hop for hop in live if hop.node not in silent]
+            if not live and (hops or _wait_at(current, group)):
+                yield group
+            elif live and live[0] not in seen:
+                seen.add(live[0])
+                ahead.append(live[0])
+
+
+def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> bool:
+    """Ask only the link's own ends. That the control plane cannot reach a node says nothing of its links."""
+    for node, other in ((a, b), (b, a)):
+        progress = situation.progress(node, current)
+        is_dead = other in progress.down if progress else node not in current.invited
+        if is_dead and situation.up(node):
+            return True
+    return False
+
+
+def _still_filling(situation: Situation, current: Generation) -> Iterator[_Group]:
+    """Yield the `Resume` entries that wait, and to which an older generation may yet pass packets."""
+    for wait in (*current.waits, *current.silent_waits):
+        action = current.routing.entries[wait.node][wait.entry].action
+        older = situation.state.generations.get(action.generation) if isinstance(action, Resume) else None
+        if older and not situation.reached(wait.node, older, Phase.CLOSED):
+            yield _Group(wait.node, wait.entry, wait.group)
+
+
+def _not_resumed(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> list[_Group]:
+    """Keep the groups on nodes in reach that no committed generation resumes already."""
+    return [
+        group
+        for group in groups
+        if situation.holds(group.node, generation) and not is_resumed(situation, generation, group)
+    ]
+
+
+def is_resumed(situation: Situation, generation: Generation, group: _Group) -> bool:
+    committed = (
+        later
+        for later in situation.state.generations_of(generation.deployment)
+        if later.stage is Stage.COMMITTED and situation.holds(group.node, later)
+    )
+    return any(_resumes(later, generation, group) for later in committed)
+
+
+def _resumes(later: Generation, generation: Generation, group: _Group) -> bool:
+    resume = Resume(generation.number, group.entry, group.number)
+    return any(entry.action == resume for entry in later.routing.entries.get(group.node, ()))
+
+
+# Picking them up
+
+
+def pickups(situation: Situation, deployment: str, release: Release) -> tuple[PickUp, ...]:
+    """List what a new generation should resume. Groups that are empty for now count too."""
+    state = situation.state
+    found: list[PickUp] = []
+    is_troubled = any(each.number in situation.observed.troubled for each in state.generations_of(deployment))
+    for generation in state.generations_of(deployment):
+        groups = list(buffering_groups(situation, generation))
+        if generation is state.current(deployment):
+            groups += _groups_without_route(situation, generation)
+            if release.chain.stateful_segments:  # A later generation would resume their packets too late.
+                groups += _groups_without_route(situation, generation, situation.observed.down)
+            groups += _still_filling(situation, generation)
+        begun = state.release(generation.release)
+        if is_troubled and begun and begun.build == release.build:
+            groups += _owners_without_cells(situation, generation, begun)
+        for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
+            goal = _goal(generation, group)
+            can_finish = begun is not None and _can_finish(release, begun, goal)
+            resume = Resume(generation.number, group.entry, group.number)
+            found.append(PickUp(group.node, resume, goal if can_finish else None))
+    return tuple(found)
+
+
+def _owners_without_cells(situation: Situation, generation: Generation, release: Release) -> Iterator[_Group]:
+    """Yield where owners that have yet to get their cells would buffer their packets, if those never came.
+
+    They find that out only once the next generation is committed, which must then resume the packets.
+    """
+    for segment in sorted(release.chain.stateful_segments) if generation.stage is Stage.COMMITTED else ():
+        register = release.chain.segments[segment].registers[0].id
+        for owner in generation.routing.holders.get(register, ())[:1]:
+            progress = situation.progress(owner, generation)
+            if progress and register not in progress.confirmed and progress.phase < Phase.CLOSED:
+                for index, entry in enumerate(generation.routing.entries[owner]):
+                    if isinstance(entry.action, Run) and entry.action.segment == segment and entry.sources:
+                        yield _Group(owner, index, UNRUN)
+
+
+def _goal(generation: Generation, group: _Group) -> Run | Deliver:
+    """Find what was to happen next to the packets of a group."""
+    if wait := _wait_at(generation, group):
+        return wait.goal
+    entries = generation.routing.entries
+    hop = Hop(group.node, group.entry)
+    if group.number != UNRUN:
+        hop = entries[group.node][group.entry].groups[group.number][0]
+    while True:
+        entry = entries[hop.node][hop.entry]
+        if isinstance(entry.action, Run):
+            return replace(entry.action, standby=False, is_resumed=False)
+        if isinstance(entry.action, Deliver):
+            return entry.action
+        hop = entry.groups[0][0]
+
+
+def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
+    """Say whether a release may go on with packets that another has begun.
+
+    Another build may take only those that no segment has run on yet, or that all have, if their port stays.
+    """
+    if begun.build == release.build:
+        return True
+    if isinstance(goal, Run) and not _is_new(goal):
+        return False
+    cpu_port = begun.chain.service.cpu_port
+    is_a_packet_out = isinstance(goal, Run) and cpu_port is not None and goal.in_port == cpu_port.port
+    if is_a_packet_out and not fit_packet_outs(
+        begun.build.packet_out_fields, release.build.packet_out_fields
+    ):
+        return False
+    number = goal.in_port if isinstance(goal, Run) else goal.port
+    return any(
+        port.port == number and port in release.chain.service.ports for port in begun.chain.service.ports
+    )
+
+
+def _is_new(goal: Run) -> bool:
+    """Say whether no segment has run yet on the packets that are headed there."""
+    return goal.segment == 0 and not goal.earlier_passes
+
+
+# Waiting for a switch that is being reprogrammed or is silent, or for a link in hold-down
+
+
+def find_waits(
+    situation: Situation, release: Release, routing: Routing, resumed: Sequence[PickUp]
+) -> tuple[tuple[Wait, ...], tuple[Wait, ...]]:
+    """Choose which of a new generation's groups with no hops are to buffer packets, not drop them.
+
+    Returns those that will have a route soon, and those that wait for silent switches.
+    """
+    candidates = list(_groups_without_hops(release, routing, resumed))
+    dead_links = situation.dead_links()
+    is_any_returning = bool(situation.reprogramming()) or len(situation.state.hold_downs) > len(dead_links)
+    if not candidates or not (is_any_returning or dead_links or _silent_switches(situation)):
+        return (), ()
+    outlook, waits, silent_waits = _Outlook(situation, release, routing), [], []
+    for wait in candidates:
+        if outlook.has_route_now(wait):
+            # A backup may have no route only because it avoids a failure. If that comes, it needs one.
+            if is_any_returning and isinstance(routing.entries[wait.node][wait.entry].action, Run):
+                waits.append(wait)
+        elif outlook.has_route_soon(wait):
+            waits.append(wait)
+        elif outlook.has_route_if_silent_wake(wait):
+            silent_waits.append(wait)
+    return tuple(waits), tuple(silent_waits)
+
+
+def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[PickUp]) -> Iterator[Wait]:
+    goals = {(pickup.node, pickup.resume): pickup.goal for pickup in resumed}
+    last_segment = len(release.chain.segments) - 1
+    for node, entries in routing.entries.items():
+        for index, entry in enumerate(entries):
+            for group, hops in entry.groups.items():
+                if hops:
+                    continue
+                match entry.action:
+                    case Ingress(port=port):
+                        yield Wait(node, index, group, Run(0, port))
+                    case Run(earlier_passes=earlier) if group == PASS_PORT:
+                        yield Wait(node, index, group, Run(0, PASS_PORT, False, earlier + 1))
+                    case Run(segment=segment) if segment == last_segment:
+                        yield Wait(node, index, group, Deliver(group))
+                    case Run(segment=segment, earlier_passes=earlier):
+                        following = release.chain.forks.following(segment)[group]
+                        yield Wait(node, index, group, Run(following, earlier_passes=earlier))
+                    case Resume() as resume if goal := goals[node, resume]:
+                        yield Wait(node, index, group, goal)
+
+
+def _wait_at(generation: Generation, group: _Group) -> Wait | None:
+    for wait in (*generation.waits, *generation.silent_waits):
+        if (wait.node, wait.entry, wait.group) == group:
+            return wait
+    return None
+
+
+def _must_all_wait(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> bool:
+    """Say whether these can only go on waiting. An older generation's cannot: it must close."""
+    state = situation.state
+    release = state.release(generation.release)
+    has_waits = generation.waits or generation.silent_waits
+    if not has_waits or not release or generation is not state.last_routed(generation.deployment):
+        return False
+    outlook = _Outlook(situation, release, generation.routing)
+    for group in groups:
+        wait = _wait_at(generation, group)
+        if wait is None or outlook.has_route_now(wait):
+            return False
+        is_for_silent = wait in generation.silent_waits
+        if not (outlook.has_route_if_silent_wake(wait) if is_for_silent else outlook.has_route_soon(wait)):
+            return False
+    return True
+
+
+def may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
+    """Say whether a group waits for switches that are still silent."""
+    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
+    if wait is None or release is None or wait not in generation.silent_waits:
+        return False
+    return not _Outlook(situation, release, generation.routing).has_route_soon(wait)
+
+
+def is_in_doubt(situation: Situation, generation: Generation, group: _Group) -> bool:
+    """Say whether a group has no wait, or one that needs a link which may yet prove to be dead."""
+    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
+    if release and wait and wait in generation.waits and (unanswered := _unanswered(situation)):
+        return not _Outlook(situation, release, generation.routing).has_route_without(wait, unanswered)
+    return wait is None
+
+
+def awaited_switches(situation: Situation) -> frozenset[str]:
+    """Return the silent switches, if packets may be waiting for any. Their neighbours are to probe them."""
+    is_any_waiting = any(generation.silent_waits for generation in situation.state.generations.unusual)
+    return _silent_switches(situation) if is_any_waiting else frozenset()
+
+
+def likely_awake(situation: Situation, *, or_unprobed: bool = False) -> frozenset[str]:
+    """Return the silent switches that answer a neighbour, and those behind them, which nobody has probed.
+
+    With `or_unprobed`, a neighbour in service whose probe has no outcome yet counts as answered.
+    """
+    silent, neighbours = _silent_switches(situation), situation.fabric.neighbours
+    ahead, unknown = [], set()
+    for switch in silent:
+        in_reach = filter(situation.up, neighbours[switch])
+        outcomes = {each: situation.observed.reports[each].probed.get(switch) for each in in_reach}
+        probing = (each for each, outcome in outcomes.items() if outcome is None)
+        if True in outcomes.values() or (or_unprobed and any(map(situation.in_service, probing))):
+            ahead.append(switch)
+        elif False not in outcomes.values():
+            unknown.add(switch)
+    awake = set(ahead)
+    while ahead:
+        behind = unknown.intersection(neighbours[ahead.pop()]) - awake
+        awake |= behind
+        ahead += behind
+    return frozenset(awake)
+
+
+def has_a_path_through(
+    situation: Situation, generation: Generation, group: _Group, awake: frozenset[str]
+) -> bool:
+    """Say whether a waiting group has a path, if these silent switches are in fact running."""
+    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
+    if wait is None or release is None or not awake:
+        return False
+    return _Outlook(situation, release, generation.routing).has_route_if_they_wake(wait, awake)
+
+
+def _silent_switches(situation: Situation) -> frozenset[str]:
+    """Return the switches that are silent, and would carry traffic if they woke."""
+    silent = (situation.observed.down.keys() & situation.fabric.switches.keys()) - situation.observed.dead
+    if leaving := silent & situation.state.may_drop().union(situation.switches_in(AdminState.DRAINED)):
+        silent -= leaving - in_service_on_return(situation)
+    return frozenset(silent)
+
+
+class _Outlook:
+    """Whether a generation's packets could go on now, and once switches and held-down links are back."""
+
+    def __init__(self, situation: Situation, release: Release, routing: Routing) -> None:
+        self._network = situation.network
+        self._chain = release.chain
+        self._holders = routing.holders
+        self._keepers: list[tuple[str, ...]] = []
+        for segment in release.chain.segments:
+            for register in (each.id for each in segment.registers if each.id not in routing.holders):
+                current = situation.state.current(owner_of(segment.id))
+                self._keepers += custody.needed(situation, current, register)
+        self._outage = situation.outage()
+        self._invited = situation.silent_endpoints()
+        self._silent = _silent_switches(situation)
+        self._likely_awake = cache(partial(likely_awake, situation))
+        self._dead_links = situation.dead_links()
+        self._hosts = situation.hosts(release)
+        # A switch that is being drained is recalled only once the others are back, and it completes a route.
+        self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
+        self._wanted = wanted_segments(situation.state)
+        self._state = situation.state
+
+    def has_route_now(self, wait: Wait) -> bool:
+        return self._has_route(wait, frozenset(), self._outage.links)
+
+    def has_route_soon(self, wait: Wait) -> bool:
+        # A switch cannot empty while it holds packets, so one that is draining waits for no other that is.
+        if wait.node in self._outage.draining:
+            return self._has_route(wait, self._returning - self._outage.draining, self._dead_links)
+        return self._has_route(wait, self._returning, self._dead_links)
+
+    def has_route_without(self, wait: Wait, links: frozenset[frozenset[str]]) -> bool:
+        return self._has_route(wait, self._returning, links)
+
+    def has_route_if_they_wake(self, wait: Wait, switches: frozenset[str]) -> bool:
+        return self._has_route(wait, self._returning | switches, self._dead_links)
+
+    def has_route_if_silent_wake(self, wait: Wait) -> bool:
+        if wait.node not in self._outage.draining:
+            return self._has_route(wait, self._returning | self._silent)
+        # It keeps its drain waiting, until the next sweeps, only for switches that answer their neighbours.
+        awake = self._likely_awake()
+        returning = self._returning - self._outage.draining
+        return bool(awake) and self._has_route(wait, returning | awake, self._dead_links)
+
+    def _has_route(
+        self, wait: Wait, returning: frozenset[str], held_down: frozenset[frozenset[str]] = frozenset()
+    ) -> bool:
+        absent = (self._outage.nodes | self._outage.draining) - returning - self._invited - {wait.node}
+        view = self._network.without(Outage(absent, held_down))
+        needs = list(self._needs(wait.goal, returning))
+        # An endpoint's switches may be in different parts of the fabric, and no path leads through it.
+        is_endpoint = wait.node in self._network.fabric.endpoints
+        for start in view.beside(wait.node) if is_endpoint else [wait.node]:
+            if all(any(self._reaches(view, start, node) for node in one_of) for one_of in needs):
+                return True
+        return False
+
+    def _reaches(self, view: View, start: str, goal: str) -> bool:
+        """A switch with no other beside it can run one segment, but a packet must leave it between two."""
+        return view.hops(start, goal) < FAR or (start == goal and len(self._hosts) == 1)
+
+    def _needs(self, goal: Run | Deliver, returning: frozenset[str]) -> Iterator[Sequence[str]]:
+        """Yield sets of nodes, of which one each must be in reach. Packets can join only a whole path."""
+        endpoints = {port.port: port.endpoint for port in self._chain.service.ports}
+        if isinstance(goal, Deliver):
+            yield [endpoints[goal.port]]
+            return
+        yield [endpoints[goal.in_port]] if _is_new(goal) else list(endpoints.values())
+        yield from self._keepers
+        for segment, hosts in zip(self._chain.segments, self._hosts, strict=True):
+            owners = [self._holders[each.id][0] for each in segment.registers if each.id in self._holders]
+            coming = [switch for switch in returning if self._will_have(switch, segment.id)]
+            yield owners or [*hosts, *coming]
+
+    def _will_have(self, switch: str, segment: str) -> bool:
+        """A silent switch wakes with what it has loaded, even if an edit is to evict that."""
+        has_loaded = switch in self._silent and segment in self._state.node(switch).segments
+        return has_loaded or segment in self._wanted.get(switch, ())

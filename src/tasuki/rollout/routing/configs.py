@@ -1,0 +1,323 @@
+"""What each node should hold, derived from the stored state alone."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+
+from tasuki.fabric import Fabric
+from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
+from tasuki.forwarding.entries import Hop, ordered_groups
+from tasuki.place import Chain, Route, Routing
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.generation_records import Generation, Generations, Stage
+from tasuki.rollout.model.indexed import cached_while_alive, differences, mapped
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing.buffering import has_register_ahead
+from tasuki.rollout.routing.custody import earlier_holders, keepers_of
+
+
+class NodeConfigs:
+    """Keeps each node's shares from one state to the next, since a spine may have hundreds."""
+
+    def __init__(self, fabric: Fabric) -> None:
+        self._fabric = fabric
+        self._generations = Generations()
+        self._shares: dict[str, dict[int, NodeRoutes]] = defaultdict(dict)
+
+    def of(self, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:
+        """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
+        self._forget_outdated_shares(state)
+        all_commits, inviting = _commits(state.generations.by_deployment), _inviting(state.generations)
+        configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
+        starting = [each.id for each in unsettled_deployments(state) if each.lacks_routes]
+        for name in nodes:
+            if not (node := state.node(name)).boot:
+                continue
+            routes, is_endpoint = self._routes(state, name), name in self._fabric.endpoints
+            deployments = [share.deployment for share in routes]
+            deployments += [each.deployment for _, each in sorted(inviting.items()) if name in each.invited]
+            commits = {deployment: all_commits[deployment] for deployment in deployments}
+            configs[name] = NodeConfig(
+                boot=node.boot,
+                revision=state.serial,
+                routes=routes,
+                commits=commits,
+                reprogram=node.pipeline if node.admin_state is AdminState.REPROGRAMMING else None,
+                forget=state.tallies[name].deleted if name in state.tallies else (),
+                senders=senders if is_endpoint else (),
+                invited={n: each.invited for n, each in inviting.items() if each.deployment in commits},
+                sweeps=node.sweeps,
+                probes=node.probes,
+                kept_registers=frozenset(kept.get(name, ())),
+                ports=_served_ports(state, name, starting + deployments) if is_endpoint else {},
+            )
+        return configs
+
+    def _forget_outdated_shares(self, state: State) -> None:
+        """A share outlasts its commit as it is, since no node installs a committed generation."""
+        for number, new in differences(self._generations, state.generations).items():
+            old = self._generations.get(number)
+            if old and not (new and new.stage is Stage.COMMITTED and _is_on_all_its_nodes(new)):
+                for node in old.routing.entries:
+                    self._shares[node].pop(number, None)
+        self._generations = state.generations.snapshot
+
+    def _routes(self, state: State, node: str) -> tuple[NodeRoutes, ...]:
+        known, numbers = self._shares[node], sorted(state.generations.entries_by_node.get(node, ()))
+        shares = filter(
+            None, [known.get(n) or self._work_out(state, state.generations[n], node) for n in numbers]
+        )
+        if not state.saved_cells:
+            return tuple(shares)
+        return tuple(
+            _with_saved_cells(state, state.generations[each.generation], node, each) for each in shares
+        )
+
+    def _work_out(self, state: State, generation: Generation, node: str) -> NodeRoutes | None:
+        release = state.release(generation.release)
+        if release is None or node in generation.invited:
+            return None
+        if node not in self._fabric.endpoints and not _stays_on(state, release, generation, node):
+            return None
+        share = _share(self._fabric, state, release, generation, node)
+        if _is_on_all_its_nodes(generation):
+            self._shares[node][generation.number] = share
+        return share
+
+
+def _is_on_all_its_nodes(generation: Generation) -> bool:
+    """Invited endpoints aside."""
+    return generation.stage is not Stage.CLOSED and not generation.fenced
+
+
+@mapped
+def _inviting(generation: Generation) -> Generation | None:
+    return generation if generation.invited else None
+
+
+@mapped
+def _commits(generations: list[Generation]) -> tuple[int, ...]:
+    return tuple(each.number for each in generations if each.stage is not Stage.PENDING)
+
+
+def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> dict[int, str]:
+    """Return the deployment of each VNI that these have at an endpoint now, or had before a stop."""
+    served = {}
+    for deployment in dict.fromkeys(deployments):
+        # This is the release of its routes. After a stop it has none yet, and its hosts may be sending.
+        release = state.release(state.deployments[deployment].serving)
+        for port in release.chain.service.host_ports if release else ():
+            if port.endpoint == endpoint:
+                served[port.vni] = deployment
+    return served
+
+
+def _stays_on(state: State, release: Release, generation: Generation, switch: str) -> bool:
+    """Say whether a switch is to hold a generation.
+
+    One that was out of reach when the generation was closed may still carry it. Packets that it has buffered
+    must yet be picked up. And to remove open routes ends the sessions that they share with all other tenants.
+    So it keeps even a closed generation, unless newer routes there need the room for their own banks.
+    Nor does it keep one with fenced switches, which may have gone on sending it packets.
+    """
+    if switch in generation.fenced:
+        return False
+    if generation.stage is not Stage.CLOSED:
+        return True
+    if switch not in generation.unheard or generation.fenced:
+        return False
+    serving = state.release(state.deployments[generation.deployment].serving)
+    if not _runs_segments(generation, switch) or (serving and serving.build.banks == release.build.banks):
+        return True
+    others = (each for each in state.generations_of(generation.deployment) if each.stage is not Stage.CLOSED)
+    return not any(_runs_segments(each, switch) for each in others)
+
+
+def _runs_segments(generation: Generation, switch: str) -> bool:
+    return any(isinstance(entry.action, Run) for entry in generation.routing.entries.get(switch, ()))
+
+
+def changed_nodes(before: State, after: State) -> set[str]:
+    """Return the nodes whose config may differ between two states."""
+    if _sender_rules(before) != _sender_rules(after):
+        return set(after.nodes)
+    kept_before, kept = keepers_of(before), keepers_of(after)
+    changed = {name for name in kept_before.keys() | kept.keys() if kept_before.get(name) != kept.get(name)}
+    for name, new in differences(before.nodes, after.nodes).items():
+        if new is None:
+            continue
+        old = before.node(name)
+        if (old.boot, old.admin_state, old.pipeline) != (new.boot, new.admin_state, new.pipeline):
+            changed.add(name)
+        if (old.sweeps, old.probes) != (new.sweeps, new.probes):
+            changed.add(name)
+    for number in differences(before.generations, after.generations):
+        was, now = before.generations.get(number), after.generations.get(number)
+        if was and now and (was.stage, was.fenced) == (now.stage, now.fenced):
+            continue
+        affected = [was, now]
+        if now and now.stage is Stage.COMMITTED:
+            affected += after.generations_of(now.deployment)  # The older ones must hear of the flip too.
+        for generation in filter(None, affected):
+            changed.update(generation.routing.entries)
+    if before.deployments.stamp is not after.deployments.stamp:
+        ports = _starting_ports(before) ^ _starting_ports(after)
+        changed.update(endpoint for endpoint, _ in ports if endpoint in after.nodes)
+    return changed
+
+
+def _starting_ports(state: State) -> set[tuple[str, int]]:
+    """Return the endpoint and the VNI of each port that may be announced although it has no routes."""
+    ports: set[tuple[str, int]] = set()
+    for deployment in unsettled_deployments(state):
+        is_to_start = deployment.is_interrupted and deployment.target is not None
+        if is_to_start and (serving := state.release(deployment.serving)):
+            ports.update((port.endpoint, port.vni) for port in serving.chain.service.host_ports)
+    return ports
+
+
+def _sender_rules(state: State) -> tuple[SenderRule, ...]:
+    """Every endpoint gets them all, so that a rule is in force there before any port that it guards."""
+    rules = []
+    for _, tenant in sorted(state.tenants.items()):
+        if tenant.senders is not None:
+            rules.append(SenderRule(tenant.vni_ranges, tenant.senders))
+    return tuple(rules)
+
+
+def _with_saved_cells(state: State, generation: Generation, node: str, share: NodeRoutes) -> NodeRoutes:
+    """Add the saved cells of the registers that a pending generation is to hold on this node."""
+    if not state.saved_cells or generation.stage is not Stage.PENDING:
+        return share
+    saved_cells, current = {}, state.current(generation.deployment)
+    is_as_it_was = current is not None and 0 < state.node(node).pipeline.number < current.number
+    for register, holders in generation.routing.holders.items():
+        has_them = current and is_as_it_was and node in current.routing.holders.get(register, ())
+        if node in holders and register in state.saved_cells and not has_them:
+            saved_cells[register] = state.saved_cells[register]
+    obsolete = set(saved_cells)
+    if current:
+        obsolete -= {
+            *current.routing.holders,
+            *(register for register, kept in current.keepers.items() if kept),
+        }
+    return replace(share, saved_cells=saved_cells, obsolete_registers=frozenset(obsolete))
+
+
+def _share(fabric: Fabric, state: State, release: Release, generation: Generation, node: str) -> NodeRoutes:
+    """Return one node's part of a generation, with the parts of the invited endpoints beside it."""
+    entries, chain = generation.routing.entries[node], release.chain
+    peers: set[str] = set()
+    bindings = {}
+    for entry in entries:
+        for hops in entry.groups.values():
+            peers.update(hop.node for hop in hops)
+        if isinstance(entry.action, Run):
+            index = entry.action.segment
+            segment = chain.segments[index]
+            bank, lineage = release.build.banks[index], release.build.lineage
+            bindings[index] = Binding(
+                segment.id, bank, segment.registers, lineage, release.build.counter_epoch
+            )
+    ports = {port.port: port for port in chain.service.ports if port.endpoint == node}
+    neighbours = peers.union(*(entry.sources for entry in entries)) if generation.invited else set()
+    waits = (*generation.waits, *generation.silent_waits)
+    return NodeRoutes(
+        deployment=generation.deployment,
+        generation=generation.number,
+        version=release.version,
+        packet_out_fields=release.build.packet_out_fields if ports else None,
+        entries=entries,
+        first_tags={peer: generation.first_tags[peer] for peer in (node, *sorted(peers))},
+        bindings=bindings,
+        ports=tuple(ports.values()),
+        tenant_mtu_bytes=chain.tenant_mtu_bytes(fabric.mtu_bytes),
+        waits=tuple((wait.entry, wait.group) for wait in waits if wait.node == node),
+        earlier_holders={
+            register: earlier_holders(kept)
+            for register, kept in generation.keepers.items()
+            if node in generation.routing.holders.get(register, ())
+        },
+        demand=tuple(row for row in chain.service.demand if row.from_port in ports),
+        ingresses=tuple(sorted({port.endpoint for port in chain.service.ports})),
+        copiers=generation.routing.copiers,
+        allowances={
+            index: _allowance(chain, generation.routing.routes, index, node)
+            for index in bindings
+            if chain.segments[index].makes_copies
+        },
+        invitations={
+            endpoint: _share(fabric, state, release, generation, endpoint)
+            for endpoint in sorted(generation.invited & neighbours)
+        },
+        senders=_sender_rules(state) if node in generation.invited else (),
+        growth_bytes=chain.greatest_growth_bytes,
+        segment_hosts=_segment_hosts(release, generation) if bindings and chain.greatest_growth_bytes else (),
+        further_shards=chain.forks.further_shards if bindings else (),
+        twinned_segments=frozenset(
+            index
+            for index, each in bindings.items()
+            if not each.registers and len(generation.hosts[index]) > 1
+        ),
+        ordered_groups=_ordered_groups(release, generation).get(node, {}),
+        copying_steps=_copying_steps(chain) if node in generation.routing.copiers else 0,
+        awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
+        loading=generation.loading,
+        drops_stale_packets=node in generation.unswept,
+        reserved_mbps=_reserved_mbps(generation.routing, node, peers),
+    )
+
+
+@cached_while_alive
+def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str, ...], ...]:
+    forks = release.chain.forks
+    hosts: list[set[str]] = [set() for _ in release.chain.segments]
+    for node, entries in generation.routing.entries.items():
+        for entry in entries:
+            if isinstance(entry.action, Run):
+                hosts[forks.beside(entry.action.segment).start].add(node)
+    return tuple(tuple(sorted(hosts[segment])) for segment in forks.on_way(0, len(hosts)))
+
+
+@cached_while_alive
+def _ordered_groups(release: Release, generation: Generation) -> dict[str, dict[int, tuple[int, ...]]]:
+    if not (stateful := release.chain.stateful_segments):
+        return {}
+    waiting = [
+        (Hop(wait.node, wait.entry), wait.group)
+        for wait in (*generation.waits, *generation.silent_waits)
+        if has_register_ahead(release, wait.goal)
+    ]
+    return ordered_groups(generation.routing.entries, stateful, waiting)
+
+
+def _copying_steps(chain: Chain) -> int:
+    copies = [segment.makes_copies for segment in chain.segments]
+    return (chain.passes - 1) * sum(copies) + sum(copies[: max(chain.stateful_segments, default=0)])
+
+
+def _reserved_mbps(routing: Routing, node: str, peers: Iterable[str]) -> dict[str, tuple[float, float]]:
+    """Return the load and the spare load of each of a node's links that has either."""
+    reserved = {}
+    for peer in sorted(peers):
+        loads = routing.load.get((node, peer), 0.0), routing.spare_load.get((node, peer), 0.0)
+        if any(loads):
+            reserved[peer] = loads
+    return reserved
+
+
+def _allowance(chain: Chain, routes: Sequence[Route], segment: int, host: str) -> tuple[float, float, float]:
+    """Add up the packets and the bytes a second, copies included, that are reserved behind one host."""
+    shares: dict[tuple[int, int], float] = defaultdict(float)
+    for route in routes:
+        if route.share and route.path[route.runs[segment]] == host:
+            shares[route.from_port, route.to_port] += route.share
+    pps = bytes_per_s = arriving_pps = 0.0
+    for row in chain.service.demand:
+        row_pps = shares[row.from_port, row.to_port] * row.pps * row.fan_out * chain.passes
+        pps += row_pps
+        arriving_pps += shares[row.from_port, row.to_port] * row.pps
+        bytes_per_s += row_pps * (row.packet_bytes + chain.metadata_bytes + chain.greatest_growth_bytes)
+    return pps, bytes_per_s, 1 / arriving_pps if arriving_pps else 0

@@ -1,0 +1,530 @@
+"""Who has each register's cells, who must keep them, and when they are lost.
+
+The nodes keep a register's history whole by themselves: see `forwarding/terms.py`. The leader's part is to
+tell each generation of all earlier ones that may have the latest writes. Those are its `keepers`.
+
+1. A keeper holds on to its cells, and an arbiter to its vote, whatever their routes are. Neither is
+   reprogrammed or called drained.
+2. They are let go when both new holders have cells of their own generation. If the owner has no standby, the
+   store takes that one's place. So it does for a register that is still declared and no longer used.
+3. A holder is *written off* only if it is known to have lost its memory, or the operator has given it up.
+   Silence is not death. That is the one decision here on which a right answer depends.
+4. A holder of routes that were never committed is a *learner*. It may have the only copy of a lone owner's
+   writes. So it is a keeper until those have another, and a recovery asks it as it asks any earlier holder.
+
+The rest only foresees what the nodes will find. A generation gets an owner if that is expected to conclude
+all earlier ones. Otherwise its flows wait, as for any silent switch.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import replace
+from itertools import chain
+
+from tasuki.fabric import Reason
+from tasuki.forwarding import Export, Import, Page, Phase, Purpose
+from tasuki.forwarding.terms import Conclusion, Holding, ReplicaSet, Standing, Vote, concluded
+from tasuki.p4 import BUCKETS_PREFIX, is_added
+from tasuki.place import Routing
+from tasuki.rollout.counts.accounts import book_lost_registers
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.indexed import cached_while_alive
+from tasuki.rollout.model.state import State
+from tasuki.rollout.model.totals import owner_of
+from tasuki.rollout.routing import early_routes
+from tasuki.rollout.view.giving_up import is_given_up
+from tasuki.rollout.view.situation import Situation, in_words
+
+Hosts = tuple[tuple[str, ...], ...]
+Keepers = Mapping[str, tuple[ReplicaSet, ...]]
+
+# Who has the cells
+
+
+def replica_sets(situation: Situation, generation: Generation | None, register: str) -> list[ReplicaSet]:
+    """List those who have held a register since it was last confirmed, the newest first, as they are now."""
+    newest_first = sorted(_as_stored(generation, register), key=lambda each: -each.generation)
+    return [_as_it_is_now(situation, register, each) for each in newest_first]
+
+
+def _as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
+    if generation and (holders := generation.routing.holders.get(register)):
+        yield ReplicaSet(holders, generation.number, generation.routing.arbiters.get(register))
+    yield from generation.keepers.get(register, ()) if generation else ()
+
+
+def _as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> ReplicaSet:
+    """Write off the holders that are lost, and replace an arbiter that can vote no more by its vote."""
+    number, arbiter = replicas.generation, replicas.arbiter
+    survivors = tuple(each for each in replicas.switches if not _is_lost(situation, each, register, number))
+    if survivors != replicas.switches:
+        replicas = replace(replicas, switches=survivors, is_short=True)
+    if arbiter and (vote := _holding(situation, arbiter, register).votes.get(number)) and vote.is_final:
+        return replace(replicas, arbiter=None, vote=vote)
+    if arbiter and _is_lost(situation, arbiter, register, number):
+        return replace(replicas, arbiter=None)
+    return replicas
+
+
+def _holding(situation: Situation, node: str, register: str) -> Holding:
+    report = situation.observed.reports.get(node)
+    return report.registers.get(register, Holding()) if report else Holding()
+
+
+def _is_lost(situation: Situation, node: str, register: str, generation: int) -> bool:
+    """Say whether a node has died, restarted or been reprogrammed since a generation, or is given up."""
+    if node in situation.observed.dead or situation.state.node(node).pipeline.number > generation:
+        return True
+    report, holding = situation.observed.reports.get(node), _holding(situation, node, register)
+    if report and report.revision >= generation and generation not in (*holding.standings, *holding.votes):
+        return True
+    return is_given_up(situation, node)
+
+
+def _standings(situation: Situation, register: str, replicas: ReplicaSet) -> dict[str, Standing]:
+    """Return each holder's last word, the one that runs the packets first."""
+    found = {
+        switch: _holding(situation, switch, register).standings.get(replicas.generation, Standing())
+        for switch in replicas.switches
+    }
+    return dict(sorted(found.items(), key=lambda each: not each[1].is_running))
+
+
+def _expected_to_conclude(situation: Situation, register: str, replicas: ReplicaSet) -> tuple[str, ...]:
+    """List the holders that can each conclude a generation without the other, if nothing more fails."""
+    standings, vote = _standings(situation, register, replicas), replicas.vote
+    if replicas.arbiter and situation.up(replicas.arbiter):
+        vote = _holding(situation, replicas.arbiter, register).votes.get(replicas.generation, Vote())
+    last_round = max((standing.round for standing in standings.values()), default=0)
+    return tuple(
+        switch
+        for switch, standing in standings.items()
+        if standing.round == last_round and (standing.is_decisive or (vote and vote.spares(switch, standing)))
+    )
+
+
+def _latest(
+    situation: Situation, generation: Generation | None, register: str
+) -> Iterator[tuple[ReplicaSet, list[tuple[str, ...]]]]:
+    """Yield the replica sets that may have the latest writes, each with the switches that are `needed`.
+
+    Cells of a set's own generation have all that the earlier sets had. Learners count only in a recovery.
+    """
+    learners, is_a_recovery = [], False
+    for replicas in replica_sets(situation, generation, register):
+        if replicas.is_a_learner:
+            learners += [replicas] if replicas.switches else []
+            continue
+        either = _expected_to_conclude(situation, register, replicas)
+        is_a_recovery |= replicas.is_short and not either
+        both: list[tuple[str, ...]] = [(each,) for each in _standings(situation, register, replicas)]
+        begun = tuple(
+            switch
+            for switch in either or replicas.switches
+            if _holding(situation, switch, register).cells_of >= replicas.generation
+        )
+        if begun and (not either or begun == either or any(map(situation.up, begun))):
+            yield replicas, [begun] if either else both
+            break
+        yield replicas, [either] if either else both
+    yield from ((each, [each.switches]) for each in learners if is_a_recovery or each.is_awaited)
+
+
+def needed(situation: Situation, generation: Generation | None, register: str) -> list[tuple[str, ...]]:
+    """List the sets of switches of which one each must hand a register over, before it can be used."""
+    return [row for _, rows in _latest(situation, generation, register) for row in rows]
+
+
+def with_latest_writes(situation: Situation, generation: Generation, register: str) -> tuple[str, ...]:
+    """List switches that between them are certain to have all writes that are left, once they have closed."""
+    switches: list[str] = []
+    for replicas, rows in _latest(situation, generation, register):
+        standings = _standings(situation, register, replicas)
+        without_the_other = replace(replicas, is_short=True)
+        certain = [
+            switch
+            for switch in filter(situation.up, chain(*rows))
+            if concluded(without_the_other, {switch: standings[switch]}) is Conclusion.WHOLE
+        ]
+        switches += certain[:1] or replicas.switches
+    return tuple(dict.fromkeys(switches))
+
+
+def earlier_holders(keepers: Sequence[ReplicaSet]) -> tuple[ReplicaSet, ...]:
+    """Return the keepers whose generations a new holder must conclude."""
+    return tuple(each for each in keepers if each.is_awaited)
+
+
+def keepers_of(state: State) -> dict[str, set[str]]:
+    """Return, by switch, the registers whose cells or votes it must keep."""
+    kept: dict[str, set[str]] = {}
+    for register, replicas in _all_kept(state):
+        for switch in _members(replicas):
+            kept.setdefault(switch, set()).add(register)
+    return kept
+
+
+def is_keeper(situation: Situation, switch: str) -> bool:
+    """Say whether a switch must stay as it is, until newer holders have confirmed some cells."""
+    return any(
+        switch in _members(replicas) and not _is_lost(situation, switch, register, replicas.generation)
+        for register, replicas in _all_kept(situation.state)
+    )
+
+
+def held_for_silent_holders(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch cannot be emptied, if it keeps a register that has stopped for want of others."""
+    state, down = situation.state, situation.observed.down
+    long_ago_s = situation.now_s - situation.policy.short_absence_s
+    for register, replicas in _all_kept(state) if down else ():
+        if switch not in _members(replicas) or _is_lost(situation, switch, register, replicas.generation):
+            continue
+        for awaited in needed(situation, state.current(owner_of(register)), register):
+            if awaited and all(down.get(each, situation.now_s) < long_ago_s for each in awaited):
+                message = f"It keeps the register {register}, which waits for {in_words(awaited)} to answer."
+                remedy = "Wait for that, or drain what is silent with --allow-drops, to say that it is off."
+                return (Reason("registers", message, subjects=(register, *awaited), remedy=remedy),)
+    return ()
+
+
+def held_for_want_of_an_owner(situation: Situation, switch: str) -> tuple[Reason, ...]:
+    """Say why a switch cannot be emptied, if it keeps a register that has long had no copy to run on.
+
+    Some other switch must be loaded with that copy first, and must not wait for this one's drain.
+    """
+    state, long_ago_s = situation.state, situation.now_s - situation.policy.short_absence_s
+    for register, replicas in _all_kept(state):
+        if switch not in _members(replicas) or _is_lost(situation, switch, register, replicas.generation):
+            continue
+        newest = state.generations_of(owner_of(register))[-1]
+        release = state.release(newest.release)
+        is_ownerless = release and register in _registers(release) and register not in newest.routing.holders
+        if is_ownerless and newest.created_s < long_ago_s:
+            message = f"No other switch can take over the register {register} from {switch} yet."
+            return (Reason("registers", message, subjects=(register,)),)
+    return ()
+
+
+def _members(replicas: ReplicaSet) -> tuple[str, ...]:
+    return (*replicas.switches, replicas.arbiter) if replicas.arbiter else replicas.switches
+
+
+def _all_kept(state: State) -> Iterator[tuple[str, ReplicaSet]]:
+    for generation in state.generations.unusual:
+        if generation.keepers and generation.stage is Stage.COMMITTED:
+            for register, all_replicas in generation.keepers.items():
+                yield from ((register, replicas) for replicas in all_replicas)
+
+
+# Laying new routes
+
+
+def sources(situation: Situation, current: Generation | None, release: Release) -> dict[str, tuple[str, ...]]:
+    """Find the switches in reach that are to hand each register over, the present owner first."""
+    return {
+        register: tuple(dict.fromkeys(filter(situation.up, chain(*needed(situation, current, register)))))
+        for register in _registers(release)
+    }
+
+
+def keepers_for(situation: Situation, current: Generation | None, release: Release | None) -> Keepers:
+    """Return the earlier holders of each of a release's registers, for the generation that is to follow."""
+    return {
+        register.id: _to_keep(situation, current, register.id, replica_sets(situation, current, register.id))
+        for register in (release.build.registers if release else ())
+    }
+
+
+def _to_keep(
+    situation: Situation, current: Generation | None, register: str, sets: Sequence[ReplicaSet]
+) -> tuple[ReplicaSet, ...]:
+    """Leave out the sets with no holder left. Await the learners that a recovery needs."""
+    if any(each.is_a_learner for each in sets):
+        latest = [each for each, _ in _latest(situation, current, register)]
+        sets = [replace(each, is_awaited=True) if each in latest else each for each in sets]
+    return tuple(each for each in sets if each.switches)
+
+
+def abandon(state: State, pending: Generation) -> None:
+    """Remove a pending generation, and make learners of the holders that it would have added.
+
+    A switch that had been written off counts as added, even if the current routes still name it.
+    """
+    del state.generations[pending.number]
+    if (current := state.current(pending.deployment)) is None:
+        return
+    keepers = dict(current.keepers)
+    for register, holders in pending.routing.holders.items():
+        earlier = pending.keepers.get(register, ())
+        known = {switch for each in earlier if each.generation == current.number for switch in each.switches}
+        learners = [
+            ReplicaSet((each,), pending.number, is_a_learner=True, is_awaited=False)
+            for each in holders
+            if each not in known
+        ]
+        if learners and earlier:
+            keepers[register] = (*learners, *keepers.get(register, ()))
+    if keepers != current.keepers:
+        state.generations[current.number] = replace(current, keepers=keepers)
+
+
+def usable_hosts(
+    situation: Situation, current: Generation | None, release: Release, back: frozenset[str] = frozenset()
+) -> Hosts:
+    """Return the copies that could take traffic, now or once some switches are `back` from loading.
+
+    A segment whose cells are out of reach has none.
+    """
+    hosts = early_routes.hosts(situation, release, back) if back else situation.hosts(release)
+    if not situation.observed.down:
+        return hosts
+    rows = []
+    for segment, row in zip(release.chain.segments, hosts, strict=True):
+        registers = filter(_is_the_tenants, (register.id for register in segment.registers))
+        sets = (each for register in registers for each in needed(situation, current, register))
+        rows.append(row if all(any(map(situation.up, each)) for each in sets) else ())
+    return tuple(rows)
+
+
+def left_behind(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
+    """Return the registers whose owner on these routes would run without cells that still exist."""
+    registers = set()
+    for register in filter(_is_the_tenants, routing.holders):
+        passing_on = _all_passing_on(routing)[register]
+        if any(passing_on.isdisjoint(each) for each in needed(situation, current, register)):
+            registers.add(register)
+    return registers
+
+
+def is_outdated(situation: Situation, current: Generation | None, pending: Generation) -> bool:
+    """Say whether a pending generation would do without a holder that is needed, or is back after all."""
+    for register, told in pending.keepers.items():
+        expected = {(each.generation, switch) for each in earlier_holders(told) for switch in each.switches}
+        for replicas, _ in _latest(situation, current, register):
+            if not all((replicas.generation, switch) in expected for switch in replicas.switches):
+                return True
+    return bool(left_behind(situation, current, pending.routing))
+
+
+def hosts_with_the_cells(
+    situation: Situation, current: Generation | None, release: Release, hosts: Hosts, cut_off: Collection[str]
+) -> Hosts:
+    """Narrow the hosts of registers that cannot be handed over: to those that have them, or to none."""
+    rows = []
+    for segment, row in zip(release.chain.segments, hosts, strict=True):
+        stuck = [register.id for register in segment.registers if register.id in cut_off]
+        sets = [each for register in stuck for each in needed(situation, current, register)]
+        fewer = tuple(host for host in row if all(host in each for each in sets))
+        rows.append(() if stuck and fewer == row else fewer)
+    return tuple(rows)
+
+
+def pinned_by(
+    situation: Situation, current: Generation | None, new: Generation, leaving: Collection[str]
+) -> tuple[Reason, ...]:
+    """Say why switches could never leave under new routes: they have cells for which those have no owner."""
+    release = situation.state.release(new.release)
+    for register in _registers(release) if release else ():
+        rows = () if register in new.routing.holders else needed(situation, current, register)
+        if stuck := sorted({switch for row in rows for switch in row if switch in leaving}):
+            message = f"No other switch can take over the register {register} from {in_words(stuck)} yet."
+            return (Reason("registers", message, subjects=(register,)),)
+    return ()
+
+
+def _is_the_tenants(register: str) -> bool:
+    """Say whether a register is worth dropping packets for. A meter's buckets, or a stash, are not."""
+    return not is_added(register.partition(":")[2])
+
+
+def _registers(release: Release) -> list[str]:
+    return [register.id for segment in release.chain.segments for register in segment.registers]
+
+
+@cached_while_alive
+def _all_passing_on(routing: Routing) -> dict[str, set[str]]:
+    return {register: _passing_on(routing, register) for register in filter(_is_the_tenants, routing.holders)}
+
+
+def _passing_on(routing: Routing, register: str) -> set[str]:
+    """Return a register's holders, and the switches that hand it over to its owner."""
+    holders = routing.holders[register]
+    return {*holders, *_exporters(routing).get((register, holders[0]), ())}
+
+
+@cached_while_alive
+def _exporters(routing: Routing) -> Mapping[tuple[str, str], list[str]]:
+    """List, by a register and the switch that imports it, the switches that hand it over."""
+    exporters: dict[tuple[str, str], list[str]] = {}
+    for node, entries in routing.entries.items():
+        for entry in entries:
+            action = entry.action
+            if not (isinstance(action, Export) and action.purpose is Purpose.HAND_OVER):
+                continue
+            end, last = node, entry
+            while not isinstance(last.action, Import):
+                hop = last.groups[0][0]
+                end, last = hop.node, routing.entries[hop.node][hop.entry]
+            for register in action.registers:
+                exporters.setdefault((register.id, end), []).append(node)
+    return exporters
+
+
+# Committing them, and letting the keepers go
+
+
+def pass_on(
+    situation: Situation, current: Generation | None, new: Generation, release: Release | None
+) -> None:
+    """Name the keepers of a generation that is being committed, and book the writes that it does without.
+
+    The registers are those of the `release` that it runs, or for which it stands in while all is stopped.
+    """
+    keepers = keepers_for(situation, current, release)
+    if current:
+        _write_off(situation, current, keepers)
+    if current and current.keepers:
+        situation.update_generation(current, keepers={})
+    if keepers != new.keepers:
+        situation.update_generation(new, keepers=keepers)
+
+
+def _write_off(situation: Situation, current: Generation, registers: Collection[str]) -> None:
+    """Book the registers of which a generation has no holder left, and fence the holders that are given up.
+
+    If one holder is left, the next owner finds out whether that has all writes, and reports it.
+    """
+    lost, given_up = set(), set[str]()
+    for register in registers:
+        if not all(replicas.switches for replicas, _ in _latest(situation, current, register)):
+            lost.add(register)
+        holders = (switch for each in _as_stored(current, register) for switch in each.switches)
+        given_up.update(switch for switch in holders if is_given_up(situation, switch))
+    book_lost_registers(situation, current, lost)
+    for generation in situation.state.generations_of(current.deployment) if given_up else ():
+        if news := given_up.intersection(generation.routing.entries) - generation.fenced:
+            situation.update_generation(generation, fenced=generation.fenced | news)
+
+
+def release_keepers(situation: Situation, current: Generation) -> None:
+    """Let go the keepers of each register that the generation's own holders have confirmed."""
+    if current.stage is not Stage.COMMITTED or not current.keepers:
+        return
+    remaining, release = {}, situation.state.release(current.release)
+    declared = {each.id for each in release.build.registers} if release else None
+    unused = set(_unused(situation.state, current))
+    for register, stored in current.keepers.items():
+        if declared is not None and register not in declared:
+            continue  # An edit that no switch had to hear of has dropped it.
+        kept = tuple(_as_it_is_now(situation, register, each) for each in stored)
+        if kept != stored:
+            _write_off(situation, current, [register])
+        kept = _to_keep(situation, current, register, kept)
+        if register in unused:
+            is_wanted = bool(kept)
+        else:
+            is_confirmed = _is_confirmed(situation, current, register)
+            is_wanted = not is_confirmed or _has_the_only_spare(situation, current, register, kept)
+        if is_wanted:
+            remaining[register] = kept
+    if remaining != current.keepers:
+        situation.update_generation(current, keepers=remaining)
+
+
+def leave_to_the_store(situation: Situation, current: Generation, registers: Collection[str]) -> None:
+    """Let go the keepers of registers that have been stored, and book any recovery that has no owner."""
+    stored, doubtful = current.keepers.keys() & set(registers), set()
+    for register in stored.difference(current.routing.holders):
+        for replicas, _ in _latest(situation, current, register):
+            is_whole = concluded(replicas, _standings(situation, register, replicas)) is Conclusion.WHOLE
+            if replicas.is_short and not is_whole and _is_the_tenants(register):
+                doubtful.add(register)
+    _write_off(situation, current, stored)
+    book_lost_registers(situation, current, doubtful)
+    if stored:
+        keepers = {register: kept for register, kept in current.keepers.items() if register not in stored}
+        situation.update_generation(current, keepers=keepers)
+
+
+def _has_the_only_spare(
+    situation: Situation, current: Generation, register: str, kept: Collection[ReplicaSet]
+) -> bool:
+    """Say whether a keeper has the only copy that would outlast a crash of a register's owner."""
+    if not _lacks_a_standby(current, register):
+        standings = _standings(situation, register, next(_as_stored(current, register))).values()
+        is_alone = any(each.is_decisive for each in standings) and _is_the_tenants(register)
+        return is_alone and any(each.is_a_learner for each in kept)
+    [owner] = current.routing.holders[register]
+    return any(set(replicas.switches) - {owner} for replicas in kept)
+
+
+def _is_confirmed(situation: Situation, generation: Generation, register: str) -> bool:
+    holders = generation.routing.holders.get(register, ())
+    for node in holders:
+        progress = situation.heard(node, generation)
+        if progress is None or register not in progress.confirmed:
+            return False
+    return bool(holders)
+
+
+# Registers with one holder, or none
+
+
+def _unused(state: State, generation: Generation) -> list[str]:
+    release = state.release(generation.release)
+    return [register.id for register in release.build.unused_registers] if release else []
+
+
+def _lacks_a_standby(generation: Generation, register: str) -> bool:
+    """A meter's buckets count too. A stash holds nothing that outlasts a packet."""
+    is_worth_storing = _is_the_tenants(register) or register.partition(":")[2].startswith(BUCKETS_PREFIX)
+    return is_worth_storing and len(generation.routing.holders.get(register, ())) == 1
+
+
+def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, ...]]:
+    """Return the registers whose cells can be read now and belong in the store, with the switches to read.
+
+    Those are the ones with no standby, and the ones that are out of use, once their last packet has run.
+    """
+    found: dict[str, tuple[str, ...]] = {}
+    for register, holders in current.routing.holders.items():
+        if not (_lacks_a_standby(current, register) and situation.up(holders[0])):
+            continue
+        if register not in current.keepers or _is_confirmed(situation, current, register):
+            found[register] = holders
+    if situation.state.pending(current.deployment):
+        return found
+    for register in sorted(current.keepers.keys() & _unused(situation.state, current)):
+        keepers = with_latest_writes(situation, current, register)
+        if keepers and all(_has_finished(situation, keeper, current) for keeper in keepers):
+            found[register] = keepers
+    return found
+
+
+def _has_finished(situation: Situation, switch: str, current: Generation) -> bool:
+    """Say whether a switch is in reach, and has closed all of a deployment's earlier generations."""
+    older = [
+        each for each in situation.state.generations_of(current.deployment) if each.number < current.number
+    ]
+    return situation.up(switch) and all(situation.reached(switch, old, Phase.CLOSED) for old in older)
+
+
+def store_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
+    """Store cells in place of a standby, and let their keepers go.
+
+    They are used only if no switch has any, as after a planned stop. No pages means that none was written.
+    """
+    situation = given.draft()
+    state, current = situation.state, given.state.current(read_in.deployment)
+    if current is None or current.number != read_in.number:
+        return state
+    for register, new in pages.items():
+        if new and new != state.saved_cells.get(register):
+            state.saved_cells[register] = new
+    stored = set(pages)
+    if state.pending(
+        current.deployment
+    ):  # It may have been installed without them, to get them from the keepers.
+        stored.difference_update(_unused(state, current))
+    leave_to_the_store(situation, current, stored)
+    return state

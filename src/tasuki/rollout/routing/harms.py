@@ -1,0 +1,145 @@
+"""What new routes would cost that the present ones do not: flows, links or registers."""
+
+from dataclasses import replace
+
+from tasuki.fabric import Reason
+from tasuki.place import (
+    TOLERANCE_MBPS,
+    Routing,
+    is_overloaded,
+    pairs_without_an_endpoint,
+)
+from tasuki.rollout.counts.losses import is_hit
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.room import charge_for
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing import buffering
+from tasuki.rollout.routing.links import is_severed
+from tasuki.rollout.view.situation import Situation
+
+NO_ROUTES = Routing(
+    entries={}, lasting=frozenset(), carrying=frozenset(), holders={}, routes=(), load={}, spare_load={}
+)
+
+
+def harm(old: Routing, new: Routing, *, allow_drops: bool = False) -> tuple[Reason, ...]:
+    """List what the new routes would cost that the old ones do not: flows, links or registers."""
+    if not allow_drops and (stranded := newly_stranded(old, new)):
+        return stranded
+    if overloads := worsened_links(old, new):
+        return overloads
+    # Leave to drop packets is no leave to lose registers, so their reasons must not look like drops.
+    if unrouted := unrouted_hand_overs(new):
+        return tuple(replace(reason, code="registers") for reason in unrouted) if allow_drops else unrouted
+    if allow_drops and (gone := sorted(old.holders.keys() - new.holders.keys())):
+        message = f"It holds the last copy of the registers {', '.join(gone)}."
+        return (Reason("registers", message, subjects=tuple(gone), remedy="Make room for another copy."),)
+    return ()
+
+
+def newly_stranded(old: Routing, new: Routing) -> tuple[Reason, ...]:
+    """List the pairs of ports that have a path on the old routes, and none on the new."""
+    already = {reason.subjects for reason in old.stranded}
+    return tuple(reason for reason in new.stranded if reason.subjects not in already)
+
+
+def gives_paths_back(state: State, pending: Generation) -> bool:
+    """Say whether a pending generation has a path for a flow that is stranded now, and strands no other."""
+    current = state.current(pending.deployment)
+    if current is None or pending.release is None:
+        return False
+    old, new = current.routing, pending.routing
+    return len(new.stranded) < len(old.stranded) and not newly_stranded(old, new)
+
+
+def worsened_links(old: Routing, new: Routing) -> tuple[Reason, ...]:
+    """List the links that the new routes overload, and on which they put more than the old ones do."""
+    worsened = []
+    for warning in new.warnings:
+        if warning.code == "link_capacity":
+            link = warning.subjects[0], warning.subjects[1]
+            if new.load[link] > old.load.get(link, 0.0) + TOLERANCE_MBPS:
+                worsened.append(warning)
+    return tuple(worsened)
+
+
+def unrouted_hand_overs(routing: Routing) -> tuple[Reason, ...]:
+    return tuple(warning for warning in routing.warnings if warning.code == "no_path")
+
+
+def needless_harm(situation: Situation, current: Generation, proposal: Generation) -> tuple[Reason, ...]:
+    """List what a proposal would cost although the present routes are working.
+
+    New routes cannot include a node that is out of reach, and that may be forwarding as well as ever.
+    """
+    if proposal.release is None:
+        return ()
+    old, new = current.routing, proposal.routing
+    reasons = newly_stranded(old, new)
+    if reasons and proposal.invited and _has_dead_links(situation, current):
+        # The losses are counted only once these routes have closed, and an invitation costs no packet.
+        chain = situation.state.releases[proposal.release].chain
+        only_invited = set(pairs_without_an_endpoint(chain, proposal.invited))
+        reasons = tuple(reason for reason in reasons if reason not in only_invited)
+    if reasons:
+        # A severed rack does not hear of the new routes, so whatever still flows there goes on.
+        release = situation.state.releases[proposal.release]
+        unaffected = pairs_at(release, severed_racks(situation, release))
+        reasons = tuple(reason for reason in reasons if reason.subjects not in unaffected)
+    for register, holders in old.holders.items():
+        unheard = set(holders) - situation.observed.dead
+        if not (any(map(situation.up, holders)) or all(is_severed(situation, each) for each in unheard)):
+            message = f"The switches that hold the register {register} are out of reach."
+            reasons += (Reason("no_path", message, subjects=holders),)
+    overloads: tuple[Reason, ...] = ()
+    if not buffering.may_be_buffering(situation, current.deployment):
+        overloads = _worsened_beyond_reservation(situation, current, proposal)
+        # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
+        # But stranded flows do not wait for a failed node to open that way, unless drops are allowed.
+        if situation.reprogramming() or situation.state.may_drop() or not newly_stranded(new, old):
+            # One that the present routes lack as well is no reason to drop packets that could be buffered.
+            excused = unrouted_hand_overs(old) if proposal.waits and not current.waits else ()
+            reasons += tuple(each for each in unrouted_hand_overs(new) if each not in excused)
+    if not (reasons or overloads) or not buffering.is_dropping(situation, current):
+        return reasons + overloads
+    # Any path is better than none after a failure. But flows that a drain had leave to cut off wait for room.
+    return overloads if current.has_leave_to_drop and not is_hit(situation, current) else ()
+
+
+def severed_racks(situation: Situation, release: Release) -> frozenset[str]:
+    """Return its racks that are severed together with all their switches."""
+    racks, neighbours = {port.endpoint for port in release.chain.service.ports}, situation.fabric.neighbours
+    hidden = (rack for rack in racks & neighbours.keys() if not any(map(situation.up, neighbours[rack])))
+    return frozenset(rack for rack in hidden if is_severed(situation, rack))
+
+
+def pairs_at(release: Release, racks: frozenset[str]) -> set[tuple[str, ...]]:
+    """Return the pairs of ports with an end at one of these racks, as the subjects of their reasons."""
+    return {reason.subjects for reason in pairs_without_an_endpoint(release.chain, racks)}
+
+
+def _has_dead_links(situation: Situation, current: Generation) -> bool:
+    """Say whether a node in reach has lost a neighbour that carries packets, so that the failure is real."""
+    carrying = current.routing.carrying
+    heard = (situation.heard(node, current) for node in carrying)
+    return any(progress and not progress.down.isdisjoint(carrying) for progress in heard)
+
+
+def _worsened_beyond_reservation(
+    situation: Situation, current: Generation, proposal: Generation
+) -> tuple[Reason, ...]:
+    """List the links that a proposal worsens. Routes that overload others may return to their own room.
+
+    Two deployments that a failure has driven onto each other's links would otherwise wait for each other.
+    """
+    worsened = worsened_links(current.routing, proposal.routing)
+    release = situation.state.release(proposal.release)
+    if release is None or not is_overloaded(current.routing):
+        return worsened
+    beyond = []
+    for reason in worsened:
+        link = reason.subjects[0], reason.subjects[1]
+        if proposal.routing.load[link] > charge_for(release).load.get(link, 0.0) + TOLERANCE_MBPS:
+            beyond.append(reason)
+    return tuple(beyond)

@@ -1,0 +1,182 @@
+"""The fabric at rest: every rollout that can finish has, and every passing detour has ended.
+
+Each of those holds room twice over, so on full links much that fails beside them would succeed at rest. A
+failure is therefore final only at rest. Until then, whoever has failed has the *right of way*: new work
+stands back, and detours end at once. Without that, steady edits would never let the fabric come to rest.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from tasuki.place import Placement
+from tasuki.rollout.model.deployment_records import Build, Deployment, Release
+from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.indexed import Stamp
+from tasuki.rollout.model.lifecycle import AdminState, Cause
+from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.room import wanted_by, wanted_segments
+from tasuki.rollout.view.jobs import Outcome, Procedure, until
+from tasuki.rollout.view.situation import Situation
+
+
+def what_is_back(situation: Situation, generation: Generation) -> set[str]:
+    """Return the nodes and links that a generation had to do without, and that have returned."""
+    state, observed = situation.state, situation.observed
+    nodes = situation.fabric.neighbours.keys() & generation.missing
+    back = (observed.reports.keys() & nodes).difference(observed.down).difference(state.nodes.out_of_service)
+    return back.union((generation.missing - nodes).difference(state.hold_downs))
+
+
+def are_routes_at_rest(situation: Situation, *, besides: str | None = None) -> bool:
+    """Say whether no switch is away for a moment, and no deployment's routes are about to change."""
+    deployments = [each for each in unsettled_deployments(situation.state) if each.id != besides]
+    return not situation.reprogramming() and not any(is_between_routes(situation, d) for d in deployments)
+
+
+def is_at_rest(situation: Situation, *, stalled: str | None = None) -> bool:
+    """Say whether nobody holds room that will be released by itself, and no switch is expected back.
+
+    The rollout of a deployment that is known to be `stalled` is not expected to end.
+    """
+    if just_failed(situation):
+        return False
+    deployments = [each for each in unsettled_deployments(situation.state) if each.id != stalled]
+    return are_routes_at_rest(situation) and not any(_is_rolling_out(situation, d) for d in deployments)
+
+
+def flips_awaiting_rest(situation: Situation) -> set[str]:
+    """Return the deployments whose flip has failed only while routes were not at rest.
+
+    They have the right of way, and are not placed again yet. Beside a failure, rest may be long in coming.
+    """
+    state, policy, waiting = situation.state, situation.policy, set()
+    patience_s = policy.wait_for_rest_s if situation.observed.down else policy.stalled_after_s
+    for name, setback in situation.memory.routes.items():
+        deployment = state.deployments.get(name) if setback.may_pass else None
+        coming = state.next_release(deployment) if deployment else None
+        if deployment and coming and coming.serial != deployment.serving:
+            is_in_time = situation.now_s < max(setback.first_s, coming.created_s) + patience_s
+            if is_in_time and all(situation.up(port.endpoint) for port in coming.chain.service.ports):
+                waiting.add(name)
+    return waiting
+
+
+def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
+    """Return a draft of how things will be at rest. It is for trying placements on, and never stored."""
+    situation = given.draft()
+    if returning := just_failed(given):
+        down = {name: since_s for name, since_s in given.observed.down.items() if name not in returning}
+        situation = replace(situation, observed=replace(given.observed, down=down, pipelines=Stamp()))
+    state = situation.state
+    for deployment in unsettled_deployments(given.state):
+        is_rolling_out = deployment.id != stalled and _is_rolling_out(situation, deployment)
+        if is_rolling_out or is_between_routes(situation, deployment):
+            for generation in state.generations_of(deployment.id):
+                del state.generations[generation.number]
+        if deployment.target is None:
+            del state.deployments[deployment.id]
+        elif is_rolling_out and (coming := state.next_release(deployment)):
+            situation.update_deployment(deployment, serving=coming.serial, interim=None)
+    for switch in given.reprogramming():
+        if situation.admin_state(switch) is AdminState.REPROGRAMMING:
+            situation.transition(switch, Cause.LOADING_ENDED)
+        situation.transition(switch, Cause.RELEASED)
+    for switch, segments in wanted_segments(state).items():
+        node = state.node(switch)
+        if not node.blocked and not node.segments.issuperset(segments):
+            situation.update_node(switch, pipeline=replace(node.pipeline, segments=tuple(segments.values())))
+    return situation
+
+
+def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placed: Release) -> None:
+    """Edit a draft as if a release that was `placed` again had been loaded, and had taken over from `old`."""
+    state = draft.state
+    new = replace(placed, serial=state.next_serial(), created_s=draft.now_s, detour_load={}, detour_routes=())
+    state.releases[new.serial] = new
+    if old.serial == deployment.target:
+        draft.update_deployment(deployment, target=new.serial)
+    if old is state.next_release(deployment) or old.serial == deployment.serving:
+        draft.update_deployment(deployment, interim=None, serving=new.serial, stuck=(), stuck_release=None)
+        for switch, segment in wanted_by(None, new):
+            pipeline = state.node(switch).pipeline
+            draft.update_node(switch, pipeline=replace(pipeline, segments=(*pipeline.segments, segment)))
+
+
+def suppose_live(
+    draft: Situation, deployment: Deployment, version: int, build: Build, placement: Placement
+) -> None:
+    """Edit a draft as if a version had been rolled out to this placement, and all else of it had gone."""
+    state, release = draft.state, Release(0, version, build, placement, draft.now_s)
+    for generation in state.generations_of(deployment.id):
+        del state.generations[generation.number]
+    afresh = Deployment(
+        deployment.id, deployment.name, deployment.tenant, version, release.serial, release.serial
+    )
+    state.deployments[afresh.id], state.releases[release.serial] = afresh, release
+    suppose_moved(draft, afresh, release, release)
+    del state.releases[release.serial]
+
+
+def until_free(
+    now: Callable[[], Situation],
+    deadline_s: float,
+    is_free: Callable[[], bool] = lambda: False,
+    *,
+    stalled: str | None = None,
+) -> Procedure[None]:
+    """Wait until some room is free, or else until it is no use: the fabric is at rest, or the time is up."""
+    yield from until(lambda: now().now_s >= deadline_s or is_at_rest(now(), stalled=stalled) or is_free())
+
+
+class RightOfWay:
+    """The line of edits and moves that are known to fit at rest. That of switches is in `claims.py`."""
+
+    def __init__(self, now: Callable[[], Situation]) -> None:
+        self._now = now
+        self._line: list[object] = []
+
+    def take(self, deployment: str, work: Procedure[Outcome]) -> Procedure[Outcome]:
+        """Do some work once those ahead of it have done theirs. Meanwhile, passing detours end at once."""
+        awaiting_rest = self._now().memory.awaiting_rest
+        self._line.append(work)
+        try:
+            yield from until(lambda: self._line[0] is work)
+            awaiting_rest[deployment] = self._now().now_s
+            return (yield from work)
+        finally:
+            if self._line[0] is work:
+                awaiting_rest.pop(deployment, None)
+            self._line.remove(work)
+
+    def give_way(self) -> Procedure[None]:
+        """Wait until nobody is in line. That is bounded, so that one tenant cannot stall the others."""
+        deadline_s = self._now().now_s + self._now().policy.give_way_s
+        yield from until(lambda: not self._line or self._now().now_s >= deadline_s)
+
+
+def just_failed(situation: Situation) -> set[str]:
+    """Return the switches that are down, and have not been for long enough to be given up."""
+    down = situation.observed.down.keys() & situation.fabric.switches.keys()
+    return (down & situation.observed.reports.keys()) - situation.switches_to_avoid()
+
+
+def is_between_routes(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether a deployment is changing its routes, or is on a detour that it can now leave."""
+    generations = situation.state.generations_of(deployment.id)
+    running = [generation for generation in generations if generation.stage is not Stage.CLOSED]
+    if len(running) != 1:
+        return bool(running)
+    could_not_leave = deployment.id in situation.memory.routes
+    return running[0].stage is Stage.PENDING or (
+        bool(what_is_back(situation, running[0])) and not could_not_leave
+    )
+
+
+def _is_rolling_out(situation: Situation, deployment: Deployment) -> bool:
+    """Say whether another release is to take over, or none, and nothing is known to obstruct that."""
+    state = situation.state
+    coming = state.next_release(deployment)
+    if coming is state.release(deployment.serving) or deployment.is_stuck_on(coming):
+        return False
+    away = state.requested().union(situation.observed.down, state.nodes.blocked)
+    return coming is None or coming.switches.isdisjoint(away)

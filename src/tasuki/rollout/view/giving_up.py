@@ -1,0 +1,92 @@
+"""The operator's word that silent switches are off.
+
+Silence is never taken for death, and a machine without power has no supervisor to report any. So the operator
+says it, by draining with `allow_drops` switches that are down. Each such switch is `said_off`, and once it
+has been silent for a minute it is `given_up`. The word covers that one silence: it ends for a switch that
+answers.
+
+The word may be wrong. So whatever relies on it first **fences** the node in each generation that it has: see
+`generations.py` and `custody.py`. A fenced switch that returns drops those routes, with the packets in them.
+"""
+
+from collections.abc import Iterable
+from dataclasses import replace
+
+from tasuki.rollout.model.state import Maintenance, State
+from tasuki.rollout.view.situation import Situation, in_words
+
+
+def maintenance_of(machine: str) -> str:
+    """Name the request that says that a whole machine is off. It ends by itself if the machine returns."""
+    return f"machine {machine} is off"
+
+
+def in_service_on_return(situation: Situation) -> set[str]:
+    """Return the switches that only the word that their machine is off keeps out of service."""
+    running_on, requests = situation.fabric.machines, situation.state.maintenance.items()
+    for_other_work = (
+        switch
+        for name, request in requests
+        for switch in request.switches
+        if name != maintenance_of(running_on.get(switch, ""))
+    )
+    return set(situation.state.may_drop()).difference(for_other_work)
+
+
+def said_off(state: State) -> set[str]:
+    return {switch for request in state.maintenance.values() for switch in request.said_off}
+
+
+def with_the_word(situation: Situation, request: Maintenance) -> Maintenance:
+    """Note in a request, as it is made, which of its switches it says are off."""
+    down = situation.observed.down
+    said_off = tuple(switch for switch in request.switches if request.allow_drops and switch in down)
+    given_up = tuple(switch for switch in said_off if is_given_up(situation, switch))
+    return replace(
+        request, said_off=said_off, said_off_s=situation.now_s if said_off else 0.0, given_up=given_up
+    )
+
+
+def advance(situation: Situation) -> None:
+    """End the word for the switches that have answered since, and give up those silent for long enough."""
+    state = situation.state
+    for name, request in [(name, each) for name, each in state.maintenance.items() if each.said_off]:
+        said_off = tuple(s for s in request.said_off if _has_stayed_silent(situation, s, request.said_off_s))
+        given_up = tuple(s for s in said_off if s in request.given_up or seconds_to_go(situation, [s]) == 0)
+        if news := tuple(switch for switch in given_up if switch not in request.given_up):
+            message = f"By the operator's word, nothing waits for {in_words(news)} any more."
+            situation.record("given_up", message, switches=news)
+        if (said_off, given_up) != (request.said_off, request.given_up):
+            state.maintenance[name] = replace(request, said_off=said_off, given_up=given_up)
+
+
+def _has_stayed_silent(situation: Situation, switch: str, since_s: float) -> bool:
+    observed = situation.observed
+    return switch in observed.down and (switch not in observed.reports or observed.down[switch] <= since_s)
+
+
+def seconds_to_go(situation: Situation, silent: Iterable[str]) -> float:
+    """Say how much longer these switches must stay silent before the operator's word counts for them all."""
+    last_missed_s = max(missed_since_s(situation, switch) for switch in silent)
+    return max(0.0, last_missed_s + situation.policy.give_up_a_holder_after_s - situation.now_s)
+
+
+def missed_since_s(situation: Situation, node: str) -> float:
+    """Say when a node that is down was found to be so, by this leader or by an earlier one."""
+    missed_s, tally = situation.observed.down[node], situation.state.tallies.get(node)
+    if node in situation.observed.reports or tally is None or tally.silent_since_s is None:
+        return missed_s
+    return min(missed_s, tally.silent_since_s + situation.policy.noticing_silence_s)
+
+
+def is_given_up(situation: Situation, node: str) -> bool:
+    """Say whether a node is a switch that the operator has given up, or a silent rack that has no others."""
+    if situation.up(node):
+        return False
+    rack = situation.fabric.endpoints.get(node)
+    return situation.state.given_up().issuperset(rack.switches if rack else (node,))
+
+
+def is_gone(situation: Situation, node: str) -> bool:
+    """Say whether a node runs no more, by the word of its supervisor or of the operator."""
+    return node in situation.observed.dead or is_given_up(situation, node)

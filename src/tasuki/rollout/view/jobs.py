@@ -1,0 +1,248 @@
+"""The slow work that the reconciler hands out, and how its procedures wait for it.
+
+Whatever takes several steps, such as admitting an edit, is a *procedure*: a generator that yields what it
+is waiting for, and is sent the outcome. So it reads from top to bottom like a coroutine, but needs no event
+loop and does no I/O. `reconciler.py` runs them.
+"""
+
+from collections.abc import Callable, Generator, Mapping
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from tasuki.fabric import Refusal, StageUse
+from tasuki.forwarding import Page
+from tasuki.place import (
+    Bookings,
+    Chain,
+    Network,
+    NoRoom,
+    Occupancy,
+    Placed,
+    Placement,
+    RoomMade,
+    make_room,
+    place,
+)
+from tasuki.rollout.model.deployment_records import Build
+from tasuki.rollout.model.state import State
+from tasuki.rollout.view.route_jobs import RouteBatch
+from tasuki.rollout.view.situation import Situation
+from tasuki.split import Limits
+
+Outcome = TypeVar("Outcome")
+Decision = TypeVar("Decision", bound=State | Refusal)
+
+
+@dataclass(frozen=True, slots=True)
+class CompileJob:
+    """Split one version of a program, and name its segments. Gives `Compiled` or a `Refusal`.
+
+    `document` is the digest of the request. `earlier` are the builds that may still be running when this one
+    starts, the latest last. To `improve` is to search on from the latest's split although the program is the
+    same. `search_s` is processor time, so a busy machine delays an edit and does not refuse it.
+    """
+
+    deployment: str
+    name: str
+    version: int
+    document: str
+    limits: Limits
+    earlier: tuple[Build, ...]
+    search_s: float
+    may_keep_split: bool = True
+    improve: bool = False
+    seed: int = 0
+    is_paused: bool = False
+    """A pause keeps traffic on the first of the `earlier` builds, so the others will never serve."""
+    clears_arrays: bool = False
+    new_counter_epoch: int = 0
+    """The store's serial, if it clears them. Unlike a version's number, no restore winds that back."""
+    own_counter_epoch: int | None = None
+    """That of the version, if it has been compiled before, or restores one whose clearing a pause holds."""
+    own_build: Build | None = None
+    """The one among the `earlier` builds that is of this very version, if that is being split again."""
+    room_left: tuple[StageUse, StageUse] | None = field(default=None, compare=False)
+    """What the other deployments leave, of all that the fabric has. One that needs more is not split."""
+    split_to_carve: bytes = b""
+    """The split whose segments `limits.carving` names, unless that is the latest earlier build's."""
+    takes_a_draft: bool = field(default=False, compare=False)
+    """The job may give a `Draft` instead. The same job without this flag then gives the outcome."""
+
+
+@dataclass(frozen=True, slots=True)
+class Compiled:
+    """A build, and by their digests those blobs that may have to be stored before it."""
+
+    build: Build
+    blobs: Mapping[str, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class Draft:
+    """What a compiler expects to build. It has no banks or catalog, and its blobs are the segments."""
+
+    build: Build
+    blobs: Mapping[str, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class PlaceJob:
+    """The arguments of `place`."""
+
+    chain: Chain
+    occupancy: Occupancy
+    previous: Placed | None
+    serving: Placed | None
+    avoid: frozenset[str]
+    seed: int = 0
+    loosely: bool = False
+    successor: Placed | None = None
+
+    def run(self, network: Network) -> Placement | Refusal:
+        return place(
+            network,
+            self.chain,
+            self.occupancy,
+            previous=self.previous,
+            serving=self.serving,
+            successor=self.successor,
+            avoid=self.avoid,
+            seed=self.seed,
+            loosely=self.loosely,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class RoomJob:
+    """The arguments of `make_room`. The `residents` may move, and the nodes that are `away` are out."""
+
+    chain: Chain
+    residents: tuple[Placed, ...]
+    fixed: Occupancy
+    away: frozenset[str]
+    avoid: frozenset[str]
+    other_splits: Mapping[str, tuple[Chain, ...]]
+    seed: int = 0
+
+    def run(self, network: Network) -> RoomMade | NoRoom:
+        bookings = Bookings(network.fabric, self.away)
+        for resident in self.residents:
+            bookings.book(*resident)
+        return make_room(
+            network,
+            self.chain,
+            bookings,
+            fixed=self.fixed,
+            avoid=self.avoid,
+            other_splits=self.other_splits,
+            seed=self.seed,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class SituationJob:
+    """Call `work`, which must be picklable, on the outline of a situation.
+
+    One that `is_the_planners` waits behind no other, since no decision is made until it has ended.
+    """
+
+    outline: Situation
+    work: Callable[[Situation], Any]
+    is_the_planners: bool = False
+
+    def run(self, _network: Network) -> Any:
+        return self.work(self.outline)
+
+
+@dataclass(frozen=True, slots=True)
+class ReadCellsJob:
+    """Read each register from the holder that has its latest writes. Gives a `CellsRead` for each."""
+
+    holders: Mapping[str, tuple[str, ...]]
+
+
+@dataclass(frozen=True, slots=True)
+class CellsRead:
+    """The `pages` have every write that any of the switches which `answered` had.
+
+    They `may_change` if packets could still be run on them, at one of those.
+    """
+
+    pages: tuple[Page, ...] = ()
+    answered: frozenset[str] = frozenset()
+    may_change: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class CallJob:
+    """Call a function that brings all that it needs, even a fabric of its own. It must be picklable."""
+
+    function: Callable[[], object]
+
+    def run(self, _network: Network) -> object:
+        return self.function()
+
+
+Job = CallJob | CompileJob | SituationJob | RoomJob | RouteBatch | ReadCellsJob
+
+
+@dataclass(frozen=True, slots=True)
+class ForJob:
+    """Wait for a worker. `tenant` is whose share of the workers it takes, and None is the operator's."""
+
+    job: Job
+    tenant: str | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class ForBlobs:
+    """Have these stored, and kept until the procedure ends. It goes on at once, and only its commits wait."""
+
+    blobs: Mapping[str, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class ForCommit:
+    """Have `decide` called on the latest state. If it gives a new state, wait until that is durable."""
+
+    decide: Callable[[Situation], State | Refusal]
+
+
+@dataclass(frozen=True, slots=True)
+class ForCondition:
+    """Wait until `holds` says so. No other procedure runs between that and this one's next wait."""
+
+    holds: Callable[[], bool]
+
+
+Procedure = Generator[ForJob | ForBlobs | ForCommit | ForCondition, Any, Outcome]
+
+
+def commit(decide: Callable[[Situation], Decision]) -> Procedure[Decision]:
+    decision: Decision = yield ForCommit(decide)
+    return decision
+
+
+def in_worker(
+    situation: Situation, work: Callable[[Situation], Outcome], *, is_the_planners: bool = False
+) -> Procedure[Outcome]:
+    """Have a worker call `work` on the `Situation.outline`."""
+    outcome: Outcome = yield ForJob(SituationJob(situation.outline(), work, is_the_planners))
+    return outcome
+
+
+def until(holds: Callable[[], bool]) -> Procedure[None]:
+    if not holds():
+        yield ForCondition(holds)
+
+
+def run_here(procedure: Procedure[Outcome], network: Network) -> Outcome:
+    """Run a procedure that waits only for jobs which need no more than a network."""
+    outcome = None
+    while True:
+        try:
+            wait: Any = procedure.send(outcome)
+        except StopIteration as stop:
+            result: Outcome = stop.value
+            return result
+        outcome = wait.job.run(network)

@@ -1,0 +1,167 @@
+"""What one leader has tried. A new leader tries everything once more."""
+
+import contextlib
+import math
+from collections import Counter
+from collections.abc import Hashable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+
+from cachetools import LRUCache
+
+from tasuki.fabric import Reason
+from tasuki.place import Routing
+from tasuki.rollout.model.indexed import Stamp
+from tasuki.rollout.view.budget import Budget
+from tasuki.rollout.view.route_orders import RouteOrders
+from tasuki.rollout.view.situation import Situation
+
+_KEPT_DETOURS = 1024
+
+
+@dataclass(frozen=True, slots=True)
+class Setback:
+    """An attempt that failed: against which facts, why, and when it did so first and last.
+
+    A flip `may_pass` if others' switches were away, or their routes changing, when it was last tried.
+    One that was slow is not repeated for `rest_s` from its start.
+    """
+
+    facts: Hashable
+    reasons: tuple[Reason, ...]
+    first_s: float
+    last_s: float
+    may_pass: bool = False
+    rest_s: float = 0.0
+
+
+@dataclass(frozen=True, slots=True)
+class Sweep:
+    """The number that a node was given, and the time from which the next sweep is due.
+
+    A sweep drops what the one before it found. So the one that was ordered at `ordered_s` drops the packets
+    from before `drops_until_s`. Those from before `dropped_until_s` are gone, by the node's own word.
+    """
+
+    order: int
+    at_s: float
+    ordered_s: float
+    is_first: bool = False
+    drops_until_s: float = -math.inf
+    dropped_until_s: float = -math.inf
+    done_s: float = math.inf
+    """When the node was first known to have carried it out."""
+
+    @property
+    def has_dropped(self) -> bool:
+        return self.dropped_until_s > -math.inf
+
+
+@dataclass(frozen=True, slots=True)
+class Backlog:
+    """Since when a deployment has had packets held up, on one node or another, and when it last had.
+
+    It is `undecided` while some may well have no path, and no sweep has dropped any of those yet. None of
+    its packets was sent before `uncounted_since_s`.
+    """
+
+    held_up_s: float
+    seen_s: float
+    is_undecided: bool
+    uncounted_since_s: float
+    was_swept: bool = False
+    """Whether a sweep has dropped any of its packets, on whichever node."""
+
+
+@dataclass(frozen=True, slots=True)
+class Counted:
+    """What the stored counts lack: later reports, and by deployment, undecided packets of such an age.
+
+    `basis` is all that was known when they were taken in, if this leader has taken any in.
+    """
+
+    until_s: float = math.inf
+    undecided_since_s: Mapping[str, float] = field(default_factory=dict)
+    basis: "Situation | None" = None
+
+
+@dataclass(frozen=True, slots=True)
+class DrainPlan:
+    """Of the `requested` switches, new routes keep off those that are `leaving`. See `drain_plan.py`.
+
+    It `is_crowded` if many of them had copies. `claimed_s` is when some were last claimed. The deployments
+    `to_detour` are the next to get new routes only for the plan, and the `excepted` have no part in it.
+    """
+
+    requested: frozenset[str] = frozenset()
+    leaving: frozenset[str] = frozenset()
+    began_s: float = 0.0
+    is_crowded: bool = False
+    claimed_s: float = -math.inf
+    to_detour: frozenset[str] = frozenset()
+    excepted: frozenset[str] = frozenset()
+
+
+@dataclass(slots=True)
+class Memory:
+    """What one leader has tried, so that nothing is tried twice against the same facts.
+
+    Forgetting any of it costs only another attempt.
+    """
+
+    drains: dict[str, Setback] = field(default_factory=dict)
+    """By switch."""
+    routes: dict[str, Setback] = field(default_factory=dict)
+    moves: dict[str, Setback] = field(default_factory=dict)
+    """Both by deployment."""
+    awaiting_rest: dict[str, float] = field(default_factory=dict)
+    """The switches and the deployments that have the right of way (see `rest.py`), and since when."""
+    detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
+    """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
+    drain_plan: DrainPlan = field(default_factory=DrainPlan)
+    orders: RouteOrders = field(default_factory=RouteOrders)
+    sweeps: dict[tuple[str, str], Sweep] = field(default_factory=dict)
+    """By node and deployment, the last sweep of its buffered packets."""
+    backlogs: dict[str, Backlog] = field(default_factory=dict)
+    """By deployment."""
+    giving_way_since_s: float | None = None
+    """Since when drains, loads and flips have been standing back for repairs."""
+    clock_s: float = -math.inf
+    """The time of the leader's latest event. A step's `Situation.now_s` stays at when the step began."""
+    are_claims_put_off: bool = False
+    """For one step, since the last was slow."""
+    slow_to_fail_s: float = -math.inf
+    """When the last slow step ended that had tried a switch in vain."""
+    claimed_s: float = -math.inf
+    """When a switch was last claimed."""
+    could_wait_s: float = -math.inf
+    """When a step last had leave to wait for workers."""
+    taken_in: tuple[Stamp, int] | None = None
+    """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
+    newcomers: Counter[str] = field(default_factory=Counter)
+    """By tenant, the first versions that are being admitted."""
+    put_off: set[str] = field(default_factory=set)
+    """The deployments that the last step found in need of routes. The next looks at them again."""
+    too_early: dict[str, int] = field(default_factory=dict)
+    """By deployment, the last release for which no harmless early routes were found."""
+    collecting: Budget = field(default_factory=Budget)
+    """For the detours that garbage collection causes."""
+    faults: list[tuple[str | None, Exception]] = field(default_factory=list)
+    """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
+
+    def put_off_drains(self, tried_s: float, rest_s: float, *, was_slow: bool) -> None:
+        """Have the switches rest that were tried in vain at this time."""
+        for switch, setback in self.drains.items():
+            if setback.last_s == tried_s:
+                self.drains[switch] = replace(setback, rest_s=rest_s)
+                if was_slow:
+                    self.slow_to_fail_s = self.clock_s
+
+    @contextlib.contextmanager
+    def undone_on_failure(self) -> Iterator[None]:
+        """Forget what a step has tried, if it fails or is dropped: what came of that is never stored."""
+        drains, routes, sweeps = dict(self.drains), dict(self.routes), self.sweeps
+        try:
+            yield
+        except BaseException:
+            self.drains, self.routes, self.sweeps = drains, routes, sweeps
+            raise

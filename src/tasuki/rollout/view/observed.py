@@ -1,0 +1,293 @@
+"""What one leader has heard from the nodes. A new leader listens afresh."""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+from tasuki.forwarding import NodeReport, Progress
+from tasuki.forwarding.patches import patch_between
+from tasuki.rollout.model.indexed import IndexedTable, Stamp
+from tasuki.rollout.model.policy import Policy
+from tasuki.rollout.model.state import State
+from tasuki.rollout.view.milestones import is_short_of_a_milestone
+
+_KEPT_SENDERS = 1 << 16
+_NOBODY = frozenset[str]()
+_KEPT_OUTLINES = 1 << 15
+# Packets may wait for one dead backup after another before they are buffered.
+_TRYING_BACKUPS_S = 3.0
+
+
+@dataclass(frozen=True, kw_only=True)
+class Observed:
+    """What one leader has heard from the nodes, at one instant.
+
+    A report may be stale, and a node that is down may be alive. Neither may cost a right answer.
+    """
+
+    reports: Mapping[str, NodeReport] = field(default_factory=dict)
+    """The latest from each node."""
+    heard_s: Mapping[str, float] = field(default_factory=dict)
+    """When that came."""
+    down: Mapping[str, float] = field(default_factory=dict)
+    """Since when each of these nodes has been out of reach."""
+    dead: frozenset[str] = frozenset()
+    """Those of them whose process has ended, by the word of its supervisor. They will come back empty."""
+    back: Mapping[str, float] = field(default_factory=dict)
+    """For how long each of these nodes was out of reach, the last time."""
+    before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
+    """The last report of each node's previous boot, which the planner may not have seen."""
+    is_complete: bool = False
+    """Until every node is heard of, a silent one cannot be told from an empty one, so nothing is planned."""
+    news: int = 0
+    """Rises with every change but one of counts."""
+    pressing_news: int = 0
+    """Rises with those changes that are worth a step of the planner at once."""
+    stirred: IndexedTable[str | int, int] = field(default_factory=IndexedTable)
+    """By node and by generation, the number of the last `news` of it that was pressing."""
+    is_outranked: bool = False
+    """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
+    lagging: frozenset[int] = frozenset()
+    """The pending generations whose hosts have yet to catch up with the writes to their entries."""
+    failing: frozenset[str] = frozenset()
+    """The deployments with a write that one of their switches cannot apply."""
+    faultless: Mapping[int, frozenset[str]] = field(default_factory=dict)
+    """For each generation, the live nodes that hold it and have seen nothing go wrong with it."""
+    troubled: frozenset[int] = frozenset()
+    """The generations with a cut link or buffered packets on any node. Most often there are none."""
+    troubled_since_s: Mapping[int, float] = field(default_factory=dict)
+    """When each of those was first reported so."""
+    held_up_since_s: Mapping[int, float] = field(default_factory=dict)
+    """For each generation with buffered packets, when the first sign came of what holds them up."""
+    latest_revision: int = 0
+    """The highest that any node has reported."""
+    pipelines: Stamp = field(default_factory=Stamp)
+    """Stays the same until a node comes, goes, or reports another pipeline."""
+    outlines: IndexedTable[str, NodeReport] = field(default_factory=IndexedTable)
+    """The `reports`, with nothing but their pipelines."""
+    sram_blocks: IndexedTable[str, int] = field(default_factory=IndexedTable)
+    """What each switch's pipeline takes, by its own word."""
+    mishaps: int = 0
+    """Rises with all news that is not of a rollout going well."""
+    arrivals: int = 0
+    """How many reports have come."""
+    senders: tuple[int, Sequence[str]] = (0, ())
+    """How many of them are forgotten, and the nodes that sent the others. Later ones may follow those."""
+
+    def reported_since(self, arrivals: int) -> Collection[str]:
+        """Return at least the nodes that have reported after so many `arrivals`."""
+        forgotten, senders = self.senders
+        if arrivals < forgotten:
+            return self.reports
+        return set(senders[arrivals - forgotten : self.arrivals - forgotten])
+
+    def faultless_on(self, generation: int) -> frozenset[str]:
+        return self.faultless.get(generation, _NOBODY)
+
+    def outline(self) -> "Observed":
+        """Keep only which nodes are in reach, and which pipeline each has loaded."""
+        return Observed(
+            reports=self.outlines, outlines=self.outlines, down=self.down, pipelines=self.pipelines
+        )
+
+    def is_amid_failures(self, now_s: float, policy: Policy) -> bool:
+        """Say whether many nodes have just gone out of reach, so that news of more may be on its way."""
+        ages_s = [now_s - since_s for since_s in self.down.values() if now_s - since_s < policy.burst_s]
+        return len(ages_s) >= policy.fewest_in_a_burst and 0 <= min(ages_s) < policy.lull_s
+
+
+@lru_cache(_KEPT_OUTLINES)
+def _outline_of_report(pipeline: int) -> NodeReport:
+    return NodeReport(boot="", sequence=0, pipeline=pipeline)
+
+
+class Observer:
+    """Folds reports, as they come, into what is `Observed`."""
+
+    def __init__(self, nodes: Iterable[str]) -> None:
+        self._unheard = set(nodes)
+        self._reports: dict[str, NodeReport] = {}
+        self._outlines = IndexedTable[str, NodeReport]()
+        self._sram_blocks = IndexedTable[str, int]()
+        self._heard_s: dict[str, float] = {}
+        self._senders: list[str] = []
+        self._forgotten_senders = 0
+        self._mishaps = 0
+        self._down: dict[str, float] = {}
+        self._dead: set[str] = set()
+        self._back: dict[str, float] = {}
+        self._before_restart: dict[str, NodeReport] = {}
+        self._faultless = IndexedTable[int, frozenset[str]]()
+        self._ailing: set[str] = set()
+        self._troubles: dict[str, set[int]] = {}
+        self._troubled_since_s: dict[int, float] = {}
+        self._buffering: dict[str, set[int]] = {}
+        self._held_up_since_s: dict[int, float] = {}
+        self._latest_revision = 0
+        self._pipelines = Stamp()
+        self._news = self._minor_news = 0
+        self._stirred = IndexedTable[str | int, int]()
+        self._is_outranked = False
+        self._lagging: frozenset[int] = frozenset()
+        self._failing: frozenset[str] = frozenset()
+        self._snapshot: Observed | None = None
+
+    def observed(self) -> Observed:
+        if self._snapshot is None:
+            self._snapshot = Observed(
+                reports=dict(self._reports),
+                heard_s=dict(self._heard_s),
+                down=dict(self._down),
+                dead=frozenset(self._dead),
+                back=dict(self._back),
+                before_restart=dict(self._before_restart),
+                is_complete=not self._unheard,
+                news=self._news,
+                pressing_news=self._news - self._minor_news,
+                stirred=self._stirred.snapshot,
+                pipelines=self._pipelines,
+                outlines=self._outlines.snapshot,
+                sram_blocks=self._sram_blocks.snapshot,
+                mishaps=self._mishaps,
+                arrivals=self._forgotten_senders + len(self._senders),
+                senders=(self._forgotten_senders, self._senders),
+                faultless=self._faultless.snapshot,
+                troubled=frozenset[int]().union(*self._troubles.values()),
+                troubled_since_s=self._troubled_since_s,
+                held_up_since_s=self._held_up_since_s,
+                latest_revision=self._latest_revision,
+                is_outranked=self._is_outranked,
+                lagging=self._lagging,
+                failing=self._failing,
+            )
+        return self._snapshot
+
+    def hear(self, node: str, report: NodeReport | None, now_s: float, state: State | None = None) -> bool:
+        """Take in a report, or None for a node out of reach. Say whether the planner should look at once.
+
+        Given the `state` in force, it knows which reports are short of a milestone: see `milestones.py`.
+        """
+        self._snapshot = None
+        self._unheard.discard(node)
+        earlier = self._reports.get(node)
+        live_before = earlier.generations if earlier and node not in self._down else {}
+        changed = patch_between(live_before, report.generations if report else {})
+        if not (report and earlier and report.pipeline == earlier.pipeline and node not in self._down):
+            self._pipelines = Stamp()
+        goes_well = node not in self._down and node not in self._ailing and _goes_well(earlier, report)
+        if report is None:
+            is_news = node not in self._down
+            self._down.setdefault(node, now_s)
+        else:
+            self._reports[node], self._heard_s[node] = report, now_s
+            if earlier is None or (earlier.pipeline, earlier.stages) != (report.pipeline, report.stages):
+                self._outlines[node] = _outline_of_report(report.pipeline)
+                self._sram_blocks[node] = sum(stage.sram_blocks for stage in report.stages)
+            self._note_sender(node)
+            self._dead.discard(node)
+            self._latest_revision = max(self._latest_revision, report.revision)
+            if earlier and earlier.boot != report.boot:
+                self._before_restart[node] = earlier
+            is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)
+            if node in self._down:
+                self._back[node] = now_s - self._down.pop(node)
+        moved_on = [n for n, each in changed.items() if _has_moved_on(live_before.get(n), each)]
+        if not (is_news or moved_on):
+            return False
+        self._news += 1
+        self._index(node, report, changed)
+        self._mishaps += not goes_well or node in self._ailing
+        if self._troubles or self._troubled_since_s:
+            self._date_troubles(node, report, now_s)
+        elif state and goes_well and not is_news and self._can_wait(state, node, moved_on, live_before):
+            self._minor_news += 1
+            return False
+        if is_news:
+            self._stirred[node] = self._news
+        for number in moved_on:
+            self._stirred.put(number, self._news if number in self._faultless else None)
+        return True
+
+    def _can_wait(self, state: State, node: str, moved_on: list[int], before: Mapping[int, Progress]) -> bool:
+        for number in moved_on:
+            generation = state.generations.get(number)
+            if generation and not self._down.keys().isdisjoint(generation.routing.entries.keys()):
+                return False
+            if not is_short_of_a_milestone(state, self._reports, node, number, before.get(number)):
+                return False
+        return True
+
+    def _note_sender(self, node: str) -> None:
+        if len(self._senders) >= _KEPT_SENDERS:
+            self._forgotten_senders += len(self._senders)
+            self._senders = []
+        self._senders.append(node)
+
+    def _index(self, node: str, report: NodeReport | None, changed: Mapping[int, Progress | None]) -> None:
+        """Bring the views by generation up to date. A node that is out of reach keeps its last troubles."""
+        for number, each in changed.items():
+            is_faultless = each is not None and not (each.cut or each.took_over or each.lacking)
+            if is_faultless != (node in self._faultless.get(number, _NOBODY)):
+                self._faultless.put(number, self._faultless.get(number, _NOBODY) ^ {node} or None)
+            if number not in self._faultless:
+                self._stirred.put(number, None)
+        if report and (node in self._ailing or any(map(_is_ailing, filter(None, changed.values())))):
+            self._ailing.discard(node)
+            if any(map(_is_ailing, report.generations.values())):
+                self._ailing.add(node)
+            self._troubles.pop(node, None)
+            if troubles := {n for n, each in report.generations.items() if each.cut or each.buffered}:
+                self._troubles[node] = troubles
+
+    def _date_troubles(self, node: str, report: NodeReport | None, now_s: float) -> None:
+        self._buffering.pop(node, None)
+        if report and (buffering := {n for n, each in report.generations.items() if each.buffered}):
+            self._buffering[node] = buffering
+        troubled_s, held_up_s = self._troubled_since_s, self._held_up_since_s
+        self._troubled_since_s = {n: troubled_s.get(n, now_s) for n in set().union(*self._troubles.values())}
+        self._held_up_since_s = {}
+        for number in set[int]().union(*self._buffering.values()):
+            first_sign_s = max(self._troubled_since_s[number], now_s - _TRYING_BACKUPS_S)
+            self._held_up_since_s[number] = held_up_s.get(number, first_sign_s)
+
+    def hear_of_death(self, node: str) -> None:
+        """Take in that a node which is out of reach has no process any more."""
+        self._news += node not in self._dead
+        self._mishaps += node not in self._dead
+        self._dead.add(node)
+        self._snapshot = None
+
+    def hear_of_writes(self, lagging: frozenset[int], failing: frozenset[str]) -> None:
+        if (lagging, failing) != (self._lagging, self._failing):
+            self._news += bool(self._lagging - lagging) or failing != self._failing
+            self._snapshot, self._lagging, self._failing = None, lagging, failing
+
+    def hear_of_later_leader(self) -> None:
+        self._snapshot, self._is_outranked = None, True
+
+
+def _goes_well(earlier: NodeReport | None, report: NodeReport | None) -> bool:
+    if earlier is None or report is None or earlier.boot != report.boot or report.rejected:
+        return False
+    return earlier.probed == report.probed
+
+
+def _is_ailing(progress: Progress) -> bool:
+    return bool(progress.cut or progress.buffered or progress.took_over or progress.lacking)
+
+
+def _has_moved_on(before: Progress | None, after: Progress | None) -> bool:
+    """Say whether a generation has changed on a node in more than its counts."""
+    return not (before and after and before.phase is after.phase and before.troubles == after.troubles)
+
+
+def _standing(report: NodeReport) -> object:
+    """Return all of a report but its counts and its generations."""
+    return (
+        report.boot,
+        report.pipeline,
+        report.reprogramming,
+        report.rejected,
+        report.probed,
+        report.registers,
+    )

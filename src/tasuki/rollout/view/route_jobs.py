@@ -1,0 +1,89 @@
+"""What a worker is given to find a deployment's routes."""
+
+import contextlib
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from tasuki.place import (
+    Chain,
+    Load,
+    Network,
+    Outage,
+    PickUp,
+    Route,
+    Routing,
+    SidePaths,
+    is_overloaded,
+    route,
+    spread,
+)
+from tasuki.rollout.model.sums import Charges, others_of
+
+
+@dataclass(frozen=True, slots=True, weakref_slot=True)
+class RouteJob:
+    """The arguments of `route`, but for the room that others have left.
+
+    Unless it `is_urgent` or `is_explicit`, a slower search goes on where that would overload a link.
+    """
+
+    deployment: str
+    chain: Chain
+    hosts: tuple[tuple[str, ...], ...]
+    primary: tuple[Route, ...]
+    outage: Outage
+    holders: Mapping[str, tuple[str, ...]]
+    pickups: tuple[PickUp, ...] = ()
+    is_urgent: bool = False
+    with_backups: bool = True
+    without_bypasses: frozenset[str] = frozenset()
+    reserved: Load | None = None
+    side_paths: SidePaths | None = None
+    is_explicit: bool = False
+    free_sram_blocks: Mapping[str, int] | None = None
+
+    def run(self, network: Network, charges: Charges) -> Routing:
+        others = others_of(charges, self.deployment)
+
+        def route_along(paths: tuple[Route, ...]) -> Routing:
+            return route(
+                network,
+                self.chain,
+                self.hosts,
+                paths,
+                others,
+                outage=self.outage,
+                holders=self.holders,
+                pickups=self.pickups,
+                with_backups=self.with_backups,
+                without_bypasses=self.without_bypasses,
+                reserved=self.reserved,
+                side_paths=self.side_paths,
+                free_sram_blocks=self.free_sram_blocks,
+            )
+
+        routing = route_along(self.primary)
+        if self.is_urgent or self.is_explicit or routing.stranded or not is_overloaded(routing):
+            return routing
+        paths = spread(network, self.chain, self.hosts, others, self.outage, routing)
+        better = route_along(paths) if paths else routing
+        return routing if is_overloaded(better) or better.stranded else better
+
+
+@dataclass(frozen=True, slots=True)
+class RouteBatch:
+    """Route several deployments side by side, each as if it were the only one to change.
+
+    Unless it `is_ordered`, the planner waits for it, and routes by itself any deployment that it leaves out.
+    """
+
+    charges: Charges
+    jobs: tuple[RouteJob, ...]
+    is_ordered: bool = False
+
+    def run(self, network: Network) -> dict[str, Routing]:
+        routings = {}
+        for job in self.jobs:
+            with contextlib.suppress(Exception):  # The planner will meet that bug too, and contain it.
+                routings[job.deployment] = job.run(network, self.charges)
+        return routings

@@ -1,0 +1,128 @@
+"""Routes that workers find between two steps, so that the planner need not wait for them.
+
+A step that wants routes *orders* them, and leaves that deployment as it is. The step after their arrival
+decides afresh, on the latest state, and only takes them in place of a search. So no decision is ever made on
+a stale state, and two decisions never have to be merged.
+
+Routes that have arrived are used if they are harmless, cross nothing that has left since, and have no flaw
+that what has come back might mend. Otherwise they are ordered again. After `_MOST_ORDERS`, or if they do
+harm, the step searches and waits, as it does for a repair. So no deployment starves, and every reason that is
+given is true of the state that it is stored in.
+"""
+
+import math
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, replace
+
+from tasuki.place import Occupancy, Routing, is_overloaded
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob
+
+_MOST_ORDERS = 3
+_KEPT_S = 2.0
+"""An answer that no step has used for this long is no longer wanted."""
+
+
+@dataclass(slots=True)
+class Order:
+    """`number` counts the orders since the deployment last got routes. `routing` is None if it has failed."""
+
+    release: Release
+    job: RouteJob
+    charges: Mapping[str, Occupancy]
+    number: int
+    inevitable_failures: frozenset[str]
+    answered_s: float = math.inf
+    routing: Routing | None = None
+
+    @property
+    def is_under_way(self) -> bool:
+        return self.answered_s == math.inf
+
+    @property
+    def batch(self) -> RouteBatch:
+        return RouteBatch(self.charges, (self.job,), is_ordered=True)
+
+    @property
+    def is_in_vain(self) -> bool:
+        routing = self.routing
+        if routing is None or routing.stranded or is_overloaded(routing):
+            return True
+        return any(warning.code == "no_path" for warning in routing.warnings)
+
+    def serves(self, job: RouteJob) -> bool:
+        """Say whether its routes could be a job's, had that been run before some switches came back."""
+        routing, old, new = self.routing, self.job.outage, job.outage
+        if routing is None or self.is_in_vain or old.links != new.links:
+            return False
+        if replace(self.job, outage=new, free_sram_blocks=job.free_sram_blocks) != job:
+            return False
+        is_anything_back = not old.nodes | old.draining <= new.nodes | new.draining
+        lacks_a_standby = job.chain.service.copies > 1 and 1 in map(len, routing.holders.values())
+        if is_anything_back and (
+            lacks_a_standby or self.release.is_flawed_on(routing, self.inevitable_failures)
+        ):
+            return False
+        free_then, free_now = self.job.free_sram_blocks or {}, job.free_sram_blocks or {}
+        if any(free_now.get(each) != free_then.get(each) for each in routing.cells_only.values()):
+            return False
+        return routing.entries.keys().isdisjoint((new.nodes - old.nodes) | (new.draining - old.draining))
+
+
+class RouteOrders:
+    """One leader's, with one at most for each deployment. Unless it `is_open`, steps search and wait.
+
+    Each of the `waves` has switches that are to be claimed together, once their detours have come.
+    """
+
+    def __init__(self) -> None:
+        self._orders: dict[str, Order] = {}
+        self._unsent: list[Order] = []
+        self.is_open = True
+        self.waves: list[list[str]] = []
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._orders)
+
+    def __contains__(self, deployment: str) -> bool:
+        return deployment in self._orders
+
+    def under_way(self) -> set[str]:
+        return {deployment for deployment, order in self._orders.items() if order.is_under_way}
+
+    def serving(self, job: RouteJob) -> Order | None:
+        order = self._orders.get(job.deployment)
+        return order if order and order.serves(job) else None
+
+    def order_lacking(
+        self,
+        jobs: Collection[tuple[Release, RouteJob]],
+        charges: Mapping[str, Occupancy],
+        inevitable_failures: Callable[[Release], frozenset[str]],
+    ) -> bool:
+        """Order the routes that these jobs still lack. Say whether their decision should await any."""
+        lacking = [
+            (release, job, self._orders.get(job.deployment)) for release, job in jobs if not self.serving(job)
+        ]
+        answered = [order for _, _, order in lacking if order and not order.is_under_way]
+        if not self.is_open or any(order.is_in_vain or order.number >= _MOST_ORDERS for order in answered):
+            return False
+        for release, job, earlier in lacking:
+            if earlier is None or not earlier.is_under_way:
+                self._orders[job.deployment] = Order(
+                    release, job, charges, earlier.number + 1 if earlier else 1, inevitable_failures(release)
+                )
+                self._unsent.append(self._orders[job.deployment])
+        return bool(lacking)
+
+    def take_unsent(self) -> list[Order]:
+        unsent, self._unsent = self._unsent, []
+        return unsent
+
+    def forget(self, deployments: Iterable[str]) -> None:
+        """They have had their decision. An order that is under way ends unheard."""
+        for deployment in deployments:
+            self._orders.pop(deployment, None)
+
+    def forget_unused(self, now_s: float) -> None:
+        self.forget([name for name, order in self._orders.items() if now_s > order.answered_s + _KEPT_S])

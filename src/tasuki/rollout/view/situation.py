@@ -1,0 +1,289 @@
+"""All that a decision may depend on: the stored state, what the nodes report, and what has been tried.
+
+Only the state is stored. A new leader listens to the nodes afresh, and tries everything once more.
+"""
+
+import contextlib
+from collections.abc import Collection, Hashable, Iterator
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from tasuki.fabric import Fabric, Reason
+from tasuki.forwarding import Phase, Progress
+from tasuki.place import Network, Outage
+from tasuki.rollout.model.deployment_records import Deployment, Release
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import known_while
+from tasuki.rollout.model.lifecycle import AdminState, Cause, next_state
+from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
+from tasuki.rollout.model.run_states import RunCause, next_run_state
+from tasuki.rollout.model.state import Event, State, link_ends
+from tasuki.rollout.view.memory import Counted, Memory, Setback
+from tasuki.rollout.view.observed import (
+    Observed,
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Situation:
+    """The questions that every decision asks. Only a `draft` may be changed."""
+
+    network: Network
+    state: State
+    observed: Observed
+    now_s: float
+    policy: Policy = DEFAULT_POLICY
+    memory: Memory = field(default_factory=Memory)
+    focus: frozenset[str] | None = None
+    """The only deployments that this step of the planner looks at, or None for all."""
+    counted: Counted = field(default_factory=Counted)
+    """Only for showing counts."""
+
+    @property
+    def fabric(self) -> Fabric:
+        return self.network.fabric
+
+    def draft(self) -> "Situation":
+        return replace(self, state=self.state.draft())
+
+    def in_focus(self) -> list[Deployment]:
+        deployments = self.state.deployments
+        names = deployments if self.focus is None else sorted(self.focus & deployments.keys())
+        return [deployments[name] for name in names]
+
+    def outline(self) -> "Situation":
+        """Keep who holds what, which is all that a worker is told. It changes far less than the rest."""
+        memory = Memory(detours=self.memory.detours, faults=self.memory.faults)
+        return replace(self, state=self.state.outline(), observed=self.observed.outline(), memory=memory)
+
+    # Nodes
+
+    def up(self, node: str) -> bool:
+        return node in self.observed.reports and node not in self.observed.down
+
+    def admin_state(self, node: str) -> AdminState:
+        return self.state.node(node).admin_state
+
+    def in_service(self, node: str) -> bool:
+        return self.up(node) and self.state.node(node).admin_state is AdminState.IN_SERVICE
+
+    def switches_in(self, *states: AdminState) -> list[str]:
+        """List the switches in any of these states, of which none may be that of being in service."""
+        return sorted(
+            name for name, node in self.state.nodes.out_of_service.items() if node.admin_state in states
+        )
+
+    def loaded(self, switch: str) -> frozenset[str]:
+        """Return the segments that a switch was ordered to load, once it has reported that pipeline."""
+        node, report = self.state.node(switch), self.observed.reports.get(switch)
+        return node.segments if report and report.pipeline == node.pipeline.number else frozenset()
+
+    def reprogramming(self) -> frozenset[str]:
+        """Return the switches that are out of service only for the moment."""
+        known = self.known_of_switches()
+        if Situation.reprogramming not in known:
+            away = self.switches_in(AdminState.DRAINING, AdminState.REPROGRAMMING)
+            known[Situation.reprogramming] = frozenset(filter(self.up, away))
+        in_reach: frozenset[str] = known[Situation.reprogramming]
+        return in_reach - self.state.under_maintenance() if self.state.maintenance else in_reach
+
+    def recallable(self) -> frozenset[str]:
+        """Return the draining switches that stay after all, if a failure makes flows need them."""
+        return frozenset(self.switches_in(AdminState.DRAINING)) - self.state.may_drop()
+
+    def switches_to_avoid(self) -> frozenset[str]:
+        """Return the switches that no copy should be on: those under maintenance, long dead or isolated."""
+        avoid = self.isolated_switches().union(self.state.requested())
+        for name, since_s in self.observed.down.items():
+            if name in self.fabric.switches and self.now_s >= since_s + self.policy.rebuild_after_s:
+                avoid.add(name)
+        return frozenset(avoid)
+
+    def hindrances(self) -> frozenset[str]:
+        """Name the switches that a placement cannot use, and the deployments that hold room."""
+        return self.switches_to_avoid().union(self.state.deployments)
+
+    def dead_links(self) -> frozenset[frozenset[str]]:
+        """Return the links in hold-down that an end has probed in vain. They may be out for good."""
+        dead = set()
+        for a, b in map(link_ends, self.state.hold_downs):
+            for end, other in ((a, b), (b, a)):
+                if self.up(end) and self.observed.reports[end].probed.get(other) is False:
+                    dead.add(frozenset((a, b)))
+        return frozenset(dead)
+
+    def isolated_switches(self) -> set[str]:
+        """Return the switches that links long broken have left with no other switch, or with no rack."""
+        long_ago_s = self.now_s - self.policy.rebuild_after_s
+        broken = {link_ends(link) for link, at_s in self.state.hold_downs.items() if at_s <= long_ago_s}
+        isolated: set[str] = set()
+        for switch in self.fabric.switches.keys() & frozenset[str]().union(*broken) if broken else ():
+            isolated |= self._useless_island(switch, broken)
+        return isolated
+
+    def _useless_island(self, start: str, broken: Collection[frozenset[str]]) -> set[str]:
+        """Return the switches that are joined to this one, or none once they prove to be of some use."""
+        island, ahead, has_a_rack = {start}, [start], False
+        while ahead:
+            switch = ahead.pop()
+            for neighbour in self.fabric.neighbours[switch]:
+                if neighbour in island or frozenset((switch, neighbour)) in broken:
+                    continue
+                if neighbour in self.fabric.endpoints:
+                    has_a_rack = True
+                elif neighbour not in self.observed.down:
+                    island.add(neighbour)
+                    ahead.append(neighbour)
+            if has_a_rack and len(island) > 1:
+                return set()
+        return island
+
+    def outage(self) -> Outage:
+        """Return what new routes must do without."""
+        touched = self.switches_in(AdminState.REPROGRAMMING, AdminState.DRAINED)
+        gone = frozenset(self.observed.down).union(touched)
+        return Outage(
+            nodes=gone,
+            links=frozenset(map(link_ends, self.state.hold_downs)),
+            draining=frozenset(self.switches_in(AdminState.DRAINING)) - gone,
+        )
+
+    def silent_endpoints(self) -> frozenset[str]:
+        """Return the endpoints that are out of reach, and may come back with what they held."""
+        down = (name for name in self.observed.down if name in self.fabric.endpoints)
+        return frozenset(name for name in down if self.state.node(name).boot)
+
+    # Generations and releases
+
+    def progress(self, node: str, generation: Generation) -> Progress | None:
+        """Return a node's last word on a generation. All report one before its commit, so None is a loss."""
+        report = self.observed.reports.get(node)
+        return report.generations.get(generation.number) if report else None
+
+    def heard(self, node: str, generation: Generation) -> Progress | None:
+        """Return its progress, unless the node is out of reach and its last report may be stale."""
+        return self.progress(node, generation) if self.up(node) else None
+
+    def holds(self, node: str, generation: Generation) -> bool:
+        return self.heard(node, generation) is not None
+
+    def reached(self, node: str, generation: Generation, phase: Phase) -> bool:
+        """Say whether a live node has come so far with a committed generation, or no longer holds it."""
+        progress = self.progress(node, generation)
+        return self.up(node) and (progress is None or progress.phase >= phase)
+
+    def yet_to_join(self, generation: Generation) -> frozenset[str]:
+        """Return the invited endpoints that have not reported a generation. That is no loss."""
+        return frozenset(name for name in generation.invited if self.progress(name, generation) is None)
+
+    def endpoints_of(self, generation: Generation) -> list[str]:
+        return [node for node in generation.routing.entries if node in self.fabric.endpoints]
+
+    def hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
+        """Return the copies of each segment that could take traffic now, preferred first."""
+        known = self.known_of_switches()
+        if release not in known:
+            known[release] = self._find_hosts(release)
+        hosts: tuple[tuple[str, ...], ...] = known[release]
+        return hosts
+
+    def inevitable_failures(self, release: Release) -> frozenset[str]:
+        """Label the failures that take all of a rack's switches but those under maintenance.
+
+        No other switch that returns could let routes outlast them.
+        """
+        maintained, labels = self.state.under_maintenance(), set[str]()
+        for port in release.chain.service.ports if maintained else ():
+            uplinks = self.fabric.neighbours.get(port.endpoint, ())
+            if not maintained.isdisjoint(uplinks):
+                left = set(uplinks) - maintained
+                labels.update(each.label for each in self.fabric.risk_groups_of(left) if left <= each.nodes)
+        return frozenset(labels)
+
+    def known_of_switches(self) -> dict[object, Any]:
+        """Give a cache that lasts until a switch comes, goes, or changes its admin state or pipeline."""
+        return known_while(self.state.nodes.stamp, self.observed.pipelines)
+
+    def _find_hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
+        out_of_service, down, rows = self.state.nodes.out_of_service, self.observed.down, []
+        for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
+            row = []
+            for copy in copies:
+                switch = copy.switch
+                if switch not in out_of_service and switch not in down and segment.id in self.loaded(switch):
+                    row.append(switch)
+            rows.append(tuple(row))
+        return tuple(rows)
+
+    # What has been tried
+
+    def facts(self) -> Hashable:
+        """Sum up all that the outcome of a drain, of routing or of a move can depend on, but the time."""
+        state = self.state
+        return (
+            self.observed.news,
+            tuple((number, generation.stage) for number, generation in state.generations.items()),
+            tuple(
+                (d.serving, d.interim, d.target, d.paused, d.stuck_release)
+                for d in state.deployments.values()
+            ),
+            self.outage(),
+            state.under_maintenance(),
+            state.may_drop(),
+            state.given_up(),
+            self.switches_to_avoid(),
+            state.topology and state.topology.edition,
+        )
+
+    def setback(self, earlier: Setback | None, facts: Hashable, reasons: tuple[Reason, ...]) -> Setback:
+        return Setback(facts, reasons, earlier.first_s if earlier else self.now_s, self.now_s)
+
+    def may_retry(self, earlier: Setback | None, facts: Hashable, *, after_s: float) -> bool:
+        if earlier is None:
+            return True
+        is_too_soon = earlier.last_s <= self.now_s < earlier.last_s + max(after_s, earlier.rest_s)
+        return facts != earlier.facts and not is_too_soon
+
+    @contextlib.contextmanager
+    def containing_faults(self, deployment: str | None) -> Iterator[None]:
+        """Let a bug that one deployment runs into stop the work for that one, and for no other."""
+        try:
+            yield
+        except Exception as error:
+            self.memory.faults.append((deployment, error))
+
+    # Changing a draft
+
+    def transition(self, switch: str, cause: Cause) -> None:
+        """Change a switch's admin state. Nothing else may."""
+        node = self.state.node(switch)
+        self.state.nodes[switch] = replace(node, admin_state=next_state(node.admin_state, cause))
+
+    def update_node(self, name: str, **changes: Any) -> None:
+        node = self.state.node(name)
+        # Naming the admin state here makes it an error to pass another.
+        self.state.nodes[name] = replace(node, admin_state=node.admin_state, **changes)
+
+    def change_run_state(self, deployment: Deployment, cause: RunCause) -> Deployment:
+        """Change a deployment's run state, and return the deployment. Nothing else may change that."""
+        known = self.state.deployments[deployment.id]
+        if (run_state := next_run_state(known.run_state, cause)) is not known.run_state:
+            self.state.deployments[deployment.id] = replace(known, run_state=run_state)
+        return self.state.deployments[deployment.id]
+
+    def update_deployment(self, deployment: Deployment, **changes: Any) -> None:
+        known = self.state.deployments[deployment.id]
+        self.state.deployments[deployment.id] = replace(known, run_state=known.run_state, **changes)
+
+    def update_generation(self, generation: Generation, **changes: Any) -> Generation:
+        updated = replace(self.state.generations[generation.number], **changes)
+        self.state.generations[generation.number] = updated
+        return updated
+
+    def record(self, kind: str, message: str, **details: Any) -> None:
+        self.state.record(Event(self.now_s, kind, message, **details))
+
+
+def in_words(switches: Collection[str]) -> str:
+    """Name one or two switches for an event's message, and give the number of more."""
+    return " and ".join(sorted(switches)) if 0 < len(switches) <= 2 else f"{len(switches)} switches"
