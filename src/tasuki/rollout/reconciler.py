@@ -34,10 +34,10 @@ from tasuki.rollout.operations import forecast, stopping, trial
 from tasuki.rollout.routing.configs import NodeConfigs, changed_nodes
 from tasuki.rollout.step_timing import StepTiming
 from tasuki.rollout.view.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
-from tasuki.rollout.view.memory import Counted, Memory
+from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.route_orders import Order
-from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.view.situation import Counted, Situation
 
 # What a client can ask for
 

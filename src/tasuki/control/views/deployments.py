@@ -29,7 +29,7 @@ from tasuki.rollout import (
     version_key,
     waiting_for,
 )
-from tasuki.rollout.view.memory import Counted
+from tasuki.rollout.view.situation import Counted
 from tasuki.rollout.wishes import tenancy
 
 COUNTS_LAST_S = 0.25

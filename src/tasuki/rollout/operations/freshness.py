@@ -30,8 +30,7 @@ from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.routing.buffering import is_undecided
 from tasuki.rollout.view.giving_up import is_gone
-from tasuki.rollout.view.memory import Counted
-from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.view.situation import Counted, Situation
 
 # The age of counts
 

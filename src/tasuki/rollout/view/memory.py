@@ -3,7 +3,7 @@
 import contextlib
 import math
 from collections import Counter
-from collections.abc import Hashable, Iterator, Mapping
+from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, field, replace
 
 from cachetools import LRUCache
@@ -13,7 +13,6 @@ from tasuki.place import Routing
 from tasuki.rollout.model.indexed import Stamp
 from tasuki.rollout.view.budget import Budget
 from tasuki.rollout.view.route_orders import RouteOrders
-from tasuki.rollout.view.situation import Situation
 
 _KEPT_DETOURS = 1024
 
@@ -70,18 +69,6 @@ class Backlog:
     uncounted_since_s: float
     was_swept: bool = False
     """Whether a sweep has dropped any of its packets, on whichever node."""
-
-
-@dataclass(frozen=True, slots=True)
-class Counted:
-    """What the stored counts lack: later reports, and by deployment, undecided packets of such an age.
-
-    `basis` is all that was known when they were taken in, if this leader has taken any in.
-    """
-
-    until_s: float = math.inf
-    undecided_since_s: Mapping[str, float] = field(default_factory=dict)
-    basis: "Situation | None" = None
 
 
 @dataclass(frozen=True, slots=True)

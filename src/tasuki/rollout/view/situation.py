@@ -4,7 +4,8 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 """
 
 import contextlib
-from collections.abc import Collection, Hashable, Iterator
+import math
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -18,10 +19,22 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.model.run_states import RunCause, next_run_state
 from tasuki.rollout.model.state import Event, State, link_ends
-from tasuki.rollout.view.memory import Counted, Memory, Setback
+from tasuki.rollout.view.memory import Memory, Setback
 from tasuki.rollout.view.observed import (
     Observed,
 )
+
+
+@dataclass(frozen=True, slots=True)
+class Counted:
+    """What the stored counts lack: later reports, and by deployment, undecided packets of such an age.
+
+    `basis` is all that was known when they were taken in, if this leader has taken any in.
+    """
+
+    until_s: float = math.inf
+    undecided_since_s: Mapping[str, float] = field(default_factory=dict)
+    basis: "Situation | None" = None
 
 
 @dataclass(frozen=True, slots=True)
