@@ -1,6 +1,6 @@
 # A second review of changed fault tests
 
-It follows [the first](a-review-of-changed-fault-tests.md), and covers f2a9dd61 to 8f917d14. A model that had written none of the changes read them, so the verdicts are model-labelled.
+It follows [the first](a-review-of-changed-fault-tests.md), and covers f2a9dd61 to 2ce97c83. A model that had written none of the changes read them, so the verdicts are model-labelled.
 
 ## Tests and checkers
 
@@ -9,7 +9,8 @@ No `skip`, retry or `xfail` was added. `docs/promises.md` gained one sentence, o
 | in `tests/` | the change | verdict |
 |---|---|---|
 | `simulator/test_histories.py` | Seeds 1 to 500 became 0 to 499. | **Weaker, with no cause.** Seed 500 is back, and passes. |
-| `simulator/world.py` | A real leader now waits for milestones. The simulated one does so in only 8 seeds. | **Weaker**: the other seeds test a leader that steps more often than a real one. |
+| `simulator/world.py`, `rollout/test_milestones.py` | A real leader now waits for milestones. The simulated one did so in only 8 seeds of their own. | Weaker until 0c5fbbe4. It now waits in every seed, so those 8 are gone. |
+| `simulator/nodes.py` | A node that wakes ends its sessions only after a real fence. | As strict: it follows `has_fenced_us` in `links.c`. It leaves out that 32 KB of unread data also count as a fence, which only the datapath's test covers. |
 | `simulator/verdicts.py`, `_may_cost` | A holder that is killed later explains the writes that it had. | Weaker, with cause: both copies died. Other writes still need an earlier failure, and one failure alone excuses nothing. |
 | `rollout/test_silent_machines.py` | Placement began to choose a host on the machine that is given up. Such a host now gets 0.1 s on its return. | Weaker, with cause. That host lost 1 of 52 packets before debd9e2c too, which is a known issue. With no host there, the limit is still 0. |
 | `emulator/datapath/test_datapath.py` | A fence ends with `FENCED`, and an unread probe is none. | As strict, for the new rule. `node/test_traffic.py` checks that a real node sends it. The relay's test moved to `test_fast_path.py`. |
