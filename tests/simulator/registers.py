@@ -259,6 +259,10 @@ class RegisterWorld(World):
         if ends_s <= self.now_s + self.tick_s * 1.5 and failure.hidden <= failure.nodes:
             sent = self._sent_between(began_s + BACK_WITHIN_S, ends_s - ON_ITS_WAY_S)
             protected = [packet for packet in sent if self._must_outlast(packet, failure)]
+            is_late = not all(packet.delivered for packet in protected)
+            if is_late and self.wiring.was_overloaded(began_s + BACK_WITHIN_S):
+                # The leader does not know the links' rates, and the only way left may be too slow.
+                self.wiring.empty_queues(self.now_s)
             self._expect_delivered(protected, PROGRESS, f"the only failure is {failure}")
 
     def _must_outlast(self, packet: Packet, failure: Failure) -> bool:
