@@ -21,6 +21,8 @@ No `skip`, retry or `xfail` was added. `docs/promises.md` gained one sentence, o
 | `emulator/engine/test_agrees_with_interpreter.py` | Batches run as machine code too. | Stricter. With 128-bit vectors it checks only bytecode, and does not say so. |
 | `emulator/engine/test_{direct,memory_safety}.py`, `wire/test_process_probe.py` | Ported. | As strict, or stricter. |
 | `benchmarks/promises/verdicts/` | Old versions behind a cut, ports in a 202 and deliveries are now checked. A given-up machine's drops are dated by its return. | Stricter. The dating is weaker, with cause, and the bound on the total stays. |
+| `simulator/registers.py`, later, in affaf286 | In seed 354, late packets may wait behind an overloaded link. | The old check was wrong: s01 to s03 was full in 190 of 207 turns, and no pair of ports stood still for over 1 s. That link was not the only way, as the commit says. The other, through s02, was as slow, and the leader sees 1,000 Mbit/s on all links, so it had no cause to use both. |
+| the same | Links then got 1,000 turns with no new traffic. | **Weaker, and tightened.** It passed a mutant that held one rack's deliveries for 4 s, until hosts fell quiet. Now late packets' ports may not stand still for over 1.5 s, and links get 45 turns, which catches it. Of 556 other seeds, none took this branch, and only 9 gave the check any packet to judge. |
 | the rest | Names and signatures. | As strict. |
 
 ## Code

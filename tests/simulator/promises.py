@@ -62,6 +62,7 @@ class Packet:
     writes: tuple[Write, ...] = field(default=(), repr=False)
     trail: list[tuple[str, str]] = field(default_factory=list)
     delivered: bool = False
+    delivered_s: float | None = field(default=None, kw_only=True)
     met_an_outage: bool = False  # Its endpoint had been killed, or taken for dead, before taking it in.
     had_port: bool = False  # Its endpoint knew its VNI then.
     at_endpoint: Sighting | None = None
@@ -166,7 +167,7 @@ class Promises:
     def delivered(self, port: Port, frame: bytes) -> None:
         packet = self._packet(frame)
         expect(not packet.delivered, ONE_VERSION, f"{packet} was delivered twice")
-        packet.delivered = True
+        packet.delivered, packet.delivered_s = True, self.histories.now_s
         self.arrivals.append(packet)
         for write in packet.writes:
             self.histories.show(write)

@@ -39,9 +39,9 @@ class TimedWiring(Wiring):
         counts = Counter(link for links in turns for link in links)
         return any(count >= OVERLOADED_SHARE * len(turns) for count in counts.values())
 
-    def empty_queues(self, now_s: float) -> None:
-        """Lets links carry all that waits for them, while no time passes and no timer runs."""
-        for _ in range(1000):
+    def carry_queues(self, now_s: float, turns: int) -> None:
+        """Gives links more turns for what waits, while no time passes and no timer runs."""
+        for _ in range(turns):
             self._turns += 1
             super().turn(now_s, tick=False)
             if not self.has_queues:
