@@ -54,7 +54,7 @@ async def test_workers_know_when_none_starts_and_when_one_does_again(monkeypatch
 
 WITH_NO_TEMPORARY_FOLDER = """
 import asyncio, multiprocessing, os, tempfile
-from tasuki.control.worker import Worker
+from tasuki.control.pool.worker import Worker
 
 tempfile.tempdir = "/dev/null/full"
 asyncio.run(Worker(multiprocessing.get_context("forkserver"), os.getpid).run(os.getpid))
