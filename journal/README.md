@@ -173,6 +173,7 @@ One that is *superseded in part* says at its top by what.
 - [Where an edit's time goes](runs/where-an-edits-time-goes.md)
 - [The main job, with an edit's work inside the outage](runs/the-main-job-with-overlap.md)
 - [The main job, with a backbone](runs/the-main-job-with-a-backbone.md)
+- [The main job with drafts, a backbone and a lighter leader](runs/the-main-job-with-drafts.md)
 - [A million rows](runs/a-million-rows.md)
 - [Where the documents allowed less than was promised](runs/where-the-documents-allowed-less.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
