@@ -1,4 +1,4 @@
-"""Addresses are written HOST:PORT, with an IPv6 host in brackets or bare."""
+"""Parses addresses, which are written HOST:PORT, with an IPv6 host in brackets or bare."""
 
 from tasuki.errors import InputError
 

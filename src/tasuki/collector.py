@@ -1,4 +1,4 @@
-"""Keeps Python's collector of cycles out of work that makes many objects and no garbage."""
+"""Pauses Python's cyclic garbage collector during work that makes many objects and no garbage."""
 
 import gc
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""The few exceptions, divided by who must act. Not fitting is not among them: see `fabric.refusal`."""
+"""The exceptions, divided by who must act. A program that does not fit gets a `Refusal` instead."""
 
 
 class TasukiError(Exception):

@@ -1,4 +1,4 @@
-"""Frames to trace."""
+"""Builds the frames that users ask to trace."""
 
 import ipaddress
 import struct

@@ -1,8 +1,8 @@
-"""Lets pure steps of the compiler reuse what they gave for a deployment's earlier versions.
+"""Lets pure steps of the compiler reuse their results from a deployment's earlier versions.
 
 A step names its subject and gives all its inputs. Its earlier result is returned only if those inputs are
-equal, so a memo changes no answer. Each deployment has a memo of its own, which no other can fill, read or
-time. Outside `Memos.of` nothing is kept.
+equal, so a memo changes no answer. Each deployment has a memo of its own, which no other deployment can fill,
+read or time. Outside `Memos.of` nothing is kept.
 """
 
 from collections import deque

@@ -1,4 +1,4 @@
-"""Names come from tenants' programs, and must not be able to steer the operator's terminal."""
+"""Escapes names from tenants' programs, so that they cannot send control codes to a terminal."""
 
 _CONTROLS = [*range(0x0A), *range(0x0B, 0x20), *range(0x7F, 0xA0)]
 _REPLACED = dict.fromkeys(_CONTROLS, "?")

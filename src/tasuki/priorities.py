@@ -1,8 +1,9 @@
-"""Who goes first when a machine's cores are short: the control plane, then emulated nodes, then solvers.
+"""CPU priorities for a machine short of cores: first the control plane, then nodes, then workers.
 
-Real switches take no processor time from their control plane, but a thousand emulated ones can take it all.
-So it goes far ahead where it may. Otherwise nodes fall back, and only a little, as other programs gain too.
-The numbers are steps of niceness. Others were tried: see journal/decisions/a-starved-control-plane.md.
+Real switches take no processor time from their control plane, but a thousand emulated switches can take it
+all. So the control plane gets a much higher priority where the system permits that. Otherwise the nodes lower
+their priority, and only a little, since unrelated programs also gain from it. The numbers are steps of
+niceness. journal/decisions/a-starved-control-plane.md compares other values.
 
 Niceness only shares a core out, and a process that wakes still waits for its turn. So nodes also stay off
 a few cores altogether. That takes no privilege, and leaves the control plane a core to wake on.

@@ -1,6 +1,6 @@
 """The base of the values that the compiler makes by the hundred thousand.
 
-A frozen dataclass takes eight times as long to make as a `Struct`, and five times as long to compare.
+A frozen dataclass takes eight times as long to create as a `Struct`, and five times as long to compare.
 """
 
 import dataclasses

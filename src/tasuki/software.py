@@ -1,6 +1,6 @@
 """Which versions of Tasuki can run side by side in one cluster.
 
-The *protocol* is all that one process says to another: on links, to and from controllers, and between a
+The *protocol* covers every message between processes: on links, to and from controllers, and between a
 supervisor and the leader or its own successor. A message may gain a field that has a default without notice.
 Any other change raises `PROTOCOL`, and `OLDEST_PROTOCOL` follows once the older form is no longer spoken.
 What is stored has a *schema* of its own, in `control/persistence/schema.py`.

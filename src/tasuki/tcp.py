@@ -1,7 +1,7 @@
-"""Tells a cut in the network from a slow process, and notices soon when the cut has healed.
+"""Distinguishes a network partition from a slow process, and detects quickly when a partition heals.
 
-A kernel answers for its process, however starved that is. So a connection that is not even acknowledged has
-no path, and deserves none of the patience that a slow process gets.
+The kernel acknowledges TCP data even when the receiving process is starved. So a connection whose data is not
+acknowledged has no path, and is dropped without the long timeout that a slow process gets.
 """
 
 import asyncio

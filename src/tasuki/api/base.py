@@ -1,4 +1,4 @@
-"""What all documents share, and the two that any request may be answered with."""
+"""The base classes of the API's documents, and the documents that any request may be answered with."""
 
 from collections.abc import Sequence
 

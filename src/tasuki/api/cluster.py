@@ -1,4 +1,4 @@
-"""The cluster as a whole: who leads, what has happened, and who may ask."""
+"""Documents about the whole cluster: its leader, its events, and its tenants."""
 
 import ipaddress
 from typing import Annotated, Literal

@@ -1,4 +1,4 @@
-"""Deployments: what is asked for, how far it has come, and what a change would do."""
+"""Documents about deployments: requests, rollout status, and dry runs."""
 
 from typing import Any, Literal
 

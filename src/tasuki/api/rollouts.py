@@ -1,4 +1,4 @@
-"""How versions reached the switches."""
+"""Documents that describe how each version was rolled out to the switches."""
 
 from typing import Literal
 

@@ -1,4 +1,4 @@
-"""How a command ends. Scripts rely on these numbers."""
+"""The commands' exit codes. Scripts rely on these numbers."""
 
 from enum import IntEnum
 

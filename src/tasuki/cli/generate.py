@@ -1,4 +1,4 @@
-"""`tasuki workload`, `tasuki fabric clos` and `tasuki fabric import`: inputs made to order."""
+"""`tasuki workload`, `tasuki fabric clos` and `tasuki fabric import`: generated input files."""
 
 import os
 from dataclasses import replace

@@ -1,4 +1,4 @@
-"""Leaves out of a large deployment the rows that the cluster has already."""
+"""Omits from a large deployment's request the rows that the cluster already has."""
 
 from collections.abc import Iterable
 

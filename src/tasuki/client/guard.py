@@ -1,7 +1,7 @@
 """Watches the first seconds of a new version, to tell whether its program drops more than the last one did.
 
 The counts in a deployment's status come from each node at its own pace, up to 5 s late, so a share of them
-over a few seconds can be far out. The guard has all nodes asked at once, and compares such readings.
+over a few seconds can be very inaccurate. The guard has all nodes asked at once, and compares such readings.
 """
 
 import math

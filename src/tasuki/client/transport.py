@@ -1,10 +1,11 @@
 """Gets one definite answer from whichever orchestrator leads.
 
-A request whose outcome is unknown is sent again as it was. Each that may change something has an idempotency
-key, so it takes effect once. Only a packet cannot be taken back or recognized, and is never sent again.
+A request whose outcome is unknown is sent again as it was. Each request that may change something has an
+idempotency key, so it takes effect once. The exception is a request that injects a packet: it cannot be
+deduplicated, so it is never resent.
 
-An orchestrator that stands still keeps its connections open. So while an answer is awaited, it is asked
-whether it leads. If it does not say so, the others are asked.
+A paused orchestrator keeps its connections open. So while the client waits for an answer, it asks that
+orchestrator whether it still leads. If it gets no confirmation, it asks the other orchestrators.
 """
 
 import contextlib

@@ -6,6 +6,6 @@ p4runtime ─▶ http ─▶ inspection, views ─▶ leading ─▶ tenants, pe
                                              └─────▶ domain ─▶ nodes
 ```
 
-The decisions are all in `rollout`. A domain controller needs none of the rest, so this file imports nothing.
+The decisions are all in `rollout`. A domain controller needs only `domain`, so this file imports nothing.
 Start at `orchestrator.py`.
 """

@@ -1,11 +1,11 @@
-"""Ends a call with its token, however long it has waited.
+"""Cancels an API call when its token is revoked, however long the call has been waiting.
 
 Every request and every call of P4Runtime runs in `OpenCalls.lasting`, which does two things:
 
 - Whatever stores a change or reads entries first calls `require_token`, on the state that it acts on. So a
-  token that has ended does nothing more, whichever route it took.
-- A call whose token has ended is cut short, so that it holds no turn and is sent nothing more. One that has
-  begun to commit is left to finish, since its caller must hear what it has changed.
+  revoked token has no further effect, on any route.
+- A call whose token is revoked is cancelled, so that it holds no place in a queue and is sent nothing more. A
+  call that has begun to commit is left to finish, since its caller must learn what it changed.
 
 The call is kept in a context variable, so that no route can forget to pass it on.
 """

@@ -1,9 +1,9 @@
 """Runs Python's garbage collector by the clock, so that it never stops an orchestrator for long.
 
-Python collects once enough more objects have been made than freed. A leader frees nearly as many as it makes,
-so by then most of its state is new, and one collection takes a third of a second. Here each object is looked
-at once, soon after it is made and while it is still in the cache. A cycle that outlives that look waits for a
-full collection, which is rare. See journal/decisions/the-cost-of-a-generation.md.
+Python collects once allocations exceed deallocations by a threshold. A leader frees nearly as many objects as
+it allocates, so by then most of its state is new, and one collection takes a third of a second. Here each
+object is scanned once, soon after it is allocated and while it is still in the cache. A cycle that survives
+that scan waits for a full collection, which is rare. See journal/decisions/the-cost-of-a-generation.md.
 """
 
 import asyncio

@@ -1,8 +1,8 @@
 """Ends an orchestrator whose event loop has stopped, so that its supervisor starts it again.
 
-One that is only paused or starved must live, so no clock is read. A loop that spins is found by the
-processor time that it uses, which the kernel counts even while the interpreter's lock is held. A loop that
-is blocked is found by a thread that counts its own naps, and that is paused whenever the loop is.
+A process that is only paused or starved must not be killed, so the watchdog reads no clock. It detects a
+spinning loop by its processor time, which the kernel counts even while the GIL is held. It detects a blocked
+loop with a thread that counts its own sleeps, and that is paused whenever the whole process is.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """Watches every part of the cluster for the operator, and puts each failure and recovery on the timeline.
 
-Nothing is decided from this. The planner has its own, quicker view of the nodes.
+This module only informs the operator. The planner decides from its own, quicker view of the nodes.
 """
 
 import asyncio

@@ -1,11 +1,11 @@
 """Shares the leader's one thread among requests whose work is long.
 
-Counting items says little, since one row may take a thousand times as long as another. And if each of many
-requests took a step in every round of the event loop, a round would take as long as all their steps. So
-work is cut by the clock, and those who have used their slice take turns, one to a round.
+Counting items is a poor measure of work, since one row may take a thousand times as long as another. And if
+each of many requests took a step in every round of the event loop, a round would take as long as all their
+steps. So work is cut into time slices, and requests that have used their slice take turns, one in each round.
 
-An edit takes about a hundred rounds, so even one slice in each would triple its time in the leader. While the
-reconciler is busy, work on many rows therefore rests between its slices.
+An edit takes about a hundred rounds, so even one slice in each round would triple its time in the leader.
+While the reconciler is busy, work on many rows therefore sleeps between its slices.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Whether a copy of the store is complete and fits a fabric, and the ledger that restores it."""
+"""Checks that a backup is complete and fits a fabric, and builds the ledger that restores it."""
 
 import time
 from collections.abc import Iterator, Mapping

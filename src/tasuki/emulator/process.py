@@ -1,4 +1,4 @@
-"""The whole life of a switch's or an endpoint's process."""
+"""The entry points of switch and endpoint processes."""
 
 import asyncio
 import contextlib

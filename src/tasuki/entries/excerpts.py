@@ -1,7 +1,8 @@
-"""As much of a version's entries as a few packets meet, for a worker that runs those packets.
+"""The part of a version's entries that a few packets match, for a worker that runs those packets.
 
-Which rows a packet meets shows only as it runs. So an excerpt begins with no row of a large table, and notes
-each lookup that it could not answer. Once the leader has answered those, the packets are run again.
+Which rows a packet matches is known only as it runs. So an excerpt begins with no row of a large table, and
+notes each lookup that it could not answer. Once the leader has answered the lookups, the packets are run
+again.
 """
 
 from collections.abc import Callable, Iterable, Mapping

@@ -1,6 +1,6 @@
-"""How a deployment with many rows is stored: its `table_entries` as compressed chunks of their own text.
+"""How a deployment with many rows is stored: the text of its `table_entries`, in compressed chunks.
 
-Rows choose by their text where a chunk ends, so a change to one row changes one chunk. A later version may be
+Chunk boundaries depend on the rows' text, so a change to one row changes one chunk. A later version may be
 sent with a chunk's name in place of its rows. No byte is lost, and `as_sent` gives the document back.
 
 The stored document only lists the chunks. Their texts are in a blob of their own, so the document stays

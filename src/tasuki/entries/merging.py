@@ -1,12 +1,13 @@
 """Works out the entries that a new version starts from, and which writes that discards.
 
-One definition carries every kind of edit: **the writes are whatever the present entries differ by from the
-last file.** A new version's entries are its own file with some writes on top, and `Mode` says which. Every
-write that is not still a difference afterwards is set aside, so an undo can put it on top again.
+One definition covers every kind of edit: **the writes are whatever the present entries differ by from the
+last file.** A new version's entries are its own file with some writes on top, and `Mode` says which writes.
+Every write that is not still a difference afterwards is set aside, so an undo can put it on top again.
 
-A switch has a version's entries as a base, with a log replayed over that. A log is only true of the base that
+A switch has a version's entries as a base, with a log replayed over it. A log is valid only for the base that
 it was written over. So a space whose rows stay exactly as they are keeps its base and its log, and any other
-is *cut off*: it starts from the new version's own file, and what it differs by is written to a new log.
+space is *cut off*: it starts from the new version's own file, and its differences from that file are written
+to a new log.
 """
 
 import contextlib

@@ -1,8 +1,8 @@
 """A large table's rows as compressed chunks of items, which go unopened from the compiler to the switches.
 
-Two versions of a table share most of their chunks, so they are compared by opening only the others. Only a
-table without priorities is packed. No packet can tell the order of its rows, so each has the order 0, and a
-new row changes no chunk but its own.
+Two versions of a table share most of their chunks, so they are compared by decompressing only the chunks that
+differ. Only a table without priorities is packed. The order of such a table's rows affects no packet, so each
+row has the order 0, and a new row changes no chunk but its own.
 """
 
 import operator

@@ -1,8 +1,8 @@
 """Updates in runs: many rows of one table with one verb, as a list of keys and a list of bodies.
 
-Reading a row in Python takes 20 µs, and so native code reads the usual ones: those with one action, no rates
+Reading a row in Python takes 20 µs, and so native code reads the common rows, which have one action, no rates
 and no metadata, in a table whose numbers have at most 128 bits. It leaves all other rows to Python, which
-therefore words every error.
+therefore produces every error.
 """
 
 import re

@@ -1,4 +1,4 @@
-"""Which rows with idle time-outs were written lately, since a write starts a row's time again."""
+"""Tracks which rows with idle time-outs were written recently, since a write restarts a row's timer."""
 
 from collections import deque
 from itertools import chain, takewhile

@@ -1,4 +1,4 @@
-"""Checks of a layout and of a switch's use. They share no code with packing, so they can judge it."""
+"""Checks of a layout and of a switch's use. They share no code with packing, so they can verify it."""
 
 from collections.abc import Iterable, Iterator
 from itertools import zip_longest

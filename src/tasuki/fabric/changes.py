@@ -1,4 +1,4 @@
-"""Two fabrics side by side: how they differ, and the fabrics on the way from one to the other."""
+"""Compares two fabrics, and builds the intermediate fabrics for a change from one to the other."""
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence

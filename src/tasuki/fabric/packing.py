@@ -1,8 +1,8 @@
 """Packs a segment's tables into the stages of a switch that may be partly taken.
 
-One pass takes the tables in some order, and gives each the earliest blocks left. The first order is
-by longest remaining chain. Where that overflows, a pass from the last stage backwards takes the tables
-by how late they ended, and so on to and fro: what overflowed is served first the next time.
+One pass takes the tables in some order, and gives each the earliest blocks left. The first order is by
+longest remaining chain. Where that overflows, a pass from the last stage backwards takes the tables by how
+late they ended, and passes go on alternating, so the tables that overflowed are placed first the next time.
 """
 
 import random

@@ -1,4 +1,4 @@
-"""Not fitting is data, not an exception."""
+"""`Refusal` and its reasons. A program that does not fit is a result, not an exception."""
 
 from dataclasses import dataclass
 

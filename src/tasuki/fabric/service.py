@@ -1,4 +1,4 @@
-"""How a deployment is attached to the fabric, and what it expects of it."""
+"""A deployment's service: its ports on the fabric, its demand, and its other requirements."""
 
 from dataclasses import dataclass
 

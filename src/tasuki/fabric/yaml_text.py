@@ -1,8 +1,8 @@
 """Reads YAML with the plain values of YAML 1.2.
 
 PyYAML follows 1.1, in which the address 52:54:00:12:34:56 is a number in base 60, 010 is 8, and the name `no`
-is false. Here such values stay text, so whoever reads them takes them as they were written, or says why not.
-As in `json_text`, a repeated key is an error, and a whole number is an integer however it is written.
+is false. Here such values stay text, so the caller gets them as they were written, and can accept or reject
+them. As in `json_text`, a repeated key is an error, and a whole number is an integer however it is written.
 """
 
 import re

@@ -1,4 +1,4 @@
-"""What users bring, in its many forms, as the one form of a deployment that the rest of Tasuki reads.
+"""Normalises the many forms of users' input into the one form of deployment that the rest of Tasuki reads.
 
 The commands, `tasuki place` and the HTTP API all read through here, so each takes the same forms.
 

@@ -5,8 +5,9 @@ would be submitted, and then again whenever one has a better split. So at the de
 left to do but to write the plan. The deadline ends only the search for fewer bytes: a deployment that has
 no place by then still gets its turn, since a slow machine is no reason to refuse it.
 
-One that does not fit a crowded fabric is carved for the scraps. Failing that it has others moved for it, then
-is split in other ways, and as a last chance has those that could not move split in other ways too.
+A deployment that does not fit a crowded fabric is carved for the scraps. If that fails, other deployments are
+moved to make room. Then it is split in other ways. As a last resort, the deployments that could not move are
+split in other ways too.
 """
 
 import math

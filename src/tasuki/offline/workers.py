@@ -1,7 +1,8 @@
 """Processes that run jobs, and that can be ended at any moment.
 
-The standard pools cannot: one waits for its jobs, and the other can deadlock if it is terminated while
-a worker is writing to the queue that they share. Here each worker has a pipe of its own.
+The standard pools cannot be ended safely: `ProcessPoolExecutor` waits for its jobs, and
+`multiprocessing.Pool` can deadlock if it is terminated while a worker is writing to the shared queue. Here
+each worker has a pipe of its own.
 """
 
 import gc

@@ -1,8 +1,8 @@
-"""What statements and nodes touch.
+"""The fields and arrays that statements and nodes read and write.
 
-`reads`, `writes`, `arrays` and `is_glue` follow the switches' rules for stages, which go by what a
-primitive names. A few statements touch more than they name. Whoever must preserve behaviour, and not
-only count stages, adds `implicit_reads` and `implicit_writes`. A write is what may be written.
+`reads`, `writes`, `arrays` and `is_glue` follow the switches' rules for stages, which go by what a primitive
+names. A few statements touch more than they name. A caller that must preserve behaviour, and not only count
+stages, adds `implicit_reads` and `implicit_writes`. A field counts as written if it may be written.
 """
 
 from collections.abc import Iterable

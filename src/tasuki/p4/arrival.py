@@ -1,4 +1,4 @@
-"""Makes counters count a packet's own bytes, and not those that were added to it on the way.
+"""Makes counters count a packet's own bytes, without the bytes that were added to it on the way.
 
 A switch counts the frame on the link, which may have an envelope or carried values in front, and headers that
 earlier segments have added. A program that has `COUNTED_BYTES` counts what that field holds instead.

@@ -3,8 +3,9 @@
     the program's own ingress, which notes its last `digest` ─▶ that call's fields ─▶ the digest's table
 
 The table has one row while the digest is turned on, whose action runs `Learn`. The row's arguments are the
-digest's config, so that is stored, written and versioned like any entry. A switch keeps what `Learn` gave it
-until it is fetched. So nothing travels with the packet, and the table may be on any switch of the chain.
+digest's config, so the config is stored, written and versioned like any entry. A switch keeps what `Learn`
+gave it until it is fetched. So nothing travels with the packet, and the table may be on any switch of the
+chain.
 
 Only the digests that the entries name are rewritten. The others cost nothing.
 """

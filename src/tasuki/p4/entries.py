@@ -1,4 +1,4 @@
-"""The contents of tables. Keys go by position and actions by name, so entries outlive a rewrite."""
+"""The contents of tables. Keys are matched by position and actions by name, so entries survive a rewrite."""
 
 from abc import abstractmethod
 from collections.abc import Container, Iterable, Mapping, Sequence

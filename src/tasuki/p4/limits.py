@@ -1,6 +1,7 @@
-"""Bounds on what a tenant may send, so that no program or packet can hang or exhaust whoever handles it.
+"""Limits on what a tenant may send, so that no program or packet can hang a process or exhaust its memory.
 
-They are far above anything that fits a fabric. What merely does not fit is refused later, with figures.
+The limits are far above anything that fits a fabric. A program that merely does not fit is refused later,
+with figures.
 """
 
 MAX_DOCUMENT_BYTES = 64 << 20

@@ -1,11 +1,11 @@
-"""Names a row's state, which is its direct counter's count and its direct meter's rates and buckets.
+"""Identifies a row's state: its direct counter's count, and its direct meter's rates and buckets.
 
 **A row's state belongs to that row, whatever becomes of its key, and never to another row.** All of it is
-kept under the row's `state_id`. For that number the row is converted back through each change of its table's
-keys, for as long as it has a counterpart there, and the oldest counterpart is hashed. Each step is one to
-one, so two rows never share a number. No state is ever moved, and versions that serve side by side use the
-same. `control/compiling/key_changes.py` records changes under which each row that outlasts an edit keeps its
-number.
+kept under the row's `state_id`. To compute the id, the row is converted back through each change of its
+table's keys, for as long as it has a counterpart there, and the oldest counterpart is hashed. Each step is
+one to one, so two rows never share an id. No state is ever moved, and versions that serve side by side use
+the same ids. `control/compiling/key_changes.py` records changes under which each row that outlasts an edit
+keeps its number.
 """
 
 from collections.abc import Iterable, Mapping, Sequence

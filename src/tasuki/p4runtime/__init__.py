@@ -13,5 +13,5 @@ arbitration   which controller is the primary
 values        byte strings, and the errors that the specification gives
 ```
 
-What is wrong with a message is raised as a `GRPCError`, with the specification's code.
+An invalid message raises a `GRPCError`, with the specification's code.
 """

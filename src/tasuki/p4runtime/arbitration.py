@@ -3,8 +3,8 @@
 The primary is the controller that holds the highest election id that its role has had. So when it leaves,
 no backup takes over by default: one must bid at least as high.
 
-A new leader *inherits* the highest ids that the last one had stored, so that a newcomer who reaches it first
-does not take a primary's place. One whose holder does not come back is given up after a while.
+A new leader *inherits* the highest ids that the previous leader had stored, so that a newcomer who reaches it
+first does not take a primary's place. An id whose holder does not come back is given up after a while.
 """
 
 from collections.abc import Hashable, Mapping

@@ -1,8 +1,8 @@
 """Tells which of a table's rows have not been hit for as long as their idle time-outs.
 
-No switch could: a row's packets are spread over all the copies of its segment. So the sum of their counts is
-read again and again, and a row counts as hit whenever that has changed. A copy that comes or goes changes it
-too, which can only delay a notification. So one is never early.
+No single switch can detect this, since a row's packets are spread over all the copies of its segment. So the
+sum of their counts is read again and again, and a row counts as hit whenever the sum has changed. A copy that
+comes or goes changes the sum too, which can only delay a notification. So a notification is never early.
 """
 
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""A deployment's ports as gNMI shows them: three leaves of each interface, and the paths that select those.
+"""A deployment's ports as gNMI shows them: three leaves of each interface, and the paths to the leaves.
 
 A port is always up. When its endpoint cannot be reached, the packets for it are counted as `no_path`.
 """

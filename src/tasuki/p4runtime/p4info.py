@@ -1,6 +1,6 @@
 """Reads the P4Info that came with a program, or derives one.
 
-A derived one has the names and ids that p4c would have given, unless the source sets its own with `@id`.
+A derived P4Info has the names and ids that p4c would have given, unless the source sets its own with `@id`.
 """
 
 import base64

@@ -1,4 +1,4 @@
-"""Members and groups of action profiles, to and from those of the `entries` package."""
+"""Converts members and groups of action profiles between P4Runtime and the `entries` package."""
 
 from finsy.proto import p4r
 from grpclib.const import Status

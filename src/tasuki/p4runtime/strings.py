@@ -1,8 +1,8 @@
 """Values that a controller gives as strings: those of a type with `@p4runtime_translation(uri, string)`.
 
 A switch knows only numbers, so each string is given one, and messages are translated as they come and go. A
-string in decimal is that number, which is how to name a port. Any other gets the highest that is free, and
-never 0, which a field has before it is set. A number that no string has is shown in decimal.
+string in decimal is that number, which is how to name a port. Any other string gets the highest free number,
+and never 0, which a field has before it is set. A number that no string has is shown in decimal.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set

@@ -1,4 +1,4 @@
-"""P4Runtime's table entries, to and from those of the `entries` package.
+"""Converts table entries between P4Runtime and the `entries` package.
 
 A message has parts that mean nothing to a switch, and must still be read back: its metadata, and how the
 actions of a one-shot group were given. Those are kept in the row's `metadata`, as a message of their own.

@@ -1,4 +1,4 @@
-"""Finds the types in a P4Info that have `@p4runtime_translation`. It gives the controller's width for those.
+"""Finds the types in a P4Info that have `@p4runtime_translation`, whose widths there are the controller's.
 
 A number is the same to the controller and to the program, and must fit the program's width. For strings, see
 `strings.py`.

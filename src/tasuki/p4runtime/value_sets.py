@@ -1,6 +1,7 @@
 """A value set's members, to and from their messages.
 
-The P4Info may divide a member into other fields than the select has keys, so it goes by way of one number.
+A P4Info may divide a member into different fields than the parser's select has keys, so a member is converted
+by way of one number.
 """
 
 from collections.abc import Collection, Iterable

@@ -1,8 +1,8 @@
 """Lets a packet go straight to the one shard that can have its row.
 
-That needs keys which are all exact, but for at most one prefix. A packet's *coordinate* is a CRC of its exact
-keys, then those keys, and then the key of the prefix. Rows are in the order of the least coordinate that they
-match, and a small *directory* says at which coordinate each shard begins.
+Steering needs keys that are all exact, except for at most one prefix. A packet's *coordinate* is a CRC of its
+exact keys, then those keys, and then the key of the prefix. Rows are in the order of the least coordinate
+that they match, and a small *directory* says at which coordinate each shard begins.
 
 The splitter sees the directory, and one *template* for all shards. It gives the template a segment to itself,
 which is then copied for each shard.

@@ -1,8 +1,8 @@
 """Turns a table into a row of shards. A packet tries them in turn, and the first that hits runs its action.
 
-That is right because of where rows are (see `placement`): of all that a packet matches, the winner is in the
-earliest shard. So no rank crosses a link, and a row that would lose is never hit, counted or metered.
-Only the last shard has the table's default action.
+This is correct because of how rows are placed (see `placement`): of all the rows that a packet matches, the
+winner is in the earliest shard. So no rank crosses a link, and a row that would lose is never hit, counted or
+metered. Only the last shard has the table's default action.
 
 An action notes that the row is *found*, which also says what follows the table, and each shard tests that.
 Were each shard to lead to the next on a miss, the compiler would carry an outcome for every shard so far.

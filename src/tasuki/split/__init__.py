@@ -1,8 +1,8 @@
 """Splits one BMv2 program into a chain of them, with the fewest bytes carried between.
 
 `dataflow` finds what really depends on what, `carry` what would cross a cut, `search` where to cut, and
-`emit` writes the segments. `plain` is the simple method that they must beat. docs/compiler.md tells the
-whole story.
+`emit` writes the segments. `plain` is the simple method that they must beat. docs/compiler.md has the
+details.
 """
 
 from tasuki.split.graph import DependencyGraph, Edge, GraphTable, dependency_graph

@@ -1,7 +1,7 @@
 """The table dependency graph of a program as it was written, for people to look at.
 
-An edge's bits are what it would carry if it alone were cut and fields crossed whole. A real cut carries
-less: each value once, and only what the compiler's passes leave of it.
+An edge's bits are what it would carry if it alone were cut and fields crossed whole. A real cut carries less:
+each value once, and only the bits that remain after the compiler's passes.
 """
 
 from collections.abc import Iterator

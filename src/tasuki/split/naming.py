@@ -1,8 +1,8 @@
-"""Gives the tables that p4c makes of bare statements names that an edit elsewhere leaves alone.
+"""Gives stable names to the tables that p4c makes of bare statements, so other edits do not rename them.
 
-p4c names them by their line. So a line more at the top of a program would rename them all, and each segment
-that has one would be reprogrammed. No entry can name such a table, so its name is free.
-It also numbers its conditionals and local variables in order, so nothing may go by those numbers.
+p4c names these tables by line number. One more line at the top of a program would rename them all, and each
+segment that has one would be reprogrammed. No entry can refer to such a table, so it is safe to rename. p4c
+also numbers conditionals and local variables in order, so nothing may depend on those numbers either.
 """
 
 import re

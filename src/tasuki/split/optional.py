@@ -1,8 +1,9 @@
 """Makes a program fit in spite of its clones, which can need far more on a link than the packet itself.
 
-First what an egress clone needs is kept on its switch, and not sent along. If that is not enough, and the
-entries ask for no clone, they are left out. Many programs have one for a feature that is never turned on, and
-to refuse them would help nobody. Those from egress go first, since they need most.
+First, the values that an egress clone needs are kept on its switch instead of being carried. If that is not
+enough, and the entries ask for no clone, the clones are left out. Many programs have a clone for a feature
+that is never turned on, and refusing those programs would help nobody. Egress clones are left out first,
+since they need the most bytes.
 """
 
 from collections.abc import Callable, Container, Iterable

@@ -1,4 +1,4 @@
-"""Turns either method's programs into the segments that the rest of the system handles."""
+"""Packages the programs of the compiler's split or the plain split as the segments that others use."""
 
 from collections.abc import Sequence
 from dataclasses import replace

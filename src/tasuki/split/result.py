@@ -1,4 +1,4 @@
-"""What is asked of the splitter, and what it gives back."""
+"""The splitter's request and result types."""
 
 from dataclasses import dataclass, field
 from typing import Literal, get_args

@@ -1,8 +1,8 @@
-"""The whole way from a program to its segments.
+"""The splitter's entry point, which turns a program into its segments.
 
 Two methods propose a split: the compiler with its search, and the plain split. The one that carries less is
 written out, so the compiler's cleverness can never cost a byte or a refusal. But where only the plain split
-carries the fabric's jumbo frames, that is taken.
+carries the fabric's jumbo frames, the plain split is chosen.
 """
 
 import math

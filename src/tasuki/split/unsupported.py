@@ -1,4 +1,4 @@
-"""Warns of whatever a program asks for and will not get."""
+"""Warns about features that a program uses and Tasuki does not support."""
 
 from collections import defaultdict
 from collections.abc import Iterable

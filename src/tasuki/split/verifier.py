@@ -1,6 +1,7 @@
 """Refuses a program that could take more from a shared switch than it is charged for.
 
-Stages and memory are charged when segments are packed. That leaves time, and arrays that are in no stage.
+Stages and memory are charged when segments are packed. This module checks the remaining resources: processing
+time, and arrays that are in no stage.
 """
 
 from collections.abc import Iterator

@@ -1,7 +1,7 @@
 """A copy of the ledger and the blobs at one instant, as a file that suits either kind of store.
 
 A copy does not trust the names of its blobs: it works them out from their content. So a damaged blob is a
-missing one, and whoever knows which blobs the ledger needs can tell whether the copy is complete.
+missing one, and a caller that knows which blobs the ledger needs can tell whether the copy is complete.
 """
 
 import asyncio

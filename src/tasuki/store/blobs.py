@@ -1,7 +1,7 @@
 """Immutable data, named by its content.
 
-A blob is put as the record `blobs/NAME`. If it resembles another, one write may later replace that by
-`blobs/NAME.BASE`, which holds only how it differs from BASE. A base is never itself a difference, and is
+A blob is put as the record `blobs/NAME`. If it resembles another, one write may later replace that record
+with `blobs/NAME.BASE`, which holds only how it differs from BASE. A base is never itself a difference, and is
 not deleted while a difference from it exists. So whatever the store lists, it can read.
 
 Differences grow as versions drift from their base. So once a base is no longer wanted for itself, a later

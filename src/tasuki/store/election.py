@@ -1,11 +1,13 @@
-"""Who leads: whoever last swapped the head (see `fence`).
+"""Leader election. The leader is the orchestrator that last swapped the head key (see `fence`).
 
-A leader writes several times a second. The others poll, and bid once the head has stood still for a
-while. A bid swaps the very value that stood still, so it fails if the leader has written since.
-The while is short if the leader's machine says that its process is gone, or does not answer at all.
+A leader writes the head several times a second. The other orchestrators poll it, and bid once it has been
+unchanged for a timeout. A bid is a compare-and-swap on that unchanged value, so it fails if the leader has
+written since. The timeout is short if the leader's machine says that its process is gone, or does not answer
+at all.
 
-A leader that reaches no controller, or can start no solver, writes on but asks for relief. Another then bids
-if it can do both. So the lead goes where it is of use, and stays put while nobody could do better.
+A leader that can reach no controller, or can start no worker, keeps writing but asks for relief. Another
+orchestrator then bids if it can do both. So leadership moves to where it is useful, and stays put while no
+other orchestrator could do better.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""All the writes of one term, in one chain.
+"""Fences a deposed leader, by chaining all the writes of one term with compare-and-swap.
 
 One key, the head, names the leader and counts its writes. Every write swaps the head from the value
 that the last write left to a value never used before. Hence:

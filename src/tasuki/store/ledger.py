@@ -3,7 +3,7 @@
 Commit *n* is the record `ledger/n.changes`. Now and then the whole map after commit *n* is saved as
 `ledger/n.whole`, and everything before that is deleted. A record appears in one step, so a commit does.
 
-A commit of many megabytes can be *staged*, so that others need not wait for it. Its values are first
+A commit of many megabytes can be *staged*, so that other commits need not wait for it. Its values are first
 committed a few at a time, under keys that no reader sees. One small commit then renames them all.
 """
 

@@ -1,4 +1,4 @@
-"""One leader's term, and all that it may do to the store."""
+"""One leader's term, and the store operations that are available during it."""
 
 import asyncio
 from collections.abc import Callable, Coroutine, Iterable, Set

@@ -1,8 +1,8 @@
-"""Finds the source line at which two versions part ways on one packet.
+"""Finds the source line at which two versions first treat one packet differently.
 
-An edit often has harmless changes beside the one that matters, so the first difference between two traces
-is the wrong answer. The versions are *in step* after two steps that are the same code with the same outcome,
-and that leave the same values in every field which both versions have. They part after the last such pair.
+An edit often has harmless changes beside the one that matters, so the first difference between two traces is
+the wrong answer. The versions are *in step* after two steps that are the same code with the same outcome, and
+that leave the same values in every field which both versions have. They diverge after the last such pair.
 Lines and p4c's names for nodes shift with every edit, so neither is compared.
 """
 

@@ -2,7 +2,8 @@
 
 A switch's own engine runs every packet through both versions, in the order of the sample, so the number that
 change is exact. Only the reference interpreter can say why, and it is a thousand times slower. So changed
-packets are sorted by how they change, and a few of each kind are traced. Those stand for the rest of it.
+packets are sorted by how they change, and a few of each kind are traced. The traced packets represent the
+rest of their kind.
 """
 
 from collections import Counter, defaultdict

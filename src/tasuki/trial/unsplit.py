@@ -1,4 +1,4 @@
-"""A version's program and entries as one big switch, and what that makes of one packet."""
+"""Runs one packet through a version's program and entries, as if on one big switch."""
 
 import math
 from collections.abc import Iterator, Mapping, Sequence

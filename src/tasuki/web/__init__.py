@@ -1,4 +1,4 @@
-"""The web page: files that a browser runs as they are, and the rules that it is to hold them to.
+"""The web page: static files that need no build step, and the security policy that they are served with.
 
 The page is a client of the HTTP API like any other. Start at `static/main.js`.
 """

@@ -1,13 +1,13 @@
-"""Stands between a socket and an HTTP/2 parser, so that no peer decides how long the event loop is away.
+"""Sits between a socket and an HTTP/2 parser, so that no peer can block the event loop for long.
 
 Nine bytes make a frame, which costs the parser tens of microseconds, and one byte can repeat a header of
 kilobytes. So bytes are no measure of the work. Instead:
 
-- All connections of a process take `turns`, a frame each. One with frames waiting is not read from, so TCP
-  slows its peer down.
+- All connections of a process take `turns`, a frame each. A connection with frames waiting is not read from,
+  so TCP slows its peer down.
 - A call's headers are small, both as they are sent and once they are expanded.
-- A peer that has proved nothing gets a few frames read. The rest wait until it has, or until its time is up.
-- A peer that does not read its answers is not listened to, since every ping would add one.
+- Only a few frames are read from an unauthenticated peer. The rest wait until it authenticates or times out.
+- A peer that does not read its responses is not read from, since every ping would queue another response.
 """
 
 import asyncio

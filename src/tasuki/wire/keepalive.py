@@ -1,9 +1,9 @@
-"""The cheapest probe: a datagram to the port number of a node's P4Runtime server, sent back as it came.
+"""The cheapest probe: a datagram to the port number of a node's P4Runtime server, which echoes it.
 
-It holds the controller's election id, and only a node whose primary has that id echoes it. So an echo
-also says that the node has not rebooted, and still holds the controller's stream. A keepalive that is lost
-costs only a dearer probe on that stream. Keepalives cannot use TLS, so a cluster with TLS has none.
-Nor is one sent or echoed by an end whose bytes on the stream go unacknowledged.
+A keepalive holds the controller's election id, and only a node whose primary has that id echoes it. So an
+echo also says that the node has not rebooted, and still holds the controller's stream. A keepalive that is
+lost costs only a more expensive probe on that stream. Keepalives cannot use TLS, so a cluster with TLS has
+none. A peer whose bytes on the stream go unacknowledged neither sends nor echoes keepalives.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""The secrets that a process shows and accepts, which change under it while they are rotated."""
+"""The secrets that a process presents and accepts. They change at run time during a rotation."""
 
 import functools
 import hmac

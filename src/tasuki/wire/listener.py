@@ -1,7 +1,8 @@
-"""Accepts connections from anyone, and bounds what those who have proved nothing yet can make us hold.
+"""Accepts connections from anyone, and limits the resources that unauthenticated peers can hold.
 
-A plain cap on such connections would let a stranger fill it and shut everyone out. So a newcomer always
-gets in, and room is made by dropping the oldest connection of whichever origin has most.
+A plain cap on unauthenticated connections would let an attacker fill it and shut everyone out. So a new
+connection is always accepted, and room is made by dropping the oldest connection of the origin that has the
+most.
 """
 
 import asyncio

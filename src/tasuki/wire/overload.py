@@ -1,12 +1,12 @@
 """Notices from a node that cannot keep up, to the endpoints at which packets enter.
 
 A notice is one datagram, sent straight to the port number of the endpoint's links. It does not travel back
-along the routes, where it would wait in the very queues that it tells of. One that is lost is followed by
+along the routes, where it would wait in the very queues that it reports. A notice that is lost is followed by
 another, and a wrong one can only make an endpoint shed packets, which it counts.
 
-A node may also fall behind because other nodes have taken its machine's cores. The excess to blame is then
-anyone's, and need not pass this node at all. So it tells its machine's supervisor, whose *relay* makes one
-notice of all that it hears, and sends that to every endpoint.
+A node may also fall behind because other nodes have taken its machine's cores. The excess traffic that is to
+blame may then belong to any deployment, and need not pass this node at all. So the node tells its machine's
+supervisor, whose *relay* merges all that it hears into one notice, and sends it to every endpoint.
 
 Reports of packets that have grown too large go the same way, also to switches: see
 `tasuki.emulator.node.grown`. The port number of a machine's first switch is its supervisor's, whose process

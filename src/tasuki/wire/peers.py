@@ -1,10 +1,11 @@
 """Asks the kernel who is at the other end of a connection.
 
 On one machine every peer has the same address, so only its user tells a stranger from the cluster's own
-processes. A Unix socket carries that. For TCP, the peer's socket is looked up as `ss` does: see sock_diag(7).
+processes. A Unix socket reports the peer's user. For TCP, the peer's socket is looked up as `ss` does: see
+sock_diag(7).
 
-Any user may listen on a port that is free, as a process's is while it restarts. So whoever would send a
-secret without TLS first calls `require_listener`, on the very connection that the secret is to take.
+Any user may listen on a port that is free, as a process's port is while the process restarts. So code that
+sends a secret without TLS first calls `require_listener`, on the very connection that the secret is to take.
 """
 
 import ipaddress

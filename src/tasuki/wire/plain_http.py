@@ -1,4 +1,4 @@
-"""Hooks for httpx by which a request without TLS, and its token, go to no stranger (see `peers`)."""
+"""httpx hooks that check who is listening before a token is sent without TLS (see `peers`)."""
 
 from collections.abc import Callable, Collection, Mapping
 from functools import partial

@@ -1,8 +1,8 @@
-"""Tells a slow node from a stopped one, by asking the kernel that runs it.
+"""Distinguishes a slow node from a stopped one, by asking the kernel that runs it.
 
-On the wire both are silent. So each machine's supervisor keeps a *process probe*, which answers with
-the state of a node's process. Whoever finds a node silent asks, and is patient for as long as that process
-is only short of a core. Without an answer, silence is judged by time alone.
+On the wire both are silent. So each machine's supervisor keeps a *process probe*, which answers with the
+state of a node's process. A peer that finds a node silent asks the probe, and keeps waiting for as long as
+the node's process is only waiting for a core. Without an answer, silence is judged by time alone.
 
 The probe is also the only proof that a node is dead. A connection that is refused or reset proves nothing,
 since a firewall does the same while the node behind it runs on.

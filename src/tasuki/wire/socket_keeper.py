@@ -4,8 +4,9 @@ Hosts cannot be told to wait. So an endpoint that is asked to restart stops read
 with the *socket keeper*, in its machine's supervisor. What hosts send then queues in the kernel. The
 successor asks for the sockets before it binds any, and reads on from where the last one stopped.
 
-One that crashes can leave nothing. So each also posts a note whenever its ports or their senders change, from
-which a successor sets its own sockets up alike, before it has heard from any leader.
+An endpoint that crashes cannot hand its sockets over. So each endpoint also posts a note whenever its ports
+or their senders change. From that note a successor sets up the same sockets, before it has heard from any
+leader.
 
 Each connection carries a first message, and then the sockets, a few to a message, until it is shut down.
 """

@@ -4,9 +4,9 @@ Datagrams that cross the kernel as one *train* cost a tenth of what they cost ap
 a dropped train as one datagram. So a socket that takes trains must never fill, even if its endpoint is
 paused, hung or starved, and something outside the endpoint has to see to that.
 
-That is the *train guard*, in each machine's supervisor. An endpoint connects, and hands it those sockets
-with a steering program that uses none of them. Once one is a quarter full the guard attaches the program and
-hangs up. What comes next goes to ordinary sockets, where the kernel splits trains and counts exactly.
+The *train guard*, in each machine's supervisor, does so. An endpoint connects, and hands it those sockets
+with a steering program that uses none of them. Once a socket is a quarter full the guard attaches the program
+and hangs up. Later datagrams go to ordinary sockets, where the kernel splits trains and counts exactly.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Connections with bytes to parse take turns, so that the event loop turns however many there are."""
+"""Round-robin parsing among connections, so that the event loop stays responsive with many of them."""
 
 import asyncio
 import time

@@ -1,7 +1,7 @@
 """Notices peers that have fallen silent, with one timer for all of them.
 
-Silence is counted in ticks that came on time, never read off a clock. So a process that was itself
-paused or starved, and has not yet read what its peers sent meanwhile, blames none of them.
+Silence is counted in ticks that came on time, never read off a clock. So a process that was itself paused or
+starved, and has not yet read what its peers sent meanwhile, declares no peer silent.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Fills any program's tables with drawn rows, so that lookups cost what they would in service."""
+"""Fills any program's tables with random rows, so that lookups cost what they would in service."""
 
 from random import Random
 

@@ -2,8 +2,8 @@
 
 It pairs the switches off, and the two of a pair always hold the same. It cuts a program in source order, with
 whole fields, wherever the next pair is full. It uses neither the compiler nor the searches that are to be
-tested. An edit keeps its unchanged segments, and its others must fit beside the version that serves. So no
-step needs anyone else to move, and the gate passes each.
+tested. An edit keeps its unchanged segments, and its changed segments must fit beside the version that
+serves. So no step needs another deployment to move, and every step passes the gate.
 """
 
 from bisect import bisect_left

@@ -1,4 +1,4 @@
-"""One deployment's writes: deciding them, and keeping count of which are saved, live and compacted."""
+"""One deployment's writes: validates them, and tracks which are saved, live and compacted."""
 
 import itertools
 import math

@@ -3,18 +3,20 @@
 Three rules give each packet all the writes up to one revision, and none after:
 
 1. A generation's first segment stamps a revision only once every later segment has it, on all their copies.
-   That includes the copies in newer generations, which may resume this one's packets.
+   That includes the copies in newer generations, which may resume this generation's packets.
 2. A revision is *live* once every copy of the first segment stamps it, in each generation that packets may
-   still enter, or may be about to. Nobody gives up on a silent host: the planner replaces its generation.
-   A cut-off rack may go on with a replaced one. A revision that is live in the others is *reachable*.
+   still enter, or may be about to. The writer never gives up on a silent host: the planner replaces the
+   host's generation. A cut-off rack may go on with a replaced generation. A revision that is live in all
+   other generations is *reachable*.
 3. A generation that is born behind the log is *lagging*, and is not committed. Writes do not wait for it
    until it has nearly caught up. It then *joins*, and stops lagging once it stamps all that was durable then.
-   One that a log's first write overtakes lags too, unless the planner may already have seen it as ready.
-   A host that fails to apply a write would keep it lagging for good. So then it is enough to be *level* with
-   the serving generation, whose stamps are at least every revision that has ever been live.
+   A generation that a log's first write overtakes lags too, unless the planner may already have seen it as
+   ready. A host that fails to apply a write would keep its generation lagging for ever. In that case it is
+   enough for the generation to be *level* with the serving generation, whose stamps are at least every
+   revision that has ever been live.
 
-A new leader first asks the hosts that it inherits which revision they have. If one has more than the store,
-then the store is an old copy, and a new write would take a revision that the switches pass over.
+A new leader first asks the hosts that it inherits which revision they have. If a host is ahead of the store,
+then the store is an old copy, and a new write would take a revision that the switches ignore.
 """
 
 import itertools

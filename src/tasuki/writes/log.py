@@ -1,7 +1,8 @@
 """The writes to one lineage of entries, in order, and how they are stored and compacted.
 
-A *lineage* begins with a version that starts from its file alone, and goes on through those that keep the
-writes. Its present entries are a base, with the log applied. The log is also what a new host catches up from.
+A *lineage* begins with a version that starts from its file alone, and goes on through the versions that keep
+the writes. Its present entries are a base, with the log applied. The log is also what a new host catches up
+from.
 
 A lineage has the number of the version that began it. A version that keeps the writes but cannot share the
 log (see `entries/merging.py`) gets a *branch*, which is a lineage with a number that was never used before.

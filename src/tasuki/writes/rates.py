@@ -1,4 +1,7 @@
-"""How fast each tenant may write or read. One that is too fast waits, so that it slows only itself."""
+"""Rate limits on each tenant's writes and reads.
+
+A tenant that exceeds its limit waits, and slows no other.
+"""
 
 from tasuki.errors import QuotaError
 

@@ -1,4 +1,4 @@
-"""Works out the entries that a log leaves of a base, and a log without some of its changes."""
+"""Replays a log over a base to get the present entries, and removes changes from a log."""
 
 from collections.abc import Generator, Mapping
 

@@ -1,4 +1,4 @@
-"""A write as it is asked for, and as it is answered."""
+"""The request and response types of a write."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field

@@ -1,4 +1,4 @@
-"""The room in the tables whose switches hold two versions' rows during a rollout."""
+"""Checks the room in tables whose switches hold two versions' rows during a rollout."""
 
 from collections.abc import Generator, Mapping
 from dataclasses import dataclass

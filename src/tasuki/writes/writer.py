@@ -3,9 +3,9 @@
 It does no I/O and has no clock. `control/tenants/writing.py` drives it with a store and sockets, and the
 simulator with neither. Call its methods as things happen, and then `advance`.
 
-One `Save` is under way at a time, and takes in all that any tenant has written since the last. No switch and
-no client hears of a write before its save has returned. Even a rejection waits for one, since it may rest on
-a write that is still on its way, or come from a leader that has been deposed.
+One `Save` is under way at a time, and includes every tenant's writes since the previous save. No switch and
+no client hears of a write before its save has returned. Even a rejection waits for a save, since it may
+depend on a write that is still on its way, or come from a leader that has been deposed.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""`tasuki demo`: the whole job once, on the examples, with a commentary."""
+"""`tasuki demo`: a narrated run through the whole product, on the examples."""
 
 import signal
 import tempfile

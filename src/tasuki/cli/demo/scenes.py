@@ -1,4 +1,4 @@
-"""What the demo shows. Each function gives something to print, and prints nothing."""
+"""The demo's output. Each function returns something to print, and prints nothing itself."""
 
 import sys
 import time

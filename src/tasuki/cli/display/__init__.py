@@ -1,4 +1,4 @@
-"""The API's documents, worded for a terminal. Each function yields what to print, and prints nothing."""
+"""Formats the API's documents for a terminal. Each function yields what to print, and prints nothing."""
 
 from tasuki.cli.display.contents import entries, tables
 from tasuki.cli.display.deployments import (

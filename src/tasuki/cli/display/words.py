@@ -1,4 +1,4 @@
-"""What every answer is worded with."""
+"""Formatting functions that the output of all commands shares."""
 
 import time
 from collections.abc import Collection, Iterable, Iterator, Sequence

@@ -1,4 +1,4 @@
-"""The commands that are clients of the HTTP API. They ask here, and `cli.display` words the answers."""
+"""The commands that are clients of the HTTP API. `cli.display` formats their output."""
 
 import typer
 

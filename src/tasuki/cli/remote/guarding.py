@@ -1,4 +1,4 @@
-"""`apply --undo-if-drops`: the guard's steps round one edit, and what is said of them."""
+"""`apply --undo-if-drops`: runs the guard around one edit, and prints its progress."""
 
 from dataclasses import asdict
 

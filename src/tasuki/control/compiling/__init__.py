@@ -1,1 +1,1 @@
-"""From a request to a build. All of this runs in workers."""
+"""Compiles a submitted deployment into a build. The whole package runs in worker processes."""

@@ -1,4 +1,4 @@
-"""Compiles a version into named segments and their banks. It runs in a solver process."""
+"""Compiles a version into named segments and their banks. It runs in a worker process."""
 
 import time
 from collections.abc import Callable, Mapping, Sequence

@@ -1,8 +1,8 @@
 """What a version's registers inherit from the versions before it, and what its arrays lose.
 
 A register keeps its id, and so its cells, for as long as it keeps its name. Its owner casts the cells and
-sets the changed presets as the version begins (`emulator/engine/cells.py`), so a build only says what it
-wants.
+sets the changed presets as the version begins (`emulator/engine/cells.py`), so a build only declares the new
+shape and presets.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence

@@ -1,4 +1,4 @@
-"""Hands on, from each version's document to the next, how the keys of tables whose rows have state changed.
+"""Records in each version's document how table keys changed, for tables whose rows have state.
 
 The changes are in the document so that whatever reads it, compiled yet or not, gives a row the same
 `state_id`. An edit first gets them from the two programs alone. Once its entries are merged, they are checked

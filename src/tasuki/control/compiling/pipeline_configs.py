@@ -1,6 +1,7 @@
-"""A deployment's document as a P4Runtime pipeline config, and back.
+"""Converts between a deployment's document and a P4Runtime pipeline config.
 
-All of this runs in a worker. It is apart from the server so that a worker need not import that.
+This module runs in a worker. It is separate from the P4Runtime server so that workers need not import the
+server.
 """
 
 import pickle

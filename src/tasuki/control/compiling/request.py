@@ -1,4 +1,4 @@
-"""A deployment as it is sent, and where it may have its packets delivered.
+"""Parses a submitted deployment, and checks the addresses to which its packets are to be delivered.
 
 Parsing JSON holds the interpreter's lock, and can take twenty times the document's size. So the leader
 never calls `read_request` itself: a worker does, under its memory limit, and sends back a bounded result.

@@ -1,13 +1,13 @@
-"""Which controller has which node, what it is sent for it, and whose reports count. No I/O.
+"""Assigns nodes to controllers, builds the messages for them, and filters stale reports. No I/O.
 
-Each handing of a node to a controller has a higher *assignment* number than the last, and the
-controller bids for the node with (epoch, assignment). So the node obeys only its latest controller, and
-the leader heeds only reports that bear the node's present assignment. Those were all made after any
-that it heeded before, which keeps a node's reports in order across takeovers.
+Each time a node is assigned to a controller, its *assignment* number rises, and the controller bids for the
+node with (epoch, assignment). So the node obeys only its latest controller, and the leader accepts only
+reports that carry the node's current assignment. Every such report was made after all reports accepted
+earlier, which keeps a node's reports in order across takeovers.
 
-That a controller cannot reach a node says nothing of the other controllers. So such a node is *offered* to
-each of them in turn, and goes to the first that reaches it. It is then offered to its home, until that does
-again.
+A node that one controller cannot reach may still be reachable from another. So the node is *offered* to each
+controller in turn, and goes to the first that reaches it. It is then offered to its home controller until the
+home controller reaches it again.
 """
 
 import math

@@ -1,4 +1,7 @@
-"""A domain controller. All that it knows comes from its leader's connection, and ends with it."""
+"""A domain controller.
+
+All of its state comes from the leader's connection, and is dropped when that closes.
+"""
 
 import asyncio
 import contextlib

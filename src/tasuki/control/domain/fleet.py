@@ -1,6 +1,7 @@
 """The leader's view of all nodes, through whichever controllers are alive.
 
-This keeps the connections. `assignments.py` decides who has which node, and whose reports count.
+This module owns the connections. `assignments.py` decides which controller has which node, and whose reports
+are accepted.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""What the leader and a domain controller say to each other."""
+"""The messages between the leader and a domain controller."""
 
 from collections.abc import Mapping
 from dataclasses import replace

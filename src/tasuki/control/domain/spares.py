@@ -1,4 +1,4 @@
-"""Connections to nodes that outlast a leader, since a TLS handshake with each node delays its successor.
+"""Keeps connections to nodes open across a change of leader, so the new leader needs no TLS handshakes.
 
 Only the transport is kept. The old stream and calls are reset on it before the next bid is sent, so the node
 sees them end first, as if the connection had closed.

@@ -1,8 +1,8 @@
 """The HTTP API, which docs/api.md describes.
 
-A request passes `connections` (bounds on anyone), then `access` (who asks, and whether this
-orchestrator leads), then one of `routes`. Whatever goes wrong is answered in `problems`.
-`polling` is a short cut to one of the routes.
+A request passes `connections` (limits on every client), then `access` (authentication, and whether this
+orchestrator leads), then one of `routes`. `problems` turns errors into responses. `short_cuts` serves the
+most frequent requests without FastAPI.
 """
 
 from tasuki.control.http.server import create_app, serve

@@ -1,4 +1,4 @@
-"""Who is asking, and whether this orchestrator may answer. Both are settled before the body is read."""
+"""Authenticates the caller and checks that this orchestrator may answer, before the body is read."""
 
 import asyncio
 import hmac

@@ -1,6 +1,7 @@
-"""Bounds on what anyone can make the server hold, with or without a token.
+"""Limits on the connections and memory that any client can take up, with or without a token.
 
-P4Runtime has the same port, and so the same addresses and certificates. Only gRPC comes here in HTTP/2.
+P4Runtime is served on the same port, with the same addresses and certificates. Every HTTP/2 connection is
+treated as gRPC.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""What one orchestrator remembers between requests. None of it is stored, and no promise rests on it."""
+"""An orchestrator's in-memory state between requests. It is not stored, and no promise depends on it."""
 
 from collections import defaultdict, deque
 

@@ -1,4 +1,4 @@
-"""Prometheus metrics. Those of the fabric are made from the API's own documents, so the two agree."""
+"""Prometheus metrics. The fabric's metrics are computed from the API's documents, so the two agree."""
 
 import heapq
 import math

@@ -1,7 +1,7 @@
 """Slows the clients that poll a status while many rollouts are under way.
 
 A status takes a millisecond of the thread that also plans. So sixty clients that each ask ten times a second
-would delay the very rollouts that they wait for. No client hears of a live version any later for this.
+would delay the very rollouts that they wait for. Throttling never delays the news that a version is live.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Questions that the stored state alone cannot answer: they need a blob, a switch or a solver process."""
+"""Queries that the stored state alone cannot answer: they need a blob, a switch or a worker process."""
 
 from tasuki.control.inspection.arrays import read_counters
 from tasuki.control.inspection.captures import capture

@@ -1,4 +1,4 @@
-"""Answers that a program can make vast, since they repeat its names. A worker encodes them for the leader."""
+"""Encodes responses in a worker when they repeat a program's names, which can make them very large."""
 
 from collections.abc import Callable
 

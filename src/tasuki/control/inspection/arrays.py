@@ -1,7 +1,7 @@
 """A program's counters, by their names in its source.
 
-A counter is the sum of what all copies of its segment have ever counted, and a write to one only adds a
-correction to that sum. Both need every copy that is counting and not known to be dead.
+A counter is the sum of what all copies of its segment have ever counted, and a write to a counter only adds a
+correction to that sum. Reads and writes both need every copy that is counting and not known to be dead.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
-"""A version that does not serve, beside the one that does: its tests, its trace and its replay.
+"""Tests, traces and replays a candidate version, and compares it with the serving version.
 
-All of this runs in a worker, on the unsplit source. `trials` gathers what it needs in the leader.
+This module runs in a worker, on the unsplit source. `trials` gathers its inputs in the leader.
 """
 
 from collections.abc import Mapping, Sequence

@@ -1,4 +1,4 @@
-"""Packets on a link. Only its tag says whose a packet is, and where its carried values end."""
+"""Captures packets on a link. A packet's tag identifies its deployment and where its carried values end."""
 
 from dataclasses import dataclass
 

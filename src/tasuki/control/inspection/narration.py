@@ -1,7 +1,7 @@
 """Tells what the source program does with a packet: its states, conditions, tables and statements.
 
-The segments cannot tell that. The compiler reorders their tables, repeats some, and dissolves conditions.
-So the unsplit program is run by the reference interpreter, with the same entries and registers.
+The segments cannot provide these steps. The compiler reorders their tables, repeats some, and dissolves
+conditions. So the unsplit program is run by the reference interpreter, with the same entries and registers.
 """
 
 from collections.abc import Container, Iterator, Mapping, Sequence

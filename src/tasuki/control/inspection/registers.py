@@ -1,4 +1,4 @@
-"""A program's registers, by their names in its source. Each slice has one owner, which is asked."""
+"""Reads and writes a program's registers by their source names, at the owner of each slice."""
 
 import asyncio
 import bisect

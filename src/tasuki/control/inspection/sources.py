@@ -1,4 +1,4 @@
-"""A version's program as its author wrote it, and its author's words for what the compilers have named."""
+"""A version's source program, and the source's names for objects that the compilers have renamed."""
 
 import re
 from collections import Counter

@@ -1,4 +1,4 @@
-"""One packet's way, worked out from the very routes, segments and entries that the nodes were given.
+"""Traces one packet, using the same routes, segments and entries that the nodes were given.
 
 The segments give the route, the carried values and the verdict. `narration` gives the steps of the source.
 """

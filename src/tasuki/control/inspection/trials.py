@@ -1,4 +1,4 @@
-"""Tries a version before it meets traffic. The leader only gathers here, and `candidates` does the work."""
+"""Tries a version before it gets traffic. The leader gathers the inputs, and `candidates` does the work."""
 
 import asyncio
 import contextlib

@@ -1,1 +1,1 @@
-"""The shell round the reconciler, for one term. Start at `leader.py`."""
+"""The I/O shell around the reconciler, for one leader's term. Start at `leader.py`."""

@@ -1,15 +1,16 @@
 """Forgets the counts of rows that no version has any more.
 
-Without that, a table's counter would grow for ever.
+Otherwise a table's direct counter would grow for ever.
 
-A cell is the sum of the totals, where a correction may be negative, and of what the copies hold. What is
-stored of a copy must never be more than it holds. So a sweep takes three steps, and may end after any:
+A cell's value is the sum of the stored totals, which may include a negative correction, and of the counts in
+the copies. The count stored for a copy must never exceed the count that the copy holds. So a sweep takes
+three steps, and may safely stop after any of them:
 
-1. Each copy *offers* the cells that have counted.
-2. One commit drops those that have no row from what is stored of the copy, and from the totals.
-3. The copy drops them too, but none that has been read since the offer, since that may be stored again.
+1. Each copy *offers* the cells that have counted packets.
+2. One commit removes the offered cells that have no row, from the copy's stored counts and from the totals.
+3. The copy drops those cells too, except any that was read since the offer and so may be stored again.
 
-No count is being read or set meanwhile. A row that a controller inserts later starts from 0 as ever.
+No count is being read or set meanwhile. A row that a controller inserts later starts from 0 as usual.
 """
 
 import asyncio

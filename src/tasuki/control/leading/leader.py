@@ -1,6 +1,6 @@
-"""The thin shell around the reconciler. It carries events in, and carries out what comes back.
+"""The thin I/O shell around the reconciler. It feeds events in, and executes the resulting commands.
 
-What `situation` shows is always durable, but for the nodes' latest counts, which are saved a little later.
+What `situation` shows is always durable, except for the nodes' latest counts, which are saved a little later.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
-"""Gives a repeated request the answer of the one that it repeats, or else the work that was done for it.
+"""Answers a retried request with the original's answer, or reuses the work done for the original.
 
-A refusal is not stored. So a client that gives up before a slow one comes, and asks again, would only join
-the line behind itself, and never hear an answer.
+A refusal is not stored. Without this module, a client that times out before a slow refusal and retries would
+queue behind its own request, and never get an answer.
 """
 
 import asyncio

@@ -1,10 +1,10 @@
 """Submits a version together with the entries that it starts from, which `entries/merging.py` works out.
 
-All of that is decided in the edit's turn, so no other version can come in between. Writes can, and none of
-them is lost:
+The entries are chosen while the edit holds its deployment's turn, so no other version can come in between.
+Writes can arrive meanwhile, and no write is lost:
 
-- A version that keeps writes gets every later one too, and so each must fit it.
-- One that starts from its file alone has writes wait. They are then made to the new version.
+- A version that keeps written rows also gets every later write, so each such write must fit the version.
+- A version that starts from its file alone blocks writes. They are then applied to the new version.
 """
 
 import asyncio

@@ -1,4 +1,4 @@
-"""Histograms of the versions that have gone live in one leader's term."""
+"""Histograms of how long versions took to go live, in one leader's term."""
 
 from collections.abc import Iterable
 

@@ -1,12 +1,12 @@
-"""Write and Read. Each is a batch, whose parts succeed or fail one by one.
+"""P4Runtime's Write and Read calls. Each call is a batch, whose parts succeed or fail one by one.
 
-All that a batch does to entries is one write, so packets meet all of it or none, whatever atomicity it asks
-for. Counters and registers are set after that, which the specification's freedom to reorder a batch allows.
-What needs an edit of the program comes before it. Batches that set cells take turns, so that two which
-overlap leave what one after the other would.
+A batch's changes to entries form one write, so a packet sees all of them or none, whatever atomicity the
+batch asks for. Updates that need an edit of the program are applied before that write. Counters and registers
+are set after it, since the specification allows a batch to be reordered. Batches that set cells are
+serialised, so two overlapping batches have the effect of one after the other.
 
-A batch with an idempotency key takes effect once. Its entries' receipt also says which updates were rejected
-before them, and one that goes on to set counters or registers stores its whole outcome when it has.
+A batch with an idempotency key takes effect once. The receipt for its entries also lists the updates that
+were rejected earlier. A batch that then sets counters or registers stores its whole outcome afterwards.
 """
 
 import contextlib

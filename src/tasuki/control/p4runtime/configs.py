@@ -1,6 +1,7 @@
-"""Setting and getting the pipeline. To set one is to submit a version, with the same ports and demand.
+"""Sets and gets the P4Runtime pipeline. Setting it submits a version with the same ports and demand.
 
-A config that is saved and not yet committed is a version that a pause holds back, so it is as durable as any.
+A config that is saved and not yet committed is a version that a pause holds back, so it is as durable as any
+other version.
 """
 
 import asyncio

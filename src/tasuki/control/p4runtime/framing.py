@@ -1,8 +1,8 @@
 """Takes a large request apart without parsing it, and puts a large answer together.
 
-Two bytes make an empty message, which takes a hundred once it is parsed. So 64 MiB parsed at once could hold
-the leader for seconds, and take gigabytes. Instead its parts are found by their lengths, and each is parsed
-when its turn comes, or in a worker.
+An empty message is two bytes on the wire, and a hundred bytes once it is parsed. So 64 MiB parsed at once
+could hold the leader for seconds, and take gigabytes. Instead its parts are found by their lengths, and each
+is parsed when its turn comes, or in a worker.
 """
 
 from collections.abc import Iterator, Sequence

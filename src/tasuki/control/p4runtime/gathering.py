@@ -1,7 +1,8 @@
 """Gathers the digests that are fetched for one stream into lists, and sends each list as it falls due.
 
-A digest that is being gathered stays unconfirmed in its switch's queue, so it outlasts this leader. One with
-other members than it has in the version that serves would be misread, so its switch is told to count it.
+A digest that is being gathered stays unconfirmed in its switch's queue, so it survives a change of leader. A
+digest whose members differ from those in the serving version would be misread, so its switch is told to count
+it instead.
 """
 
 import asyncio

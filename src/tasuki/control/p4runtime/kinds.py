@@ -1,7 +1,8 @@
-"""Each kind of entity: what an update of it is to do, and how it is read.
+"""How each kind of P4Runtime entity is updated and read.
 
 To add a kind, write its two functions and name them in `KINDS`. An update is only planned here, and
-`batches.py` carries the plans out. Whatever packets must meet on all switches alike is an `Update`.
+`batches.py` carries the plans out. Any change that packets must see consistently on all switches is an
+`Update`.
 """
 
 import time

@@ -1,8 +1,9 @@
 """Which roles get a deployment's packet-ins and digests, and which stream reads for each.
 
-A role becomes a *listener* when it gets a primary, and that is stored before the primary is told. It stays
-one through changes of leader and broken relays, until its primary leaves of its own accord. So every leader
-knows for whom the nodes must keep what comes, whoever is connected to it yet.
+A role becomes a *listener* when it gets a primary controller, and this is stored before the primary is told.
+The role remains a listener through changes of leader and broken relays, until its primary disconnects
+deliberately. So every leader knows for which roles the nodes must queue messages, even before any controller
+has connected to it.
 """
 
 import asyncio

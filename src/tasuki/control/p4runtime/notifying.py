@@ -1,7 +1,7 @@
 """Tells a deployment's controllers of the rows that have been idle for too long.
 
-The leader reads the rows' counts, and only while some controller would be told. So it sets the pace, and no
-tenant's table can take more than its share of it.
+The leader reads the rows' counts, and only while some controller would be told. So the leader sets the pace,
+and no tenant's table can take more than its share of the leader's time.
 """
 
 import asyncio

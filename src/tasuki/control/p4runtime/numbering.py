@@ -1,7 +1,7 @@
 """Gives a batch's new strings their numbers, durably, before it is written. See `p4runtime/strings.py`.
 
 Entries have only the numbers. So a string keeps its number for as long as any entry that has the number can
-be met or read: in the latest version, in an older one that serves, or after an undo has brought it back.
+be matched or read: in the latest version, in an older one that serves, or after an undo has brought it back.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""What waits to be written to one stream, and how far its controller has come in the nodes' queues."""
+"""The messages waiting to be written to one stream, and its controller's position in the nodes' queues."""
 
 import asyncio
 from collections import deque

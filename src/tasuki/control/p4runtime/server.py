@@ -1,4 +1,4 @@
-"""Who may call, and which orchestrator answers. The leader does; any other passes the call on to it."""
+"""Authenticates P4Runtime calls. The leader answers them, and a follower forwards them to the leader."""
 
 import asyncio
 import contextlib

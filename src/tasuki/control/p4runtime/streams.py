@@ -1,7 +1,7 @@
 """A controller's stream: arbitration and packet-out. For what it is sent, see `listening` and `notifying`.
 
-Packet-outs are numbered. A relay is told which have been dealt with, and sends the others again to the next
-leader. The endpoint passes over a number that it has had, so each packet enters once.
+Packet-outs are numbered. A relay is told which ones have been handled, and resends the rest to the next
+leader. The endpoint skips a number that it has already seen, so each packet enters once.
 
 To take a new kind of request, name its handler in `_REQUESTS`. To send a new kind of message, add a task to
 `_FEEDS` that calls `Outbox.offer`.

@@ -1,4 +1,4 @@
-"""What one call knows of the switch that a deployment appears to be."""
+"""A P4Runtime call's view of a deployment as one switch."""
 
 import asyncio
 import contextlib

@@ -1,1 +1,1 @@
-"""The leader's state and blobs in the store, and the migrations of earlier releases'."""
+"""Keeps the leader's state and blobs in the store, and migrates what earlier releases stored."""

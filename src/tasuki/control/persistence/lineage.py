@@ -1,9 +1,10 @@
-"""Which earlier states a store has come from, so that a backup is replaced only by what continues it.
+"""Tracks a store's history, so that a backup is overwritten only by a later state of the same store.
 
-A count cannot tell. A store that is lost, put back from an old copy or restored from an earlier backup soon
-counts further than the backup that has what it lacks. But it cannot do so without a new leader or a restore.
-So each of those begins a stretch with a random name, and notes the commit at which the last stretch ended. A
-backup is a store's past if it was taken in one of that store's stretches, and no later than its end.
+A commit count is not enough. A store that is lost, replaced by an old copy or restored from an earlier backup
+soon has a higher count than a backup whose data it lacks. But that always involves a new leader or a restore.
+So each new leader and each restore begins a *stretch* with a random name, and records the commit at which the
+previous stretch ended. A backup is an ancestor of a store if it was taken in one of the store's stretches, no
+later than that stretch's end.
 """
 
 import secrets

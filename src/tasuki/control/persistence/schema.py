@@ -1,8 +1,8 @@
 """The version of what is stored, and the migrations that bring an older store up to it.
 
-A new field with a default needs no migration. A field that is renamed, moved or given a new meaning does:
-add a function to `_MIGRATIONS`, and raise `software.SCHEMA`. Migrations see plain dictionaries and never the
-present classes, so that they go on working when those change again.
+A new field with a default needs no migration. A field that is renamed, moved or given a new meaning needs
+one: add a function to `_MIGRATIONS`, and raise `software.SCHEMA`. Migrations see plain dictionaries and never
+the present classes, so that they go on working when the classes change again.
 
 A leader migrates in its first commit, so a crash leaves the store wholly old or wholly new.
 """

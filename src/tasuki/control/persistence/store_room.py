@@ -1,6 +1,6 @@
 """Keeps room in the store, so that a deletion, a drain or an election can always be saved.
 
-Only new versions and written entries are large. Tenants may add those until the store is half full, and the
+Only new versions and written entries are large. Tenants may add them until the store is half full, and the
 operator until it is three quarters full. The rest is for the ledger's checkpoints, the history that awaits
 compaction, and the registers of a planned stop. So that one tenant cannot take the tenants' half, its
 versions may have an eighth of the store.

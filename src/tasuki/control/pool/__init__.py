@@ -1,1 +1,1 @@
-"""The worker processes, and how work gets to them."""
+"""The pool of worker processes, and how jobs are sent to them."""

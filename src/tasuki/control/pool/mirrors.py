@@ -1,8 +1,8 @@
-"""How situations and plans get to a worker and back, at little cost to the leader.
+"""Sends situations and plans to a worker and back, at little cost to the leader.
 
 A worker keeps a **mirror** of the last situation that it was given, and is sent only the records that have
 changed since. So the leader's work for a job grows with those changes, and not with the fabric. An unchanged
-record also stays the same object in the worker, whose caches therefore hold.
+record also stays the same object in the worker, whose caches therefore stay valid.
 """
 
 import weakref

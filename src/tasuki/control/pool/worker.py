@@ -1,7 +1,7 @@
-"""One worker process, from both ends of its socket.
+"""One worker process: its main loop, and the leader's end of its socket.
 
-A process pool would give each worker two threads in the leader. On a full machine, every hand-over of the
-interpreter's lock between those and the event loop waits for a core. So the loop itself talks to workers.
+A process pool would give each worker two threads in the leader. On a full machine, every hand-over of the GIL
+between those threads and the event loop waits for a core. So the loop itself talks to workers.
 """
 
 import asyncio

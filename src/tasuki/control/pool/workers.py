@@ -1,11 +1,12 @@
-"""An orchestrator's pool of worker processes, for all that is too slow or too risky to do in the leader.
+"""An orchestrator's pool of worker processes, for jobs that are too slow or too risky for the leader.
 
 Each kind of job has workers of its own, which are started as they are needed. So an edit's placement never
 waits behind long searches, nor a repair behind placements, and one tenant never has all the splitters.
 
-Most splitters yield the processor to packets. A few do not, and get the requests for as long as they are
-enough, so that an edit is quick on a machine that packets fill. Placers and routers are few and never yield.
-So the placers are never so many that they could take every core from the nodes, whose progress edits await.
+Most splitters run at a lower priority than packet forwarding. A few run at normal priority and are used
+first, so that an edit is quick even on a machine that is busy with packets. Placers and routers are few, and
+never run at the lower priority. The number of placers is capped so that they cannot take every core from the
+nodes, whose progress edits wait for.
 """
 
 import asyncio

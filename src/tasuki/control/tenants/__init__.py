@@ -1,1 +1,1 @@
-"""The way to tenants' entries, registers and counters."""
+"""Access to tenants' entries, registers and counters."""

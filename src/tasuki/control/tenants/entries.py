@@ -1,4 +1,4 @@
-"""The way to a deployment's entries, for HTTP, P4Runtime and edits alike."""
+"""Reads and writes a deployment's entries, for HTTP, P4Runtime and edits alike."""
 
 import asyncio
 import contextlib

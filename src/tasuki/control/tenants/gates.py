@@ -1,4 +1,4 @@
-"""Lets many pieces of work go on side by side, or one alone."""
+"""A readers-writer lock: many tasks may share it, or one may hold it exclusively."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""The thin shell around the leader's `Writer`. It saves, feeds, divides and compacts as that asks."""
+"""The I/O shell around the leader's `Writer`. It saves, feeds, divides and compacts as the writer asks."""
 
 import asyncio
 import itertools

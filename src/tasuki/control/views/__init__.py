@@ -1,6 +1,6 @@
 """The planner's state as the API's documents. Nothing here changes anything, or does any I/O.
 
-Where a function takes a `tenant`, it shows nothing of any other. None is the operator.
+A function that takes a `tenant` shows nothing of other tenants. A `tenant` of None means the operator.
 """
 
 from tasuki.control.views.deployments import (

@@ -1,4 +1,4 @@
-"""A dry run's outcome, beside what runs now."""
+"""Compares a dry run's outcome with what is running now."""
 
 from tasuki import api
 from tasuki.control.views.fabric import reasons

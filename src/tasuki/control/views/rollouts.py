@@ -1,4 +1,4 @@
-"""Rollouts as waves, pieced together from the timeline. They reach back as far as it does."""
+"""Rollouts as waves, reconstructed from the timeline. Rollouts older than the timeline are not shown."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field

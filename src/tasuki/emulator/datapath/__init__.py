@@ -1,18 +1,19 @@
 """The thread that moves a node's packets, so that Python sees only control events.
 
 It reads links and hosts' sockets, passes what it reads through the packet loop, and sends what comes out. It
-also answers and sends probes, and turns to the backups of a link that dies. It decides nothing: rules, holds,
-fences and the order of backups are the forwarding machine's. Whatever is not routine goes up to Python as an
-*upcall*, or stays in the loop's outlets.
+also answers and sends probes, and fails over to the backups of a link that dies. It decides nothing: rules,
+holds, fences and the order of backups come from the forwarding state machine. Anything that is not routine
+goes up to Python as an *upcall*, or stays in the loop's outlets.
 
-The machine stays right beside it for five reasons.
+Five rules keep the forwarding machine correct while this thread runs beside it.
 
-- One lock covers the loop and all else here, and Python holds it whenever it uses the machine. So the machine
-  never sees a packet half way, just as when it runs alone in the simulator.
-- A packet that cannot be sent yet stays in its outlet. There the machine finds it, before it closes an entry
-  or gives a link up, and moves it to the link's outbox. Nothing is sent past an outbox that is not empty.
-- The backup that a packet takes is the one that the machine will choose when it hears of the dead link. That
-  is before it does anything else, since each of its turns begins with the upcalls.
+- One lock covers the loop and all other state here, and Python holds it whenever it uses the machine. So the
+  machine never sees a packet half way, just as when it runs alone in the simulator.
+- A packet that cannot be sent yet stays in its outlet. The machine moves it to the link's outbox before it
+  closes an entry or gives a link up. While a link's outbox is not empty, the thread sends nothing on that
+  link by itself.
+- The backup that a packet takes is the one that the machine will choose when it hears of the dead link. The
+  machine hears of it before it does anything else, since each of its turns begins with the upcalls.
 - A message holds up the packets behind it on its link until Python has handled it. Only register writes and
   receipts do not, since a holder's role alone decides whether it runs a packet.
 - The machine takes a register back from the datapath before it decides anything about it.

@@ -1,4 +1,4 @@
-"""The native datapath as a machine's `FastPath`, and how often it exports a holder's writes."""
+"""Adapts the native datapath to the forwarding machine's `FastPath`, and paces a holder's exports."""
 
 from collections.abc import Callable
 from typing import NamedTuple

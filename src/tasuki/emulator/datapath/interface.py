@@ -1,4 +1,4 @@
-"""What a node asks of a datapath, and what it is told. Links have the numbers that the machine gave them."""
+"""The interface between a node and its datapath. Links are numbered by the forwarding machine."""
 
 import enum
 from typing import NamedTuple, Protocol

@@ -1,9 +1,10 @@
-"""Gets machine code for those of a switch's segments that gain by it, without the switch waiting for it.
+"""Compiles a switch's segments to machine code in the background, where that speeds them up.
 
-A segment runs as bytecode from the start. If its machine code is late or fails, packets cost more time and
-meet exactly the same fate. A long segment is compiled during the outage of its reprogramming, and a new
-version with much demand waits for that, for a while. A short one is quick enough as bytecode, and is
-compiled only once its traffic has shown that this pays. See journal/decisions/sixteen-lanes.md.
+A segment runs as bytecode from the start. If its machine code is late or fails, packets cost more time but
+get exactly the same result. A long segment is compiled during the outage of its reprogramming, and a new
+version with much demand waits a limited time for the machine code. A short segment is quick enough as
+bytecode, and is compiled only once its traffic has shown that compiling pays. See
+journal/decisions/sixteen-lanes.md.
 """
 
 import threading

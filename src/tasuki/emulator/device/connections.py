@@ -1,4 +1,4 @@
-"""gRPC for trusted peers only. A stranger may send enough to show the secret, and no more."""
+"""gRPC for trusted peers only. An unauthenticated peer may send only enough to present the secret."""
 
 import asyncio
 import socket

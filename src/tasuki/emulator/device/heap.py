@@ -1,4 +1,4 @@
-"""Keeps the C heap the size of what is in it. These calls are glibc's, and are left out elsewhere."""
+"""Returns free memory of the C heap to the system. The calls are glibc's, and are skipped elsewhere."""
 
 import asyncio
 import ctypes

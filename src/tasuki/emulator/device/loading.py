@@ -1,6 +1,6 @@
-"""What a switch's `Loader` does: all that needs a parsed program. Documents go in, and images come out.
+"""The work of a switch's `Loader`, which is all that needs a parsed program: documents in, images out.
 
-It takes nobody's word for a cost. The caches last only as long as the loader.
+The loader recomputes every cost, and trusts none that it is sent. Its caches last only as long as it does.
 """
 
 import functools

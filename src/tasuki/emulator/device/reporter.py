@@ -1,4 +1,4 @@
-"""When a node reports: at once for what a rollout waits on, soon for drops, and now and then for counts."""
+"""Decides when a node reports: at once for rollout progress, soon for drops, periodically for counts."""
 
 import asyncio
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""Which changes a node obeys, which of their routes it takes, and whether it has room for them. No I/O."""
+"""Decides which changes and routes a node accepts, and whether it has room for them. No I/O."""
 
 import itertools
 from collections.abc import Collection, Mapping

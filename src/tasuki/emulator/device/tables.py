@@ -1,6 +1,6 @@
 """A switch's segments and banks, and the checks that they fit.
 
-Everything here makes new values and changes none, so it can run beside the packet loop. A switch keeps each
+This code creates new values and mutates none, so it can run beside the packet loop. A switch keeps each
 program and bank as the document that it was sent, and leaves parsing to its `Loader`.
 """
 

@@ -1,7 +1,8 @@
-"""A switch's slow work: in a thread, so that packets move, and in a fork, so that the switch stays small.
+"""Runs a switch's slow work in a thread, so packets keep moving, and in a fork, to keep the switch small.
 
-Switches share their parent's pages until they write to them. Parsing one program writes to 6 MB of those, and
-no allocator can make them shared again. They go only with the process that wrote to them.
+Switches share their parent's memory pages until they write to them. Parsing one program dirties 6 MB of
+pages, and no allocator can make them shared again. They are freed only when the process that dirtied them
+exits.
 """
 
 import asyncio

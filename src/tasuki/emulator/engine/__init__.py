@@ -1,8 +1,8 @@
-"""Runs segments fast: Python compiles them to bytecode, and that to machine code.
+"""Runs segments fast: Python compiles them to bytecode, and the bytecode to machine code.
 
-A small native machine executes the bytecode until the machine code is ready, or where there is none.
-The tests fuzz both against their Python twin `tasuki.p4.Interpreter`, and the loop that feeds them
-against `tasuki.forwarding.packets.PacketLoop`.
+A small native interpreter, the *machine*, executes the bytecode wherever machine code is not available. The
+tests fuzz both against their Python twin `tasuki.p4.Interpreter`, and the loop that feeds them against
+`tasuki.forwarding.packets.PacketLoop`.
 
 ```
 segment                  what a switch holds: start here

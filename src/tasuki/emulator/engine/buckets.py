@@ -1,11 +1,11 @@
-"""A meter's buckets, whose times are moved to this machine's clock as they come from another's.
+"""A meter's token buckets. Times from another computer are converted to this computer's clock.
 
-A cell holds the time of its last packet by the monotonic clock, which on each machine counts from its boot.
-So records and pages go with the time of day of that boot, and a holder that has booted at another shifts
-them.
+A cell holds the time of its last packet by the monotonic clock, which counts from the computer's boot. So
+records and pages are sent with the wall-clock time of that boot, and a holder with a different boot time
+shifts them.
 
-An edit may give a direct meter's rows other cells. Each cell says whose it is, so the version that takes them
-up moves them.
+An edit may assign different cells to a direct meter's rows. Each cell records which row it belongs to, so the
+new version moves the buckets when it takes the cells up.
 """
 
 import time

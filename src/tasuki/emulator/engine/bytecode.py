@@ -4,8 +4,9 @@ The machine has 65,536 slots of 64 bits. Fields, constants and temporaries all l
 instruction is one word, `opcode d a b`, with no addressing modes. Below, a, b and d stand for those
 slots' contents, and #b for the number itself. Results of arithmetic are cut to the instruction's `bits`.
 
-Several packets run side by side, each with its own *lane* of every slot. Only registers can tell, so the
-code from the first use of an array to its last is a *zone*, which packets go through one at a time.
+Several packets run side by side, each with its own *lane* of every slot. Only registers make the interleaving
+observable, so the code from the first use of an array to its last is a *zone*, which packets go through one
+at a time.
 """
 
 import enum

@@ -2,9 +2,9 @@
 
 Two versions of a program are loaded side by side, and each has buffers in the shape that it declares. The
 cells are in the buffers of one shape at a time. A version *takes them up* before its first packet: they are
-cast into its buffers, and the presets that differ from those that they have had are set. Since the cells
-carry their shape and their presets wherever they go, that is right whichever versions they have skipped, on
-whichever switch, and however often it is done.
+cast into its buffers, and any presets that have changed are applied. Since the cells carry their shape and
+their presets wherever they go, the result is right whichever versions they have skipped, on whichever switch,
+and however often it is done.
 """
 
 import mmap

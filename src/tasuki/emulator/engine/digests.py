@@ -1,9 +1,10 @@
 """The digests that a segment has made lately, in a ring that its code writes and Python empties.
 
-The ring begins with how many have been written. Each record has a digest's values, each in whole words.
+The ring begins with the number of digests written so far. Each record holds one digest's values, each padded
+to whole words.
 
-A digest may tell of a register's write, so it waits at the owner's gate as its packet does. If that packet is
-dropped with its writes, the digest is never let out.
+A digest may reveal a write to a register, so it waits for the standby's receipt just as its packet does. If
+the packet is dropped with its writes, the digest is never released.
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""A direct counter, whose counts outlast the banks and the rows that made them."""
+"""A direct counter, whose counts survive the replacement of banks and rows."""
 
 import random
 import weakref

@@ -1,4 +1,4 @@
-"""Lays many items out at once, in native code. Python takes 10 µs a row, which a drain cannot wait for.
+"""Lays out many items at once, in native code. Python takes 10 µs a row, which is too slow for a drain.
 
 Each function gives up where a row is unusual. The caller then lays the rows out one by one.
 """

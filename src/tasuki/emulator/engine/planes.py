@@ -1,4 +1,4 @@
-"""A well-filled register's cells in about as many bits as they have.
+"""Packs a densely written register's cells into about as many bits as their values have.
 
 Records take four bytes for each index, which for a Bloom filter is forty times its size. Here each whole byte
 of the values is a plane of its own, and so is each remaining bit, and whether a cell was ever written.

@@ -1,7 +1,8 @@
 """A bank with the writes that have been made to it: the engine's side of `tasuki.forwarding.feeds`.
 
 The bank never changes, and keeps its indexes. Each table that is written to gets `Rows` beside it, which
-has every state of each written row, and knows when a row of the bank ended. So any revision can be looked up.
+holds every revision of each written row, and the revision at which each row of the bank was removed. So any
+revision can be looked up.
 """
 
 import contextlib

@@ -1,6 +1,7 @@
 """An endpoint's side towards its hosts: VXLAN (RFC 7348), one packet to a datagram.
 
-The datapath reads, polices and delivers. This tells it of sockets and ports, and takes its counts.
+The datapath reads, polices and delivers. This module configures its sockets and ports, and collects its
+counts.
 """
 
 import asyncio

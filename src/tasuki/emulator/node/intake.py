@@ -1,7 +1,8 @@
 """An endpoint's UDP sockets: one for each tenant's port and one for the rest, all at one address.
 
-When a socket is full the kernel drops what comes, and says only how much. So a small BPF program picks the
-socket by VNI. A drop is then known to be that tenant's, and one tenant's flood takes none of another's room.
+When a socket is full the kernel drops new datagrams, and reports only how many. So a small BPF program picks
+the socket by VNI. A drop is then known to be that tenant's, and one tenant's flood takes none of another's
+room.
 
 A busy port gets a second socket, which takes trains whole. It is used only while the machine's train guard
 keeps it from filling: see `tasuki.wire.trains`.

@@ -1,7 +1,7 @@
 """One link as Python sees it: its session, and the outbox of what the datapath could not send by itself.
 
-Packets go only to a neighbour heard from within a fifth of the fence time, so a neighbour that freezes
-takes at most that much traffic with it. The datapath keeps that rule, and tells how much may be sent.
+Packets go only to a neighbour heard from within a fifth of the fence time, so a neighbour that freezes loses
+at most that much traffic. The datapath enforces that rule, and reports how much may be sent.
 """
 
 import contextlib

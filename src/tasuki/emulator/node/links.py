@@ -1,4 +1,4 @@
-"""All of a node's links: opening sessions, moving the machine's output onto them, and fencing the silent.
+"""All of a node's links: opens sessions, sends the machine's output, and fences silent neighbours.
 
 Of two neighbours only the one with the lower name opens sessions, so two dials can never cross. The other
 *knocks*: it dials, both hang up after the handshake, and the first dials back.

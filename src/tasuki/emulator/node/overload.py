@@ -1,7 +1,7 @@
-"""Whom a node tells when it cannot keep up. `tasuki.wire.overload` carries the notices.
+"""Decides which endpoints an overloaded node notifies. `tasuki.wire.overload` carries the notices.
 
-A notice says for how long a queue has stood, and from `LONG_OVERLOAD_S` on that limits traffic within demand.
-A queue is said to have stood so long only if its `Trend` shows an overload.
+A notice says for how long a queue has been standing. From `LONG_OVERLOAD_S` on, a notice also limits traffic
+that is within its demand. A node reports that long a time only if the queue's `Trend` shows an overload.
 """
 
 import time

@@ -1,11 +1,11 @@
-"""What an endpoint lets in at each port: the demand that marks the excess, and the limits under overload.
+"""Polices each port of an endpoint: marks traffic beyond its demand, and limits it under overload.
 
 A packet beyond its port's demand is only marked, so it may still use capacity that is idle. Nothing is shed
 here until some node on the deployment's routes says that it cannot keep up. Each step with a notice lowers
-the port's limit a little, and the limit rises again, ever faster, while none comes. Excess is limited at
-once, and so is everyone else's if the node's whole machine is short of cores. Traffic within its demand is
-limited only if the node's queue has stood for long in spite of that, is deep and is not being worked off, or
-has no more memory. A port that floods a link is limited as soon as the link's queue is deep.
+the port's limit a little, and the limit rises again, ever faster, while no notice comes. Excess is limited at
+once, and so is every other deployment's excess if the node's whole machine is short of cores. Traffic within
+its demand is limited only if the node's queue has stood for long in spite of that, is deep and is not being
+worked off, or has no more memory. A port that floods a link is limited as soon as the link's queue is deep.
 """
 
 from dataclasses import dataclass, field

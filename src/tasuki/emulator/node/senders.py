@@ -1,13 +1,13 @@
 """Keeps a tenant's VNIs to its own senders, with a classic BPF filter on each of an endpoint's sockets.
 
-The filter cuts a forbidden datagram down to nothing, so the node counts it as `malformed`. Had the kernel
-dropped it, it could not be told from one that found the socket full.
+The filter truncates a forbidden datagram to zero bytes, so the node counts it as `malformed`. If the kernel
+dropped it instead, it would look the same as a datagram that found the socket full.
 
-The program that picks a socket (see `intake`) cannot do this job alone. It sees only the first datagram of a
-train, behind which a sender could hide others with any VNI. A socket's filter sees each of them, so long as
-the socket does not take whole trains. So one does that only where all of an endpoint's ports have the same
-senders. That program does send what it sees to be forbidden to the shared socket, so that it takes none of
-the tenant's room.
+The steering program that picks a socket (see `intake`) cannot do this job alone. It sees only the first
+datagram of a train, behind which a sender could hide others with any VNI. A socket's filter sees every
+datagram, unless the socket takes whole trains. So a socket takes whole trains only if all of the endpoint's
+ports have the same senders. The steering program does send the forbidden datagrams that it sees to the shared
+socket, so that they take none of the tenant's buffer.
 """
 
 import ipaddress

@@ -1,8 +1,8 @@
-"""Tells a queue that a stall has left from one that is an overload.
+"""Distinguishes a backlog that was left by a stall from a real overload.
 
-Either may stand for many seconds. But the first is worked off, and must cost no packet within demand. So a
-queue is measured about once a second, and is judged by how many measurements in a row were bad. A stall makes
-one such measurement however long it is, since nothing is measured while a process does not run.
+Either queue may stand for many seconds. But a stall's backlog drains, and must cost no packet within demand.
+So a queue is measured about once a second, and is judged by how many measurements in a row were bad. A stall
+causes one bad measurement however long it lasts, since a process measures nothing while it is not running.
 """
 
 from dataclasses import dataclass

@@ -1,8 +1,8 @@
 """Judges every packet that comes back, byte for byte, against the vectors of the allowed versions.
 
 Nearly every packet equals the last right output of its flow, which is kept as the flow's *pattern*, and
-`sift_packets` counts those. Only a packet that differs, as the first after an edit does, is looked at here,
-and becomes the new pattern if it is right.
+`sift_packets` counts such packets. Only a packet that differs, as the first after an edit does, is looked at
+here, and becomes the new pattern if it is right.
 """
 
 from collections import Counter

@@ -1,4 +1,4 @@
-"""Turns demand into flows of uneven rates and sizes. Every machine works out the same ones."""
+"""Turns demand into flows of uneven rates and sizes. Every machine works out the same flows."""
 
 import random
 from collections.abc import Iterator, Sequence

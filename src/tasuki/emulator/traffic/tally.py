@@ -1,4 +1,4 @@
-"""The account of a run. Reports from several processes or machines add up."""
+"""The report of a traffic run. Reports from several processes or machines can be added up."""
 
 from collections import Counter
 from collections.abc import Mapping

@@ -1,4 +1,4 @@
-"""Whose traffic to send, and what should come of it, read from a workload folder."""
+"""Reads each tenant's packets and their expected outcomes from a workload folder."""
 
 from collections import Counter
 from collections.abc import Mapping

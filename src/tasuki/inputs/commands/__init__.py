@@ -1,6 +1,7 @@
 """Files of simple_switch_CLI commands, as the entries that they would leave on a fresh simple_switch.
 
-That program reports a wrong command and goes on to the next. Here the first one is an error, with its line.
+simple_switch_CLI reports a wrong command and goes on to the next. Here the first wrong command is an error,
+which gives its line.
 
 script    lines and words, and which part carries out each command
 tables    rows, default actions, and the members and groups of action profiles

@@ -1,4 +1,4 @@
-"""The commands for multicast and mirroring. A command is the method of its name."""
+"""The commands for multicast and mirroring. Each is implemented by the method of the same name."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

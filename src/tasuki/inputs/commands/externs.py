@@ -1,4 +1,4 @@
-"""The commands for registers, meters, value sets and CRCs. A command is the method of its name."""
+"""The commands for registers, meters, value sets and CRCs. Each is the method of the same name."""
 
 import math
 from typing import Any

@@ -1,4 +1,4 @@
-"""The numbers by which later commands name what earlier ones made."""
+"""Handles: the numbers by which later commands refer to what earlier commands created."""
 
 import heapq
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""The commands for tables and action profiles. A command is the method of its name."""
+"""The commands for tables and action profiles. Each is implemented by the method of the same name."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field

@@ -1,1 +1,1 @@
-"""BMv2's JSON, in and out. Its ids, dictionaries and booleans stop here."""
+"""Reads and writes BMv2's JSON. Its ids, dictionaries and booleans do not leave this package."""

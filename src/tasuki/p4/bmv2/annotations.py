@@ -1,7 +1,8 @@
-"""Adds to p4c's JSON what the source says and the JSON does not. simple_switch passes over the added keys.
+"""Adds facts from the P4 source that p4c's JSON lacks. simple_switch ignores the added keys.
 
-The JSON has `entries` and `const entries` alike, with their number for the table's size, and it has no names
-for a digest's members. A P4Info tells, so it is read here as protobuf's JSON: a client has no protobuf.
+The JSON does not distinguish `entries` from `const entries`, gives their number as the table's size, and has
+no names for a digest's members. A P4Info has these facts. It is read in protobuf's JSON form, because the
+client does not depend on protobuf.
 """
 
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""Tells what a program is for, once it has turned out to be no P4-16 program for v1model."""
+"""Identifies the language and architecture of a program that is not P4-16 for v1model."""
 
 import contextlib
 import re

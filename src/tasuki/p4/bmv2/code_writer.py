@@ -1,6 +1,7 @@
-"""Writes expressions and statements. What is glue in the model is glue as written.
+"""Writes expressions and statements. Code that is glue in the model is still glue in the JSON.
 
-They are nine tenths of a program, so they are written straight as JSON text, and not as dictionaries first.
+Expressions and statements are nine tenths of a program, so they are written straight as JSON text, and not as
+dictionaries first.
 """
 
 from collections.abc import Iterable

@@ -1,6 +1,7 @@
-"""Reads what p4c's JSON declares of meters, digests, value sets and CRCs, and checks settings against that.
+"""Reads the meters, digests, value sets and CRCs in p4c's JSON, and checks settings against them.
 
-A `Program` has only those that its settings name, and has them rewritten. A controller must be told of all.
+A `Program` keeps only the externs that its settings name, in rewritten form. A controller must be told of all
+of them.
 """
 
 from collections.abc import Mapping

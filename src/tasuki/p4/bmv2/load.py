@@ -1,4 +1,4 @@
-"""Reads p4c's JSON into a `Program`. Whatever this returns can be written and run without a fault."""
+"""Reads p4c's JSON into a `Program`. Any `Program` returned can be written and run without an error."""
 
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import replace

@@ -1,4 +1,4 @@
-"""Finds what a program asks for and will not get, so that its author can be told.
+"""Finds the features that a program uses and Tasuki ignores, so that its author can be warned.
 
 A `Program` has no trace of these things, so this reads p4c's JSON itself.
 """

@@ -1,8 +1,8 @@
 """Follows a call of `hash` from one version of a program to the next.
 
 p4c numbers the calls in order, so one that is added or removed renames the later ones. It does the same to
-local variables. A call is therefore known by as much as has stayed the same of its text, its action, its
-input and the field that it sets.
+local variables. A call is therefore matched by whichever of its text, its action, its input and its target
+field are unchanged.
 """
 
 import re

@@ -1,4 +1,4 @@
-"""What outlives a packet."""
+"""The interpreter's state that persists from one packet to the next."""
 
 from collections import Counter
 from dataclasses import dataclass, field

@@ -1,7 +1,7 @@
 """Arithmetic on unbounded integers, and what a field keeps of them.
 
-simple_switch aborts on a division by zero or a negative shift. A switch that serves other tenants
-cannot, so here the first gives 0 and the second shifts by nothing.
+simple_switch aborts on a division by zero or a negative shift. A switch that serves other tenants cannot, so
+here a division by zero gives 0, and a negative shift leaves the value unchanged.
 """
 
 import operator

@@ -1,8 +1,9 @@
 """Meters with rates. The loader rewrites each as a table of rates and a register of token buckets.
 
-So no later layer knows of them. Rates are rows, which are stored, written and versioned like any other. A
-register has one owner, which all its packets visit, so a rate holds for the whole deployment, and the buckets
-outlast drains and edits. Only the meters that the entries name are rewritten, so the rest cost nothing.
+No later layer needs to know about meters. Rates are rows, which are stored, written and versioned like any
+other. A register has one owner, which all its packets visit, so a rate holds for the whole deployment, and
+the buckets outlast drains and edits. Only the meters that the entries name are rewritten, so the rest cost
+nothing.
 
 A direct meter is made to give the id of the row that was hit. Its table of rates has a row for each id that
 has rates, which also says which cell holds that row's buckets.

@@ -2,11 +2,11 @@
 
 A cell holds the time of its last packet, and each bucket's *debt*: how far it is from full. A register starts
 at 0, which is thus a full bucket. Debts are in millionths of the meter's unit, so that microseconds times a
-rate pay them off exactly, with no division and no rounding. Times wrap round, so one from before its machine
-booted is still that long ago.
+rate pay them off exactly, with no division and no rounding. Times wrap round, so a time from before the
+machine booted still gives the right interval.
 
-A direct meter's cells pass from one row to another as rows come and go. So each also says whose it is, and a
-row that finds another's debts starts with none.
+A direct meter's cells are reused as rows come and go. So each cell also records its row, and a row that finds
+another row's debts in its cell starts with full buckets.
 """
 
 from tasuki.p4.entries import ROW_ID_BITS, Call

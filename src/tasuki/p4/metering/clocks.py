@@ -1,8 +1,9 @@
-"""Has a meter read the clock of the switch that owns its buckets, wherever the program is cut.
+"""Makes a meter read the clock of the switch that owns its buckets, wherever the program is cut.
 
 A program's timestamp is read once, and carried to later segments. Machines have different clocks, and buckets
 that met them in turn would be refilled at every change. So the splitter is shown a random number in place of
-a meter's reading, which it leaves where it is. Each segment then gets its own clock back.
+a meter's reading, because the splitter never moves a random number. Each segment then gets its own clock
+back.
 """
 
 from collections.abc import Callable

@@ -1,6 +1,6 @@
 """Puts a meter's table of rates where the program runs the meter.
 
-That is in the middle of an action, where no table can be. So the action is cut in two:
+The meter runs in the middle of an action, where no table can be. So the action is cut in two:
 
     the table, with the first halves -> note its successor -> rates -> the second half -> that successor
 

@@ -1,7 +1,7 @@
 """Multicast, clones, resubmission and recirculation, rewritten as ordinary tables and headers.
 
-The loader does this to every program that uses them, so nothing after it knows those primitives. What is
-left for a switch to know is two rules, which `tasuki.p4.program` states:
+The loader does this to every program that uses them, so nothing after it knows those primitives. A switch
+needs only two rules, which `tasuki.p4.program` states:
 
 - A table that *fans out* runs every action of the row that was hit, each on a copy of the packet. A multicast
   group or a clone session is one such row, and so is stored, written and versioned like any other entry.

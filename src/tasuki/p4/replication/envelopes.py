@@ -1,15 +1,15 @@
 """What a packet takes along to its next pass, and the parser states that receive it.
 
 There is one envelope for each way to need another pass, so each holds only the fields that its way preserves.
-Only a packet that comes in by `PASS_PORT` is searched for one, and no host can send there.
+Only a packet that comes in by `PASS_PORT` is checked for an envelope, and no host can send there.
 
 A recirculated or resubmitted packet is then parsed by the program's own parser. An egress clone is not: it
 keeps its headers as they were, so a second header lists which of them are in its frame. An ingress clone
 that needs a pass of its own is parsed as if it had just come by its first port.
 
-That pass must not count towards `max_passes`, and only the routes know how many a packet has had. So in such
-a program every later pass is followed by one for its clones, which any other packet spends idle. A first byte
-in front of the envelope says so, and an idle pass takes all the rest for payload.
+The clone's extra pass must not count towards `max_passes`, and only the routes know how many passes a packet
+has had. So in such a program every later pass is followed by one for its clones, which any other packet
+spends idle. A first byte in front of the envelope says so, and an idle pass takes all the rest for payload.
 """
 
 from collections import defaultdict

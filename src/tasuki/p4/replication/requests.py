@@ -1,4 +1,4 @@
-"""The metadata in which an action asks for a copy or a pass. The end of its pipeline acts on that.
+"""The metadata in which an action requests a copy or a pass, for the end of its pipeline to act on.
 
 As on simple_switch, a later request of one kind replaces an earlier one.
 """

@@ -1,8 +1,9 @@
-"""Keeps what an egress clone needs on the switch that made it, where an envelope with all that is too long.
+"""Keeps an egress clone's values on the switch that made it, when they would make the envelope too long.
 
 The values wait in a ring of register cells, and the envelope has only a *ticket*: the cell's index, and a CRC
 of what was put there. A register has one owner, so the clone's next pass comes back to the same cells, also
-through a drain or an edit. The price is that owner, and that all of egress must share a switch with it.
+through a drain or an edit. The price is that the segment needs an owner, and that all of egress must be on
+the owner's switch.
 
 A cell can be lost before it is fetched, if the ring is overrun or its owner crashes. The CRC then differs,
 and the clone leaves by `PASS_PORT` with an empty frame, so that it does not run on another packet's values.

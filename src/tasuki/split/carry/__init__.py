@@ -1,4 +1,4 @@
-"""Decides what crosses a cut, and in which bits: for the search to weigh, and then for the cuts it chose."""
+"""Decides which values cross a cut, and in which bits: as an estimate for the search, then exactly."""
 
 from tasuki.split.carry.abstraction import Abstraction, abstract
 from tasuki.split.carry.coding import Coding

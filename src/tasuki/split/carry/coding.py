@@ -1,4 +1,4 @@
-"""How few bits a value can cross in."""
+"""Finds the fewest bits in which a value can cross a cut."""
 
 from tasuki.records import Record
 from tasuki.split.dataflow import Demand, Facts, Term, Use, all_bits

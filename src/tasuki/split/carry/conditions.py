@@ -1,7 +1,7 @@
 """Conditions that both ends of a link can work out, and that decide what a packet carries over it.
 
-A fact of the program may depend on tables that have not run yet, or on results that do not cross. So a
-link uses a weaker *condition*, which holds wherever the fact may. It is a circuit of tests on two things:
+A fact of the program may depend on tables that have not run yet, or on results that do not cross. So a link
+uses a weaker *condition*, which holds wherever the fact may hold. It is a circuit of tests on two things:
 what every segment's parser finds out anew, and a few narrow values, the *deciders*, that cross ahead of the
 others. Both ends run the same circuit on the same bits, so they always agree.
 """

@@ -1,4 +1,4 @@
-"""From the search's choice of segments to what each must compute, and what crosses between them."""
+"""Turns the search's choice of segments into what each segment computes and what crosses each cut."""
 
 from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace

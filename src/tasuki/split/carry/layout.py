@@ -1,9 +1,9 @@
 """What crosses one cut, and the room that it crosses in.
 
-The sender strings together the values that this packet needs, and pours the string into the room that this
-packet has: first the carried header, then the frame's free slots, and then bytes by which the packet will
-have grown when it leaves. The receiver does the reverse, and takes 0 for a value that was not sent. So any
-value can use any room, and the carried header need only be as long as the worst packet's excess.
+The sender concatenates the values that this packet needs, and writes the resulting bit string into the room
+that this packet has: first the carried header, then the frame's free slots, and then bytes by which the
+packet will have grown when it leaves. The receiver does the reverse, and takes 0 for a value that was not
+sent. So any value can use any room, and the carried header need only be as long as the worst packet's excess.
 """
 
 import dataclasses

@@ -1,7 +1,7 @@
-"""Boolean clauses, and the most that weighted sums of their literals can come to.
+"""Maximises weighted sums of literals, subject to Boolean clauses.
 
-`_maximum.c` settles nearly every model, fifteen times as fast as CP-SAT. The few hard ones go to CP-SAT,
-which has a bound even where it is cut short. See journal/decisions/compiling-an-edit.md.
+`_maximum.c` solves nearly every model, fifteen times as fast as CP-SAT. The few hard ones go to CP-SAT, which
+gives an upper bound even when it is stopped early. See journal/decisions/compiling-an-edit.md.
 """
 
 import math

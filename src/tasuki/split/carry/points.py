@@ -1,9 +1,10 @@
 """Chooses the terms that may cross a cut. Every other term is computed anew by each segment that needs it.
 
-Results must be among them. A term made of others joins where it is narrower than its share of what it is
-made of, counted as a technology mapper counts area: an operand's bits are divided among its users. A field
-of the frame counts too if it can be overwritten, since nothing else can use its bits while it is needed. So
-a rewritten field becomes a point, and to send that point is to commit the edit.
+These terms are the *points*. Every result of a table is a point. A compound term becomes one if it is
+narrower than its share of its operands, counted as a technology mapper counts area: an operand's bits are
+divided among its users. A field of the frame counts too if it can be overwritten, since nothing else can use
+its bits while it is needed. So a rewritten field becomes a point, and to send that point is to commit the
+edit.
 """
 
 from collections import Counter

@@ -1,4 +1,4 @@
-"""What a cut costs the search: for each sample packet, the bits that are live less the room that there is.
+"""Prices a cut for the search: for each sample packet, its live bits minus its free bits.
 
 A field that can be overwritten is room, and its parsed value takes that room up until its last reader has
 run. A rewritten field's new value then takes the same room, so an edit of a header costs nothing.

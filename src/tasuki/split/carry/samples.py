@@ -1,8 +1,8 @@
 """Draws imaginary packets, and follows which headers each has on its way through the program.
 
-The search must price a cut in a microsecond, so it cannot ask for the worst packet as a layout does. It asks
-of these samples instead, which are its classes of packet. A sample settles the facts about headers:
-which it came with, and which tables added or removed one. Any other fact is taken to hold.
+The search must price a cut in a microsecond, so it cannot ask for the worst packet as a layout does. It
+evaluates these samples instead, which are its classes of packet. A sample fixes the facts about headers:
+which headers the packet arrived with, and which tables added or removed one. Any other fact is taken to hold.
 Drawing misses rare packets, so the worst packets of real layouts are added as the search finds them.
 """
 

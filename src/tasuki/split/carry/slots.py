@@ -1,8 +1,9 @@
 """Bits of the tenant's own headers that can hold values between segments.
 
-That is safe where no later segment can tell. Every segment parses the frame anew, so a slot never steers the
-parser, unless its bits are known and put back first, or the parser is told its way. And nothing may need
-the field as it arrived: no later table, nothing that the parser makes of it, and not the packet that leaves.
+Such a *slot* is safe to use only if no later segment can notice. Every segment parses the frame anew, so a
+slot never steers the parser, unless its bits are known and put back first, or the parser is told its way. And
+nothing may need the field as it arrived: no later table, nothing that the parser makes of it, and not the
+packet that leaves.
 """
 
 from collections.abc import Container, Iterable, Iterator

@@ -1,4 +1,4 @@
-"""What the search is told of a cut that has turned out dearer than its estimate."""
+"""The feedback to the search when a cut costs more than its estimate."""
 
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass

@@ -1,7 +1,7 @@
 """Finds the most by which any packet's values can exceed its room, for any entries.
 
-It states the link's conditions, and what the program says of the facts in them, as a Boolean model, and
-maximises the sum. Whatever is left out of the model only allows more packets than there are, and a search
+This module states the link's conditions, and what the program says of the facts in them, as a Boolean model,
+and maximises the sum. Whatever is left out of the model only allows more packets than there are, and a search
 that is cut short still has a bound. So the answer can be too high, and never too low.
 """
 

@@ -2,7 +2,8 @@
 
 After each statement, every field's term is the bits that the interpreter would hold in it, as an unsigned
 number. A term that needs an argument, an array or more than glue is *settled*: a step stores it in a result
-of the table, which stands for it from then on. So whatever outlives the table can be computed without it.
+of the table, which stands for it from then on. So every term that is used after the table can be computed
+from the table's results.
 """
 
 from collections import ChainMap

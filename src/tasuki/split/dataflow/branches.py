@@ -1,4 +1,4 @@
-"""The shape of a pipeline's control flow: where its branches part and meet, and which of them are long.
+"""The shape of a pipeline's control flow: where its branches split and join, and which of them are long.
 
 A cut may well fall inside a *long* branch, such as all that follows an early `return`. The *trunk* of such a
 branch is the nodes that every packet passes on the branch's longest arm. `control.py` commits fields there.

@@ -1,8 +1,8 @@
 """Walks a pipeline once, in order, and turns its branches into guards and selections.
 
-A short branch selects among its arms' versions of a field where they join. A long one *commits* at each node
-of its trunk: it selects between the packets that go on and those that have left for the join. So wherever it
-is cut, a field has one version, as if it had been edited in place.
+A short branch selects among its arms' versions of a field where they join. A long branch *commits* at each
+node of its trunk: it selects between the packets that go on and those that have left for the join. So
+wherever it is cut, a field has one version, as if it had been edited in place.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence

@@ -1,4 +1,4 @@
-"""Which bits of which terms are needed, and in which packets: liveness, a bit at a time."""
+"""Bit-level liveness: which bits of which terms are needed, and in which packets."""
 
 import heapq
 from collections.abc import Callable, Container, Iterable

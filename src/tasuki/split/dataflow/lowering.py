@@ -1,4 +1,4 @@
-"""From a program to its data flow, by following a packet through the steps that `p4.program` lists."""
+"""Lowers a program to its data flow, by following a packet through the steps that `p4.program` lists."""
 
 from collections import Counter
 from collections.abc import Iterable, Sequence

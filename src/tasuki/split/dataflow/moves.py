@@ -1,8 +1,8 @@
 """Rewrites a field that has only been moved about as a choice among the places that it may have come from.
 
 Tunnels copy whole headers in and out, and tags set an EtherType to one of a few constants. Such a field's
-history is a long chain of selections, but it ends at a few things that every segment has for nothing: fields
-of the frame, and constants. So a cut needs neither the field's bits nor the chain's conditions. It needs one
+history is a long chain of selections, but it ends at a few things that every segment has for free: fields of
+the frame, and constants. So a cut needs neither the field's bits nor the chain's conditions. It needs one
 fact for each of those sources, and fields that have moved together share their facts.
 """
 

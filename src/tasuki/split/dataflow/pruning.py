@@ -1,4 +1,4 @@
-"""Removes the work whose results nobody reads, and notes what each unit then reads."""
+"""Removes dead code, and records what each unit still reads."""
 
 from collections.abc import Iterable, Sequence
 from itertools import repeat

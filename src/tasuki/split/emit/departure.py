@@ -1,4 +1,4 @@
-"""The end of the last segment, where all that the program did to the headers is done at once."""
+"""Emits the end of the last segment, which applies all of the program's header changes at once."""
 
 from tasuki import p4
 from tasuki.split.dataflow import Dataflow, Term

@@ -1,6 +1,7 @@
-"""Tells cheaply whether a part of a split is likely to be written as one of the last version's was.
+"""Predicts cheaply whether a part of a split will be emitted exactly as a segment of the last version.
 
-Equal outlines do not prove equal segments. So they serve only a draft, and every segment is still written.
+Equal outlines do not prove equal segments. So outlines are used only for drafts, and every segment is still
+written.
 """
 
 from collections.abc import Mapping, Sequence

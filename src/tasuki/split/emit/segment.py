@@ -1,6 +1,6 @@
 """Writes one part of a split as a program of its own.
 
-It names only what it uses, in an order that depends on nothing else, so that a segment which an edit
+A segment names only what it uses, in an order that depends on nothing else, so that a segment which an edit
 did not touch comes out the same to the byte.
 """
 

@@ -1,4 +1,4 @@
-"""Makes a program's parser fit to be run by every segment, and says what it proves. Start at `wire.py`."""
+"""Rewrites a parser so that every segment can run it, and derives facts from it. Start at `wire.py`."""
 
 from tasuki.split.parsing.constants import Constants, parser_constants
 from tasuki.split.parsing.facts import Context, ParserFacts, parser_facts, read_while_absent

@@ -1,4 +1,4 @@
-"""Finds which headers settle the constants that a parser leaves in metadata, such as the kind of a tunnel."""
+"""Finds which headers decide the constants that a parser leaves in metadata, such as the kind of a tunnel."""
 
 from collections.abc import Collection
 from dataclasses import dataclass

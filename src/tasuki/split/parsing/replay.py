@@ -1,4 +1,4 @@
-"""Lets a parser be told which way it went, so that the fields by which it chose can be overwritten.
+"""Lets a parser replay its earlier choices, so that the fields on which it branched can be overwritten.
 
 A table may rewrite a field that steers the parser, as NAT does to the UDP port that announces a tunnel. A cut
 can then *commit* the edit: it carries the parser's choice in a bit or two, and the old value's bits are room.

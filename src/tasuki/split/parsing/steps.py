@@ -1,4 +1,4 @@
-"""What a parser's steps touch."""
+"""The fields and headers that a parser's steps read and write."""
 
 from tasuki import p4
 

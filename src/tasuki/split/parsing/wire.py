@@ -1,4 +1,4 @@
-"""A parser that can be undone: it leaves what the source's leaves, and keeps every byte that it took.
+"""Makes a parser reversible: it gives the source parser's results, and keeps every byte that it consumed.
 
 Every segment but the last passes the frame on with the headers that it arrived with, and every segment
 parses it anew. So parser errors and whatever the parser sets never cross a cut. For that, skipped bytes are

@@ -1,4 +1,4 @@
-"""Chooses the cuts of the plain split: the least worst cut, and then the fewest segments."""
+"""Chooses the cuts of the plain split: it minimises the widest cut, and then the number of segments."""
 
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence

@@ -1,8 +1,8 @@
 """What crosses at each place: the fields that may have been written, and that something may still read.
 
 A header that the deparser emits crosses in the frame while it is valid. simple_switch also remembers the
-fields of one that is not, so such a field is *live* if an expression may read it then. Keys, hashes and
-copies never see it.
+fields of an invalid header, so such a field is *live* if an expression may read it while its header is
+invalid. Keys, hashes and copies never see it.
 """
 
 from collections.abc import Iterable, Sequence

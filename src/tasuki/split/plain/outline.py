@@ -1,4 +1,4 @@
-"""A program as one row of steps, between any two of which the plain split may cut."""
+"""A program as a sequence of steps. The plain split may cut between any two of them."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass

@@ -2,7 +2,7 @@
 
 A segment has the source's nodes as they are. Before them it unpacks, and jumps to where the packet is to
 resume. Every edge that leads beyond it notes where it led, and goes to the glue that packs. An action that
-exits would skip that glue, and so does the same itself.
+exits would skip that glue, and so packs the values itself.
 
 A segment that has the end of ingress lets the switch drop what ingress drops.
 """

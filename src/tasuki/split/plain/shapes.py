@@ -2,7 +2,7 @@
 
 A *shape* is a set of valid headers, with a bit for each. Shapes say which headers a link must be ready for,
 and how far a packet can bulge: be longer between two segments than both on arrival and on leaving, because
-one adds a header that a later one takes off. Those bytes count as carried.
+one segment adds a header that a later segment removes. Those bytes count as carried.
 """
 
 from collections.abc import Iterable, Iterator, Sequence

@@ -1,4 +1,4 @@
-"""Why a program cannot be split, in terms that its author can act on. `proofs` says what is proven."""
+"""Explains why a program cannot be split, in terms that its author can act on. See also `proofs`."""
 
 from collections.abc import Iterator, Sequence
 

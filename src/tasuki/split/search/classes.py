@@ -1,8 +1,8 @@
 """What cuts cost in each class of packet.
 
-A problem may have thousands of classes, and every move of a walk pays for each that it watches. So a walk
-watches a few, and is checked against all of them now and then. Whichever then turns out worst on some cut is
-watched from there on.
+A problem may have thousands of classes, and every move of a walk pays for each class that it watches. So a
+walk watches a few, and is checked against all of them now and then. Any class that is then the worst on some
+cut is watched from then on.
 """
 
 from collections.abc import Sequence

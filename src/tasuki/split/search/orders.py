@@ -1,4 +1,4 @@
-"""Splits that keep the source's order of tables, and only choose where to cut it."""
+"""Splits that keep the source's order of tables, and only choose where to cut."""
 
 import math
 from bisect import bisect_left

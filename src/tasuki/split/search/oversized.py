@@ -1,8 +1,9 @@
-"""Lets a table that only some larger switches hold have one, while the rest is cut for the usual model.
+"""Gives an oversized table a switch of a larger model, while the rest is split for the usual model.
 
 The search knows one model. So it is shown such a table scaled down, to take the same share of the usual model
-as it really takes of its own. Whatever the search then puts beside it fits that model too, if that is no
-smaller in any respect. Otherwise the table is shown as taking all the memory, and gets a switch to itself.
+as it really takes of the larger model. Whatever the search then puts beside it fits the larger model too,
+provided that model is no smaller in any respect. Otherwise the table is shown as taking all the memory, and
+gets a switch to itself.
 """
 
 import math

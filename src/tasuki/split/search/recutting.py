@@ -1,12 +1,13 @@
 """Improves a split one cut at a time, by the minimum cuts of `flows`.
 
 Whether to carry a value or to compute it again behind the cut cannot be chosen for one value at a time. A
-field's last version is a chain of selections, and to defer it pays only if the whole chain goes, and its
-neighbours' with it. Annealing seldom finds such a move. A minimum cut finds the best of them all.
+field's last version is a chain of selections, and to defer it pays only if the whole chain goes, together
+with its neighbours' chains. Annealing seldom finds such a move. A minimum cut finds the best of them all.
 
-Two things do not fit into a flow network, and are met by solving it several times. A cut costs what its
-worst class of packet does, so each solution is for a mix of the classes that were worst in those before. And
-segments must pack, so a table pays a *toll* to change sides, which rises whenever its new segment does not.
+Two things do not fit into a flow network, and are handled by solving it several times. A cut costs what its
+worst class of packet does, so each solution is for a mix of the classes that were worst in earlier solutions.
+And segments must pack, so a table pays a *toll* to change sides, which rises whenever its new segment does
+not pack.
 """
 
 from collections.abc import Collection, Container, Sequence

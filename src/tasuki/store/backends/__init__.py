@@ -1,1 +1,1 @@
-"""The little that is asked of a store, and the two that provide it. Start at `interface.py`."""
+"""The store's small backend interface, implemented on SQLite and on etcd. Start at `interface.py`."""

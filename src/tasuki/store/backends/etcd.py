@@ -3,15 +3,16 @@
 A call that etcd took just before its leader failed hangs for many seconds. So deadlines are short, and
 a call moves on to the next member. That is safe because every call here can be repeated.
 
-etcd does not notice a changed bit in a member's database, and each member decides a transaction on its own
-copy. So a read counts only if two members give it. A swap's result is read back in that way too, unless it
-succeeded from the value that our own last swap left, which all sound members had.
+etcd does not notice a flipped bit in a member's database, and each member decides a transaction on its own
+copy. So a read is accepted only if two members agree on it. A swap's result is read back in the same way,
+unless the swap succeeded from the value that our own last swap wrote, which every undamaged member had.
 
 Two members can have the same damage, if one was sent the other's database. So an answer that fails our
-checksums (`etcd_sums`) on both counts only if every member gives it. Then there is no better copy.
+checksums (`etcd_sums`) on two members is accepted only if every member gives it. Then there is no better
+copy.
 
-Once a member's file has reached its quota, etcd raises an alarm, and takes no write until that is lifted.
-Whoever meets it compacts the history, has each member shrink its file, and lifts it.
+Once a member's file has reached its quota, etcd raises an alarm, and rejects writes until the alarm is
+cleared. The client that meets the alarm compacts the history, defragments each member, and clears it.
 """
 
 import asyncio

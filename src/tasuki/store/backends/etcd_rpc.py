@@ -1,4 +1,4 @@
-"""Calls to one etcd member: aetcd's messages over grpclib, and only those that etcd 3.4 to 3.6 share."""
+"""Calls to one etcd member, with aetcd's messages over grpclib. Each call works on etcd 3.4 to 3.6."""
 
 import asyncio
 import re

@@ -1,4 +1,4 @@
-"""The little that is asked of a store."""
+"""The interface that a store's backend must implement."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field

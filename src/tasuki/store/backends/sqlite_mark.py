@@ -2,8 +2,8 @@
 
 After a crash, SQLite reads that log up to the first frame that is damaged or missing, and takes the rest for
 a write that was cut short. So the database counts its changes, and a small file beside it, the *mark*, has
-the count too. That is written after each commit is durable, and synced before that is acknowledged.
-A database that has counted less than its mark has lost what was acknowledged.
+the count too. The mark is written after each commit is durable, and synced before the commit is acknowledged.
+A database whose count is below its mark has lost acknowledged commits.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""From a store's URL to an open store."""
+"""Opens a store from its URL."""
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager

@@ -1,4 +1,4 @@
-"""gRPC as tenants' controllers reach it. Messages stay bytes here, so that a relay need not open them."""
+"""gRPC calls from tenants' controllers. Messages stay as bytes, so that a relay need not parse them."""
 
 import asyncio
 import contextlib

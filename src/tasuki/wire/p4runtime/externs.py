@@ -1,4 +1,4 @@
-"""What P4Runtime has no word for travels as extern entries, each a MessagePack value in an `Any`."""
+"""Data that P4Runtime has no message for travels as extern entries, each a MessagePack value in an `Any`."""
 
 import enum
 from collections.abc import Iterable, Mapping

@@ -1,8 +1,8 @@
-"""How packet-ins and digests pass from a leader to a relay, each once, however often the leader changes.
+"""Delivers packet-ins and digests from a leader to a relay exactly once, across changes of leader.
 
-They come in *parcels*, each with the positions in the nodes' queues that it reaches. A relay takes a parcel
-whole or not at all, and acknowledges the positions once it has passed the messages on. It begins every stream
-by acknowledging all that it has taken, so the next leader goes on from there.
+Messages travel in *parcels*, each with the positions in the nodes' queues that it reaches. A relay takes a
+parcel whole or not at all, and acknowledges the positions once it has passed the messages on. It begins every
+stream by acknowledging all that it has taken, so the next leader goes on from there.
 """
 
 from collections.abc import Mapping, MutableMapping, Sequence

@@ -1,7 +1,8 @@
 """Serves a gNMI subscription from a deployment's ports, as they change.
 
 A leader takes the ports from its state, and a relay from whichever orchestrator leads. So what a subscriber
-has been told is kept in the process that it is connected to, and a change of leader does not show.
+has been told is kept in the process that it is connected to, and a change of leader is invisible to the
+subscriber.
 """
 
 import asyncio

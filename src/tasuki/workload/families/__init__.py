@@ -1,4 +1,4 @@
-"""Families of tenant programs. Each has another shape, since a compiler tuned on one fails on the next.
+"""Families of tenant programs. Their shapes differ, since a compiler tuned on one shape fails on others.
 
 `modular` tests validity and gives each result a field of its own. `tangled` works in place and tests
 nothing. `chains` is real P4, of network functions as people write them. `planted` hides a known split at the

@@ -1,7 +1,7 @@
 """Fills a program's tables with entries that its flows hit, by watching the flows go through it.
 
 Where a flow misses, it may get a row of its own. No row may match a key that an earlier flow missed with, so
-no later flow changes an earlier one's way, and one pass is enough.
+no later flow changes an earlier flow's path, and one pass is enough.
 
 Flows reach the port that their demand names because of how the programs name their parameters. `port` is the
 flow's port, `dst` an address at that port's site, and `_SITE_IDENTIFIERS` differ from site to site. A table

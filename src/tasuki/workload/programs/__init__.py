@@ -1,4 +1,4 @@
-"""Draws tenant programs, their entries and packets, and edits of them.
+"""Generates random tenant programs, their entries and packets, and edits of them.
 
 A program is shaped like a data-centre switch's: it takes tags and tunnels off, runs *modules* of
 features (`features`) under nested conditions, forwards, and puts tags and tunnels on (`skeleton`).

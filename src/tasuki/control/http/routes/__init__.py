@@ -1,4 +1,4 @@
-"""The requests, by subject. A router's route class says who may make them."""
+"""The API's routes, by subject. A router's route class says who may call its routes."""
 
 from tasuki.control.http.routes import (
     cluster,

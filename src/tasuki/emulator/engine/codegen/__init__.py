@@ -1,1 +1,1 @@
-"""Compiles a program to the native machine's bytecode. It must mean what `tasuki.p4.Interpreter` does."""
+"""Compiles a program to the native machine's bytecode. It must behave as `tasuki.p4.Interpreter` does."""

@@ -1,10 +1,10 @@
 """Unbounded integers on a machine of 64-bit words.
 
-Nothing is computed at its full width. A user asks for a *window* of a value: up to 64 bits, from any
-position, of its endless two's complement form. Each operator works out which windows it needs of its
+Nothing is computed at its full width. A caller asks for a *window* of a value: up to 64 bits, from any
+position, of its infinite two's complement form. Each operator works out which windows it needs of its
 operands, so `(a + b) & 0xFF` is one instruction, and a slice of an IPv6 address reads one word.
 
-What has no cheap form, such as the upper words of a product, escapes to Python's integers.
+An operation with no cheap form, such as the upper words of a product, falls back on Python's integers.
 """
 
 from collections.abc import Iterator

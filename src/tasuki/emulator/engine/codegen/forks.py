@@ -4,8 +4,8 @@ The machine makes one packet in a run. Where a row has several calls, the run sa
 the first. The caller then runs the machine again for each copy that waits. Such a run restores what the
 latest table saved, and goes on from there with its next call. So nothing before the table happens twice.
 
-The region begins with how many copies wait, which is all that native code reads, and which it clears for a
-new packet. Then comes how many wait at each table, and then what each has saved.
+The forks' memory region begins with the number of waiting copies. Native code reads only that number, and
+clears it for each new packet. Then come the number that wait at each table, and each table's saved variables.
 """
 
 from tasuki.emulator.engine.bytecode import PORT, ZERO, Label, Opcode

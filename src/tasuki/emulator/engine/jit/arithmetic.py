@@ -1,7 +1,7 @@
 """Machine code for a stretch of arithmetic.
 
 Slots lie in memory, as they do for the interpreter. A stretch keeps the values that it computes in registers,
-and stores only those that later code will read. Everything is made of operations that AVX2 has too.
+and stores only the values that later code will read. Everything is made of operations that AVX2 has too.
 """
 
 from collections.abc import Iterable

@@ -1,13 +1,13 @@
 """Translates bytecode into one x86-64 function that runs 16 packets at once: an `Entry` of native/machine.h.
 
 Each basic block has a set of lanes that *wait* at it. The blocks follow one another by address: each runs for
-the lanes that wait, and hands them on to its exits. So lanes part at jumps and meet again, and a backward
-jump is taken as soon as any lane wants it, just as in the interpreter. Lanes go through a zone one at a
-time and in order, so a zone is ordinary code for one lane, inside a loop over the lanes.
+the lanes that wait, and hands them on to its exits. So lanes diverge at jumps and reconverge, and a backward
+jump is taken as soon as any lane wants it, just as in the interpreter. Lanes go through a zone one at a time
+and in order, so a zone is ordinary code for one lane, inside a loop over the lanes.
 
 A program cannot reach memory that is not its own, whatever its bytecode is:
-  - nothing of a tenant's gets into the text but numbers;
-  - the function itself touches only slots, and any number of 16 bits names one;
+  - a tenant's program contributes only numbers to the machine code;
+  - the function itself touches only slots, and every 16-bit number names a valid slot;
   - for all else it calls the interpreter's own operations, which make their own checks;
   - backward jumps are counted, so the function ends.
 """

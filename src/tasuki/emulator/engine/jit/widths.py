@@ -1,4 +1,4 @@
-"""The three ways in which code works on a slot: eight lanes at a time, four at a time, or one lane alone.
+"""The three vector widths at which code works on a slot: eight lanes, four lanes, or one lane.
 
 Arithmetic is written once, for the *part* of each slot at the register `PART`, and then run for every part.
 A long segment's code does not stay in the caches, so what counts most is that it has few bytes.

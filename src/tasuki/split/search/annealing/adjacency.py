@@ -1,4 +1,4 @@
-"""The graph in the form that a walk needs: few edges, and for each unit those it would rather not leave."""
+"""The graph in the form that a walk needs: few edges, and the units that each unit prefers to stay with."""
 
 from collections import defaultdict
 from dataclasses import dataclass

@@ -1,8 +1,8 @@
 """Carves some segments of a split into pieces that fit the scraps of room on a crowded fabric.
 
-The other segments are closed to the search. A table that is too large for a scrap keeps a piece to
-itself. Every piece fits a whole switch, since it is either a part of an old segment or packs into a scrap.
-Memory is short there, so a table is repeated only where that saves a byte.
+The other segments are closed to the search. A table that is too large for a scrap keeps a piece to itself.
+Every piece fits a whole switch, since it is either a part of an old segment or packs into a scrap. Scraps
+have little memory, so a table is repeated only where that saves a byte.
 """
 
 from collections.abc import Set

@@ -1,9 +1,10 @@
-"""What a split is worth.
+"""The objective functions by which the search compares splits.
 
-Its *rank* decides which split is kept. It counts the worst cut's whole bytes, the segments, and after an
-edit the segments that changed. That is a staircase, on which a walk would be lost. So the walk descends a
-smooth *cost* instead. In that, each cut pays for its excess over a mark just below the present worst, by a
-rounded hinge, and a little for every bit. A rank is in bits of the worst cut, and a cost in fixed point.
+A split's *rank* decides which split is kept. It counts the worst cut's whole bytes, the segments, and after
+an edit the segments that changed. The rank is a step function, which gives a walk no direction, so the walk
+minimises a smooth *cost* instead. In the cost, each cut pays a rounded hinge penalty for its excess over a
+threshold just below the current worst cut, and a little for every bit. A rank is in bits of the worst cut,
+and a cost is in fixed point.
 """
 
 from dataclasses import dataclass

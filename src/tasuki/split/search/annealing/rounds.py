@@ -1,12 +1,12 @@
 """How the search spends its time: in *rounds*, each of a few runs of the walk with a recutting after each.
 
 Runs start short and grow, so there is a fair answer soon, and they stop when several in a row gain nothing.
-They go by the problem's prices, which only estimate a cut. So after each round the best split is measured as
-it would really be laid out, and the answer is the best that has been measured. Where a cut turns out dearer
-than its estimate, its worst packet is priced from then on.
+They use the problem's prices, which only estimate a cut. So after each round the best split is measured as it
+would really be laid out, and the answer is the best that has been measured. Where a cut costs more than its
+estimate, its worst packet is priced from then on.
 
 The length of a run is a number of moves, and the clock decides only how many rounds there are. So for a given
-seed, more time never gives a worse answer. While nothing fits, the clock is not asked at all.
+seed, more time never gives a worse answer. While nothing fits, the time limit is ignored.
 """
 
 from collections.abc import Callable

@@ -4,12 +4,12 @@ Units sit in a row of *slots*, and the slots in which something runs are the seg
 an empty slot adds a segment, and emptying one removes it. No move breaks the order of dependent units,
 and a slot that gains units must pack, so every state on the way is a valid split.
 
-A move takes one unit to another slot, with all that must follow it, and with a random part of those that
-share values with it. How readily they come along is drawn anew each time, so moves range from one table
-to a whole feature. If that overfills the slot, a second and third such group may leave it. The other
-moves start or stop repeating a unit: wherever it is read, or only in the slot of one reader.
+A move takes one unit to another slot, with all that must follow it, and with a random part of the units that
+share values with it. How readily they come along is drawn anew each time, so moves range from one table to a
+whole feature. If that overfills the slot, a second and third such group may leave it. The other moves start
+or stop repeating a unit: wherever it is read, or only in the slot of one reader.
 
-This twin works everything out afresh after each move, and the C code only what changed.
+This Python twin recomputes everything after each move. The C code recomputes only what changed.
 """
 
 from collections.abc import Sequence
