@@ -19,7 +19,7 @@ from tasuki.store import Backup
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail, lost_since
-from tests.rollout.test_partitions import cut_off
+from tests.rollout.test_partitions import cut_off, idle
 from tests.rollout.test_stops import restart_all, restore, start
 from tests.rollout.test_waits import reprogram, slow_cluster
 from tests.simulator.tenants import MODEL
@@ -32,13 +32,8 @@ def counting_cluster() -> Scenario:
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "X")
     cluster.wait(1)
-    rest(cluster, 0.5)
+    idle(cluster, 0.5)
     return cluster
-
-
-def rest(cluster: Scenario, seconds: float) -> None:
-    for _ in range(round(seconds / cluster.tick_s)):
-        cluster.tick(lambda: None)
 
 
 def holders(cluster: Scenario, register: str = REGISTER) -> tuple[str, ...]:
@@ -94,14 +89,14 @@ def test_an_owner_that_wakes_just_after_its_standby_keeps_its_latest_writes():
     pause(cluster, [standby])
     with cluster.stalled():
         cluster.wait(2)
-        rest(cluster, 0.5)
+        idle(cluster, 0.5)
         pause(cluster, [owner])
-        rest(cluster, 3)
-    rest(cluster, 2)
+        idle(cluster, 3)
+    idle(cluster, 2)
     wake(cluster, standby)
-    rest(cluster, 0.7)
+    idle(cluster, 0.7)
     wake(cluster, owner)
-    rest(cluster, 2)
+    idle(cluster, 2)
     expect_counting_to_go_on(cluster)
 
 
@@ -111,10 +106,10 @@ def test_a_leader_does_not_replace_a_silent_owner_by_a_standby_that_has_missed_i
     pause(cluster, [standby])
     with cluster.stalled():
         cluster.wait(2)
-        rest(cluster, 0.5)
+        idle(cluster, 0.5)
         pause(cluster, [owner])
-        rest(cluster, 3)
-    rest(cluster, 2)
+        idle(cluster, 3)
+    idle(cluster, 2)
     wake(cluster, standby)
     cluster.wait(10)
     wake(cluster, owner)
@@ -130,10 +125,10 @@ def test_a_standby_that_fell_silent_in_a_flip_does_not_replace_an_owner_that_wen
     pause(cluster, [standby])
     with cluster.stalled():
         cluster.wait(2)
-        rest(cluster, 0.5)
+        idle(cluster, 0.5)
         pause(cluster, [owner])
-        rest(cluster, 3)
-    rest(cluster, 2)
+        idle(cluster, 3)
+    idle(cluster, 2)
     wake(cluster, standby)
     cluster.wait(10)
     wake(cluster, owner)
@@ -147,15 +142,15 @@ def test_a_standby_does_not_replace_an_owner_that_went_on_alone_unaware_of_a_com
     assert cluster.submit("a", "X", entries="other", pps=1001) is None
     cluster.until(lambda: cluster.leader.state.pending("a"))
     with cluster.stalled():
-        rest(cluster, 1)
+        idle(cluster, 1)
     cluster.leader.work()
     assert cluster.leader.state.current("a").keepers
     cluster.leader, cluster.has_election = None, False
     pause(cluster, [standby])
     cluster.wait(2)
-    rest(cluster, 0.5)
+    idle(cluster, 0.5)
     pause(cluster, [owner])
-    rest(cluster, 3)
+    idle(cluster, 3)
     cluster.has_election = True
     cluster.wait(leader_first_s)
     wake(cluster, standby)
@@ -170,9 +165,9 @@ def test_a_standby_to_which_packets_may_have_turned_hands_its_cells_to_the_next_
     first = cluster.leader.state.current("a")
     with cluster.stalled():
         pause(cluster, [owner])
-        rest(cluster, 2)
+        idle(cluster, 2)
         wake(cluster, owner)
-        rest(cluster, 1)
+        idle(cluster, 1)
     assert cluster.submit("a", "X", entries="other", pps=1001) is None
     cluster.until(lambda: cluster.leader.state.current("a").number != first.number)
     assert holders(cluster) == (owner, standby)
@@ -185,14 +180,14 @@ def test_an_owner_that_is_cut_off_with_a_rack_writes_nothing_that_is_lost(is_lea
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "X", racks=(0, 1, -1))
     cluster.wait(1)
-    rest(cluster, 0.5)
+    idle(cluster, 0.5)
     owner, standby = holders(cluster)
     rack = min(cluster.fabric.endpoints)
     side = {owner, rack, *cluster.fabric.endpoints[rack].switches} - {standby}
     neighbours = cluster.fabric.neighbours
     cluster.wiring.cut |= {frozenset((a, b)) for a in side for b in set(neighbours[a]) - side}
     with cluster.stalled() if is_leader_stalled else contextlib.nullcontext():
-        rest(cluster, 2)  # Until it has noticed.
+        idle(cluster, 2)  # Until it has noticed.
         cluster.wait(5)
         cluster.wiring.cut.clear()
         cluster.wait(1)
@@ -209,9 +204,9 @@ def test_flows_go_on_while_only_the_leader_can_reach_an_owner_that_is_ahead_of_i
     with cluster.stalled():
         cluster.wait(2)
         cluster.fail_node(owner, "isolate", 90)
-        rest(cluster, 2)
+        idle(cluster, 2)
         wake(cluster, standby)
-    rest(cluster, 5)
+    idle(cluster, 5)
     first = len(cluster.promises.packets)
     cluster.wait(10)
     assert not lost_since(cluster, first)
@@ -230,16 +225,16 @@ def test_a_standby_that_no_packet_can_reach_does_not_replace_an_owner_that_is_cu
     with cluster.stalled():
         pause(cluster, [standby])
         cluster.wait(2)  # The standby misses these writes.
-        rest(cluster, 0.5)
+        idle(cluster, 0.5)
         pause(cluster, {owner, *uplinks})
         wake(cluster, standby)
-        rest(cluster, 3)
-    rest(cluster, 5)
+        idle(cluster, 3)
+    idle(cluster, 5)
     assert cluster.leader.state.current("a").routing.stranded
     wake(cluster, *uplinks)
-    rest(cluster, later_s)
+    idle(cluster, later_s)
     wake(cluster, owner)
-    rest(cluster, 3)
+    idle(cluster, 3)
     expect_counting_to_go_on(cluster)
 
 
@@ -326,9 +321,9 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     assert cluster.deployment("a").serving == cluster.deployment("a").target
     if not has_leader:
         cluster.leader, cluster.has_election = None, False
-    cluster.wait(3) if has_traffic else rest(cluster, 3)
+    cluster.wait(3) if has_traffic else idle(cluster, 3)
     wake(cluster, *between)
-    rest(cluster, 1)
+    idle(cluster, 1)
     counted = len(cluster.promises.seen[REGISTER])
     cluster.wait(2)
     assert len(cluster.promises.seen[REGISTER]) > counted
@@ -388,7 +383,7 @@ def test_an_operator_can_give_up_holders_that_stay_silent_and_the_loss_is_report
 def test_the_death_of_both_holders_is_reported_before_any_packet_comes():
     cluster = counting_cluster()
     fail(cluster, holders(cluster), "kill")
-    rest(cluster, 15)
+    idle(cluster, 15)
     assert losses(cluster)
 
 
@@ -468,7 +463,7 @@ def test_a_stop_names_the_registers_of_silent_holders_and_saves_them_when_it_is_
     pause(cluster, paused := holders(cluster))
     assert stop(cluster) == [f"the register {REGISTER} on {', '.join(sorted(paused))}"]
     wake(cluster, *paused)
-    rest(cluster, 1)
+    idle(cluster, 1)
     assert stop(cluster) == []
     restart_all(cluster)
     expect_counting_to_go_on(cluster)

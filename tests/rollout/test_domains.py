@@ -10,10 +10,10 @@ from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.rollout import AdminState
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
-from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses, rest
+from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail
-from tests.rollout.test_partitions import cut_off, heal
+from tests.rollout.test_partitions import cut_off, heal, idle
 from tests.simulator.promises import Packet
 from tests.simulator.tenants import MODEL
 
@@ -33,7 +33,7 @@ def cluster_on(domains: str, name: str, racks: tuple[int, ...]) -> Scenario:
     cluster = Scenario(machines(domains))
     cluster.deploy(name, "X", racks=racks)
     cluster.wait(1)
-    rest(cluster, 0.5)
+    idle(cluster, 0.5)
     return cluster
 
 
@@ -45,10 +45,10 @@ def crash(cluster: Scenario, domain: str) -> list[Packet]:
     """Crashes a domain while the leader stands still, and returns the later packets that do not arrive."""
     with cluster.stalled():
         fail(cluster, sorted(nodes_of(cluster, domain)), "kill")
-        rest(cluster, 2)
+        idle(cluster, 2)
         first = len(cluster.promises.packets)
         cluster.wait(2)
-        rest(cluster, 2)
+        idle(cluster, 2)
     later = cluster.promises.packets[first:]
     assert later
     return [packet for packet in later if not packet.delivered]
@@ -76,7 +76,7 @@ def test_only_one_holder_runs_while_a_domain_is_cut_off(domain, name):
     side, neighbours = nodes_of(cluster, domain), cluster.fabric.neighbours
     cluster.wiring.cut |= {frozenset((a, b)) for a in side for b in set(neighbours[a]) - side}
     with cluster.stalled():
-        rest(cluster, 2)  # Until all have noticed.
+        idle(cluster, 2)  # Until all have noticed.
         cluster.wait(5)
         cluster.wiring.cut.clear()
         cluster.wait(2)
@@ -115,7 +115,7 @@ def test_only_one_holder_runs_in_a_cut_although_both_routes_cross_one_switch(hol
     side = nodes_of(cluster, holders(cluster)[holder][0])
     with cluster.stalled() if is_leader_stalled else contextlib.nullcontext():
         cut_off(cluster, side)
-        rest(cluster, 2)  # Until all have noticed.
+        idle(cluster, 2)  # Until all have noticed.
         cluster.wait(5)
         heal(cluster)
         cluster.wait(2)

@@ -21,7 +21,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from tasuki.wire.directory import Address
-from tasuki.wire.trains import is_same_user
+from tasuki.wire.trains import accept_from_same_user, is_same_user
 
 KEPT_FOR_S = 30.0
 """If no successor has come by then, the sockets are closed, as those of an endpoint that has died."""
@@ -117,10 +117,7 @@ class SocketKeeper:
 
     def _accept(self) -> None:
         with contextlib.suppress(OSError):
-            connection, _ = self._listener.accept()
-            if not is_same_user(connection):
-                connection.close()
-                return
+            connection = accept_from_same_user(self._listener)
             connection.setblocking(False)
             self._arriving[connection] = _Parcel()
             self._loop.add_reader(connection, self._hear_all)

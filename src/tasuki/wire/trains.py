@@ -19,6 +19,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from tasuki.wire.directory import Address
+from tasuki.wire.peers import is_own_user, origin_of
 
 SO_ATTACH_FILTER, SO_ATTACH_REUSEPORT_CBPF = 26, 51
 SMALLEST_BUFFER_BYTES = 8 << 20
@@ -27,7 +28,7 @@ SMALLEST_BUFFER_BYTES = 8 << 20
 _LOOK_EVERY_S = 0.02
 _MOST_SOCKETS, _LARGEST_PROGRAM_BYTES, _INSTRUCTION_BYTES = 253, 1 << 15, 8
 _SO_MEMINFO = 55
-_PROGRAM, _MEMINFO, _CREDENTIALS = struct.Struct("HP"), struct.Struct("II"), struct.Struct("iII")
+_PROGRAM, _MEMINFO = struct.Struct("HP"), struct.Struct("II")
 
 
 def attach_program(sock: socket.socket, option: int, program: bytes) -> None:
@@ -98,10 +99,7 @@ class TrainGuard:
 
     def _accept(self) -> None:
         with contextlib.suppress(OSError):
-            connection, _ = self._listener.accept()
-            if not is_same_user(connection):
-                connection.close()
-                return
+            connection = accept_from_same_user(self._listener)
             self._watched[connection] = _Watched()
             self._loop.add_reader(connection, self._hear, connection)
 
@@ -146,6 +144,14 @@ def _new_socket() -> socket.socket:
     return socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
 
 
+def accept_from_same_user(listener: socket.socket) -> socket.socket:
+    """Accept a connection on a Unix socket. Another user's is closed, and raises `PermissionError`."""
+    connection, _ = listener.accept()
+    if not is_same_user(connection):
+        connection.close()
+        raise PermissionError("The peer is another user's process.")
+    return connection
+
+
 def is_same_user(connection: socket.socket) -> bool:
-    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size)
-    return bool(_CREDENTIALS.unpack(credentials)[1] == os.geteuid())
+    return is_own_user(origin_of(connection))
