@@ -48,7 +48,7 @@ _current: ContextVar[OpenCall | None] = ContextVar("open call", default=None)
 
 
 def require_token(state: State) -> None:
-    """Raise if the token of the call that is being served has ended. The leader's own work has none."""
+    """Raise if the current call's token is no longer valid. The leader's own work has no token."""
     if call := _current.get():
         call.require_token(state)
 
@@ -64,7 +64,7 @@ def _let_pass(_: State) -> None:
 
 
 class OpenCalls:
-    """One orchestrator's."""
+    """The API calls that one orchestrator is serving, by token."""
 
     def __init__(self) -> None:
         self._by_token: dict[str, set[OpenCall]] = {}

@@ -55,9 +55,9 @@ def presence_of(
 
 
 class Health:
-    """One leader's view. A part has failed once it was down at two looks in a row.
+    """One leader's health checks. A part has failed once it was down in two checks in a row.
 
-    One look is enough for a part that lets it time out, unless the leader itself was held up meanwhile.
+    One check is enough if it timed out, unless the leader itself was stalled meanwhile.
     """
 
     def __init__(self, leader: Leader, store: Store, settings: OrchestratorSettings) -> None:
@@ -68,7 +68,7 @@ class Health:
         self._failed_peers: Parts = {}
 
     async def run(self) -> None:
-        """A silent peer takes seconds to ask, and news of the nodes must not wait for that."""
+        """Check peers and nodes in separate tasks, since a silent peer takes seconds to time out."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_peers())
             earlier: Parts = {}
@@ -130,7 +130,8 @@ class Health:
         for name, role in new.items():
             self.failures[name] = api.Failure(role=role, name=name, since_s=time.time() - LOOK_EVERY_S)
         if new or back:
-            with contextlib.suppress(UnavailableError):  # While it is frozen, only `failures` says so.
+            # While the leader cannot save, only `failures` shows the failure.
+            with contextlib.suppress(UnavailableError):
                 await self._leader.change(partial(_record, new, back))
 
 
@@ -151,7 +152,7 @@ async def record_silent_machines(
         unexplained = (name for name in leader.state.machines if not is_said_off(leader.state, name))
         silent = {name for name in unexplained if presence_of(name, leader, settings, heard_s).is_silent}
         for machine in sorted(silent - known):
-            with contextlib.suppress(UnavailableError):  # It is frozen.
+            with contextlib.suppress(UnavailableError):  # The leader cannot save just now.
                 await leader.change(partial(record, machine))
         known = silent
 
@@ -176,7 +177,10 @@ def _record(new: Parts, back: Parts, given: Situation) -> State:
 
 
 def first_expiry_s(certificate_files: Iterable[Path]) -> float | None:
-    """Return when the first of these files stops being valid. One lasts as long as its newest certificate."""
+    """Return when the first of these files stops being valid.
+
+    A file lasts as long as its newest certificate.
+    """
     ends_s = []
     for file in certificate_files:
         certificates = x509.load_pem_x509_certificates(file.read_bytes())

@@ -82,7 +82,10 @@ async def _run(settings: OrchestratorSettings) -> None:
     roll_call = RollCall(settings.directory)
 
     async def is_gone(leader: str) -> bool:
-        """This is asked only of a leader that is silent, whose machine may have had a controller too."""
+        """Say whether a silent leader is dead or cut off, and prepare to take over.
+
+        The leader's machine may have run a controller too, so the controllers are checked as well.
+        """
         roll_call.begin()
         solvers.workers.start_routers()
         return await is_dead_or_cut_off(leader)
@@ -125,7 +128,7 @@ async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, abse
     except* IncompatibleError:
         raise
     except* Exception:
-        # All that matters is stored, so the next term, here or elsewhere, starts clean.
+        # All durable state is in the store, so the next term, here or elsewhere, starts clean.
         log.exception("the leader failed", epoch=term.epoch)
         await asyncio.sleep(1)
     finally:
@@ -180,14 +183,14 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         stored,
         absent_controllers=absent,
     )
-    del stored  # It would keep every record that is compacted later.
+    del stored  # This reference would keep records in memory after they are compacted.
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(leader.run())
         tasks.create_task(_ask_for_relief_while_of_no_use(leader, solvers.workers))
         tasks.create_task(
             _give_way_when_cut_off(term, server.settings, lambda: leader.fleet.ahead is not None)
         )
-        # It answers once the nodes have reported, unless no controller is left.
+        # The API answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
         server.leader, server.health = leader, Health(leader, server.store, server.settings)
@@ -212,8 +215,9 @@ async def _give_way_when_cut_off(
 ) -> None:
     """End a term that has lost both the store and another orchestrator, so that its callers go elsewhere.
 
-    That one may lead by now. While all answer, the store has probably stalled for them too, and is awaited,
-    unless the controllers say that it `is_outranked` by a later leader.
+    The unreachable orchestrator may lead by now. While all orchestrators answer, the store has probably
+    stalled for them too. The term then waits for the store, unless the controllers say that it `is_outranked`
+    by a later leader.
     """
     others = [str(at) for name, at in settings.directory.orchestrators.items() if name != settings.name]
     while True:

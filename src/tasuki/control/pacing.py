@@ -29,7 +29,7 @@ is_an_edit = ContextVar("is_an_edit", default=False)
 
 @dataclass(slots=True)
 class _Turns:
-    """One event loop's."""
+    """The lock on which one event loop's paced tasks take turns."""
 
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     resting: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -50,7 +50,7 @@ def give_way() -> None:
 
 
 class Pace:
-    """One piece of work. Its first slice is free, so short work never waits."""
+    """Paces one piece of work. Its first slice is free, so short work never waits."""
 
     def __init__(self) -> None:
         self._slice_ends_s = time.monotonic() + SLICE_S
@@ -82,7 +82,7 @@ class BulkPace(Pace):
 
 
 async def in_steps(steps: Generator[None, None, Found], check: Callable[[], None] = lambda: None) -> Found:
-    """Let the event loop do other work between steps. If `check` raises before one, the rest are left."""
+    """Let the event loop do other work between steps. If `check` raises, no further step runs."""
     pace = BulkPace()
     with contextlib.closing(steps):
         while True:

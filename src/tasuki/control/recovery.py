@@ -34,9 +34,10 @@ def losses(copy: Backup) -> list[Loss]:
 
 
 def is_behind(copy: Backup, earlier: Backup) -> bool:
-    """Say whether a copy cannot have come from a later state of the store that an earlier one is of.
+    """Say whether a backup does not continue the history of an `earlier` backup.
 
-    That is so if the store was lost or rolled back. But an earlier copy that never held anything is no loss.
+    That happens if the store was lost or rolled back. But an earlier copy that never held anything is no
+    loss.
     """
     new, old = state_of(copy), state_of(earlier)
     ours, theirs = lineage.of(copy.values), lineage.of(earlier.values)
@@ -74,12 +75,12 @@ def ledger_after_restore(
     homes: Mapping[str, Home] | None = None,
     is_moved: bool = False,
 ) -> dict[str, bytes]:
-    """Return the ledger that takes the place of `replaced`. Running nodes take it for a later one.
+    """Return the ledger that takes the place of `replaced`. Running nodes see it as a later state.
 
-    The fabric stays as it is: the one in `replaced`, with any change that is under way, or else `fabric`.
-    A copy that does not fit it is refused. With the `homes` of its nodes `fabric` is stored too, since a lost
-    store may have been all that could tell of a change, to an orchestrator or a machine that missed it.
-    If the store `is_moved` from another cluster file, that one's homes and machines go.
+    The fabric stays as it is: the one in `replaced`, with any change that is under way, or else `fabric`. A
+    copy that does not fit it is refused. With the `homes` of its nodes `fabric` is stored too, since a lost
+    store may have been all that could tell of a change, to an orchestrator or a machine that missed it. If
+    the store `is_moved` from another cluster file, that file's homes and machines are dropped.
     """
     saved, topology = state_of(copy), None if is_moved else ledger.topology_of(replaced)
     if topology:
@@ -97,7 +98,8 @@ def ledger_after_restore(
     )
     if topology:
         state.set_topology(topology)
-        state.machines.update(ledger.machines_of(replaced))  # A change waits for each of these.
+        # A change of the fabric waits for each of these machines.
+        state.machines.update(ledger.machines_of(replaced))
     elif homes:
         serial, last_device_id = state.next_serial(), max(home.device_id for home in homes.values())
         last_device_id = max(last_device_id, saved.topology.last_device_id if saved.topology else 0)

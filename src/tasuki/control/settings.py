@@ -11,7 +11,7 @@ from tasuki.wire.directory import Directory
 
 @dataclass(frozen=True, slots=True)
 class OrchestratorSettings:
-    """`fabric` is the one that the cluster was started with. Once the store has one, that holds."""
+    """An orchestrator's settings. `fabric` is the initial fabric, and a fabric in the store overrides it."""
 
     name: str
     fabric: Fabric

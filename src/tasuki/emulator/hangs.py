@@ -1,11 +1,12 @@
 """Ends a node that hangs, so that its neighbours fail over at once and its supervisor starts it again.
 
-From outside, a node that spins looks like one that waits for a core, and those are given a minute. The
-difference is that it uses processor time and gets nothing done. So a timer ticks on processor time, and the
+From outside, a spinning node looks like a node that waits for a core, which is given a minute. The difference
+is that a spinning node uses processor time and makes no progress. So a timer ticks on processor time, and the
 process dies after too many ticks in which its event loop did not turn and no segment finished a packet.
 
-A node that is paused, starved or idle uses no processor time. So it is never killed, and never woken. One
-that works through a long batch of slow packets is not killed either, or any tenant could bring that about.
+A node that is paused, starved or idle uses no processor time. So it is never killed, and never woken. A node
+that works through a long batch of slow packets is not killed either, since any tenant could otherwise kill a
+node.
 """
 
 import asyncio

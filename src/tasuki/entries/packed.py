@@ -1,4 +1,4 @@
-"""A large table's rows as compressed chunks of items, which go unopened from the compiler to the switches.
+"""A large table's rows as compressed chunks of items, which pass unchanged from compiler to switch.
 
 Two versions of a table share most of their chunks, so they are compared by decompressing only the chunks that
 differ. Only a table without priorities is packed. The order of such a table's rows affects no packet, so each

@@ -1,7 +1,8 @@
 """Puts a runtime file of the P4 tutorials into the strict form that `p4.load_entries` reads.
 
 The tutorials' loader takes null for a key that is left out, a list of one value for that value, and any key
-that it does not know. An unknown key is taken here only as a note, so that no misspelt one is passed over.
+that it does not know. An unknown key is accepted here only if it is a note, so that no misspelt key is
+ignored.
 """
 
 import difflib

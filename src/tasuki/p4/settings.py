@@ -1,4 +1,4 @@
-"""The parts of an entries file that shape the program itself, so that to change them is to change it."""
+"""The parts of an entries file that affect how the program is built, so changing them is an edit."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace

@@ -1,4 +1,4 @@
-"""What a table looks like to whoever writes its entries: all but where it runs and what its actions do."""
+"""A table's signature: what a writer of entries sees, without its position or its actions' bodies."""
 
 import re
 from collections.abc import Iterable, Mapping

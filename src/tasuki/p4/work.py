@@ -1,7 +1,7 @@
 """The most work that one packet can cause, worked out from the program alone.
 
-Work is counted in *operations* on 64-bit words. Both pipelines are acyclic, so their worst case is their
-dearest path. Only the parser can loop, and each of its loops is charged for the most rounds that any packet
+Work is counted in *operations* on 64-bit words. Both pipelines are acyclic, so their worst case is their most
+expensive path. Only the parser can loop, and each of its loops is charged for the most rounds that any packet
 can make it run. Conditions are not evaluated, so a path may be charged that no packet takes.
 
 A lookup costs the same whatever its table holds: the memory of a switch already bounds that.

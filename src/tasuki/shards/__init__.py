@@ -13,7 +13,7 @@ placement    which shard has which row
 dividing     a file's entries, or a log's changes, by shard
 ```
 
-Only segments, their banks and their feeds have shards. All that is stored or shown has the whole table.
+Only segments, their banks and their feeds have shards. The store and the API always see the whole table.
 """
 
 from tasuki.shards.choosing import MOST_SHARDS, choose_sharding

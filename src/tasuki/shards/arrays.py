@@ -1,4 +1,4 @@
-"""Has each use of an array go to the slice that has its cell. An index that is out of range goes to none.
+"""Sends each use of an array to the slice that has its cell. An index that is out of range goes to none.
 
 Where the slices share a switch, the action itself chooses. Where they are spread, the control flow does, and
 each slice gets a copy of the use. That would tie all slices to one switch again if a write depended on a

@@ -1,7 +1,8 @@
 """Decides what a program needs cut, on the models of switch that it may use.
 
-Only what none of the models can hold is cut. Shards are as few as the usual model allows, since each that
-takes a switch to itself costs hops. What cannot be cut is left whole, for the splitter to refuse.
+Only a table or array that no model can hold is cut. Shards are as few as the usual model allows, since each
+shard that takes a whole switch costs hops. Anything that cannot be cut is left whole, for the splitter to
+refuse.
 """
 
 from bisect import bisect_left

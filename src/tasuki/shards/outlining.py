@@ -1,7 +1,7 @@
 """Moves the statements of a table's actions into keyless tables behind it.
 
-Every table that uses an array is on the array's switch. So a shard cannot use one, and no table can use an
-array that is spread. Such an action only notes that it ran, and its arguments:
+Every table that uses an array is on the array's switch. So a shard cannot use an array, and no table can use
+an array that is spread. Such an action only notes that it ran, and its arguments:
 
     the table -> note its successor -> the statements of the action that ran -> exit, or that successor
 """

@@ -1,6 +1,6 @@
-"""Which shard has which row. It depends only on the rows that the table has, and not on how it came by them.
+"""Decides which shard has which row. It depends only on the table's rows, not on the order of writes.
 
-So nothing is stored for it: the compiler, any leader and a trace all work out the same.
+So the assignment is never stored: the compiler, any leader and a trace all compute the same one.
 
 Rows are in one order, by their *position*: a hash of the exact keys, and then precedence. Each shard has an
 interval of that order. Two promises follow.

@@ -63,7 +63,8 @@ class Isolation:
 def cannot_fork(split: Split, sharding: Sharding, limits: Limits, *, has_passes: bool) -> set[str]:
     """Name the steered tables for which a split is not as a fork needs it."""
     if (split.frame_limit_bytes or limits.mtu_bytes) < limits.mtu_bytes:
-        return set(sharding.steered)  # Only the plain split may carry the fabric's jumbo frames.
+        # It may be that only the plain split can carry the fabric's jumbo frames.
+        return set(sharding.steered)
     segments, unfit = split.segments, set()
     stateful = [n for n, each in enumerate(segments) if not all(p4.is_added(r.name) for r in each.registers)]
     for table in sharding.steered:

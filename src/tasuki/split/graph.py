@@ -28,9 +28,11 @@ class GraphTable:
 
 @dataclass(frozen=True, slots=True)
 class Edge:
-    """`earlier` writes what `later` matches on or is guarded by (match), or what its actions read or
-    overwrite (action). Or it reads what `later` overwrites (reverse-match), or decides whether that runs
-    (successor).
+    """A dependency of table `later` on table `earlier`.
+
+    In a match edge, `earlier` writes a field that `later` matches on or is guarded by. In an action edge, it
+    writes a field that the actions of `later` read or overwrite. In a reverse-match edge, it reads a field
+    that `later` overwrites. In a successor edge, it decides whether `later` runs.
     """
 
     earlier: str
@@ -52,7 +54,7 @@ class DependencyGraph:
 
 @dataclass(frozen=True, slots=True)
 class _Access:
-    """What a table has as keys, reads at all, and writes."""
+    """The fields that a table matches on, reads and writes."""
 
     table: p4.Table
     matched: set[p4.Field]

@@ -42,7 +42,10 @@ def with_names(program: p4.Program, names: dict[str, str]) -> p4.Program:
 
 
 def stable_names(program: p4.Program) -> dict[str, str]:
-    """Each is named after the last table with a key before it. One that uses an array keeps its name."""
+    """Name each bare table after the last keyed table before it.
+
+    A table that uses an array keeps its name.
+    """
     names: dict[str, str] = {}
     count: Counter[str] = Counter()
     landmark = "start"

@@ -26,14 +26,16 @@ def split_with_what_fits(
     *,
     is_deployed: bool = False,
 ) -> tuple[p4.Program, p4.Entries, Split] | Refusal:
-    """`load` is given what to do without: whole envelopes, or tables of sessions.
+    """Split a program, leaving out optional parts until it fits.
 
-    `previous` must be a split of this very source. What it did without is not tried again, so that a change
-    of entries needs no new split. But a session brings back the clones. The tables of sessions that are
-    `needed` are never left out: writes have filled them.
+    `load` is given the parts to leave out: whole envelopes, or tables of sessions.
+
+    `previous` must be a split of this very source. What it left out is not tried again, so that a change of
+    entries needs no new split. But a session brings back the clones. The tables of sessions that are `needed`
+    are never left out: writes have filled them.
 
     A version that `is_deployed` cannot be refused for clones that cannot be parsed again: it would go on with
-    an earlier compiler's split, which misparses them. It drops and counts those instead.
+    an earlier compiler's split, which misparses them. It drops and counts those clones instead.
     """
     program, entries = load(())
     tables = program.tables()

@@ -23,7 +23,7 @@ class Writer:
         self._segment = cache(lambda k: segment_of(segment_program(abstraction.flow, parts[k])))
 
     def draft(self, unchanged: Sequence[Segment | None]) -> Split:
-        """Write only the segments for which no earlier one is given, and do not say what they carry."""
+        """Emit only the segments that are not `unchanged`, without the report of what they carry."""
         return self._split([earlier or self._segment(k) for k, earlier in enumerate(unchanged)])
 
     def whole(self) -> Split:

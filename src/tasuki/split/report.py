@@ -31,7 +31,10 @@ class WorstCut:
 
 
 def carried_values(abstraction: Abstraction, later: Sequence[Part]) -> list[CarriedValue]:
-    """What the first of these parts is handed, widest first. `bits` counts those in the frame too."""
+    """List the values carried into the first of these parts, widest first.
+
+    `bits` includes bits in the frame.
+    """
     layout = later[0].incoming
     values = [CarriedValue(str(field), bits, (), ("the parser",), field) for field, bits in layout.restored]
     values += _described(abstraction, later).values()

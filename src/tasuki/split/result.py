@@ -18,14 +18,14 @@ ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
 MOST_NAMED_TABLES = 3
 
 COMPILER_VERSION = 2
-"""Raise it with every change that mends what a segment does. All that is deployed is then split again."""
+"""Raise this with every fix to what a segment does. All deployments are then split again."""
 
 
 @dataclass(frozen=True, slots=True)
 class Carving:
     """These `segments` of the previous split are to be cut into pieces that each pack into a `scrap`.
 
-    One that `drops_repeats` may change every segment, which costs nothing only while none is loaded.
+    A carving that `drops_repeats` may change every segment, which is free only while no segment is loaded.
     """
 
     scrap: SwitchModel
@@ -38,8 +38,9 @@ class Limits:
     """Each segment must pack into an empty switch of `model`. The budget leaves out the tag.
 
     Only a table or an array's tables that cannot fit `model` may have a segment that needs one of `larger`.
-    `every_model` and `switch_count` are the fabric's. A refusal is proven only if it holds against those.
-    `mtu_bytes` is the fabric's. A split that carries all its frames is preferred to one with fewer bytes.
+    `every_model` and `switch_count` are the fabric's. A refusal is proven only if it holds against all of
+    them. `mtu_bytes` is the fabric's. A split that carries all its frames is preferred to one with fewer
+    bytes.
     """
 
     model: SwitchModel
@@ -78,8 +79,8 @@ class RegisterShape:
 class CarriedValue(Record, frozen=True):
     """One value on a cut: its name in the source, its bits in the packet, and the tables concerned.
 
-    Those are the last few that it is made by, and the first few that read it.
-    `received_as` is the field in which the next segment's program has it, once unpacked.
+    The tables are the last few that produce the value, and the first few that read it. `received_as` is the
+    field in which the next segment's program has it, once unpacked.
     """
 
     name: str

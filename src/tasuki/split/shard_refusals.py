@@ -19,7 +19,10 @@ def refuse_by_size(program: p4.Program, sharding: Sharding, limits: Limits) -> R
 
 
 def of_the_source(refusal: Refusal, sharding: Sharding) -> Refusal:
-    """Name whole tables and arrays. What is proven of one way to cut them says nothing of another."""
+    """Restate a refusal with the names of whole tables and arrays.
+
+    Its reasons are no longer proven, since a proof for one sharding says nothing of another.
+    """
     subjects = (tuple(dict.fromkeys(map(sharding.whole_name, each.subjects))) for each in refusal.reasons)
     pairs = zip(refusal.reasons, subjects, strict=True)
     return Refusal(tuple(replace(reason, subjects=whole, proven=False) for reason, whole in pairs))

@@ -83,7 +83,8 @@ class _Memo:
 class _Proposal:
     """A split that is not yet written out. `explain` says what makes its worst cut so wide.
 
-    `draft` is given earlier segments by their outlines, and writes only those that seem to have changed.
+    `draft` is given earlier segments by their outlines, and writes only the segments that seem to have
+    changed.
     """
 
     carried_bytes: int
@@ -113,11 +114,11 @@ def split(
 
     After `previous` it changes as few segments as it can, unless it is asked to `improve` on it.
     `try_segment` is given each new segment, also as loaded, and raises `UnsupportedError` to turn it down.
-    What no switch can hold is first cut into shards: as `sharding` says, or else as `sharding_for` does.
-    A table that is to be steered has its shards in a row if no split is found for that.
-    A split that will be edited `renames_array_users`, so that p4c's line numbers change no segment. A plan
-    does not, so that its reader finds each use of an array under the source's name.
-    `on_draft` is given the likely result as soon as there is one, untried. It changes no result.
+    What no switch can hold is first cut into shards: as `sharding` says, or else as `sharding_for` does. A
+    table that is to be steered has its shards in a row if no split is found for that. A split that will be
+    edited `renames_array_users`, so that p4c's line numbers change no segment. An offline plan does not, so
+    that its reader finds each use of an array under the source's name. `on_draft` is given the likely result
+    as soon as there is one, untried. It changes no result.
     """
     if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
         return Refusal((envelope_over_budget(program, limits),))
@@ -170,7 +171,8 @@ def sharding_for(
 ) -> Sharding:
     """As `choose_sharding`, for the models that the limits allow.
 
-    A cluster `steers`. A plan does not, since its format has every packet run every segment.
+    A cluster uses steering (`steers`). An offline plan does not, since its format has every packet run every
+    segment.
     """
     earlier = previous.sharding if previous else UNSHARDED
     return choose_sharding(
@@ -522,7 +524,7 @@ def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Spl
 
 
 def _overflows(program: p4.Program, model: SwitchModel) -> bool:
-    """Say whether its tables take more slots or blocks than a switch has. That is quicker than `needs_of`."""
+    """Say whether a program's tables exceed a switch's slots or blocks. This is faster than `needs_of`."""
     slots = sram_blocks = tcam_blocks = 0
     for table in program.tables().values():
         sram, tcam = table_blocks(table, program)

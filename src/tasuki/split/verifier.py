@@ -17,9 +17,10 @@ _MOST_SUBJECTS = 8
 
 
 def verify(program: p4.Program) -> Refusal | None:
-    """Gives every reason why no switch may run the program, however it is split. None if there is none.
+    """Return every reason why no switch may run the program, however it is split, or None.
 
-    None is proven: the count is a bound, and may charge for a path that no packet takes.
+    No reason is marked as proven: the count of work is an upper bound, and may include a path that no packet
+    takes.
     """
     reasons = (*_arrays_in_the_parser(program), *_too_much_work(program), *clones_parsed_otherwise(program))
     return Refusal(reasons) if reasons else None
@@ -28,8 +29,8 @@ def verify(program: p4.Program) -> Refusal | None:
 def verify_segment(segment: p4.Program, *, replays_the_parser: bool) -> Reason | None:
     """Say why no switch may run a segment, although its source passed. A switch runs only the segments.
 
-    One that replays the source's parser takes more steps for each round of a loop, and so must be known never
-    to reach ParserTimeout before its log is full.
+    A segment that replays the source's parser takes more steps for each round of a loop, and so must be known
+    never to reach ParserTimeout before its log is full.
     """
     for reason in _too_much_work(segment):
         return replace(reason, message=f"Once the program is split: {reason.message}")
@@ -46,7 +47,7 @@ def without_unused_arrays(program: p4.Program) -> p4.Program:
 
 
 def _arrays_in_the_parser(program: p4.Program) -> Iterator[Reason]:
-    """One that a table uses as well is charged with that table."""
+    """Yield a reason for each array that only the parser uses. Other arrays are charged with their tables."""
     users = {}
     for state in program.parser.states.values():
         for step in state.steps:
@@ -65,11 +66,12 @@ def _arrays_in_the_parser(program: p4.Program) -> Iterator[Reason]:
 
 
 def clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
-    """An ingress clone takes the headers of the pass that made it, and simple_switch would parse it anew.
+    """Yield a reason if simple_switch would parse an ingress clone differently than Tasuki does.
 
-    It would do so with the port by which the packet first came, and without what a later pass has preserved.
-    The two differ only if the parser goes by those. Then the loader gives the clone a pass of its own, unless
-    the deparser cannot rebuild the frame that came.
+    An ingress clone takes the headers of the pass that made it. simple_switch instead parses it anew, with
+    the port by which the packet first came, and without the fields that a later pass has preserved. The
+    results differ only if the parser depends on that port or those fields. Then the loader gives the clone a
+    pass of its own, unless the deparser cannot rebuild the original frame.
     """
     sessions = program.tables().get(p4.INGRESS_SESSIONS)
     if sessions is None or p4.parses_clones_again(program) or p4.drops_later_clones(program):

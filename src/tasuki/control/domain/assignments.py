@@ -49,9 +49,11 @@ class _Assignment:
 
 
 class Assignments:
-    """One leader's. `send` takes a controller and a message, which it delivers in order or not at all.
+    """One leader's assignments of nodes to controllers.
 
-    If the fabric has ever changed, `cabled` is the one that the nodes are to be told of.
+    `send` takes a controller and a message, which it delivers in order or not at all.
+
+    If the fabric has ever changed, `cabled` is the fabric that the nodes are to be told of.
     """
 
     def __init__(
@@ -141,7 +143,7 @@ class Assignments:
             earlier.every_s, earlier.is_silent = _OFFER_RARELY_S, False
 
     def make_offers(self, now_s: float) -> None:
-        """Make those that are due. To be called a few times a second."""
+        """Offer nodes to other controllers, where an offer is due. Call this a few times a second."""
         for node, offers in self._offers.items():
             assignment = self._assigned[node]
             wanted = self._heard_s.keys() if offers.is_silent else self._heard_s.keys() & {self._homes[node]}
@@ -174,7 +176,8 @@ class Assignments:
         for node, home in self._homes.items():
             present = self.controller_of(node)
             if present is None and alive and home not in self._starting:
-                # Those that are about to join count too, or the first would dial all the absent ones' nodes.
+                # Controllers that are about to join count too, or the first to join would dial every absent
+                # controller's nodes.
                 takers = expected if home in self._absent else alive
                 if (taker := home if home in alive else stand_in(node, takers)) in alive:
                     moves[taker].append(node)
@@ -225,10 +228,10 @@ class Assignments:
 
 
 def _is_routine(sent: NodeConfig, config: NodeConfig, removed: Sequence[NodeRoutes]) -> bool:
-    """Say whether a config with no new routes only commits, or removes closed routes, that pass through.
+    """Say whether a config only commits, or removes once closed, routes that merely cross the switch.
 
     Such a switch hears of a commit from its neighbours, as it spreads from the racks and the hosts. The room
-    of closed routes is needed only by new ones, and the removal then goes with those.
+    of closed routes is needed only by new routes, and the removal is then sent with them.
     """
     if replace(config, revision=sent.revision, routes=sent.routes, commits=sent.commits) != sent:
         return False
@@ -249,5 +252,5 @@ def homes(fabric: Fabric, controllers: Collection[str]) -> dict[str, str]:
 
 
 def stand_in(node: str, alive: Sequence[str]) -> str:
-    """Spread the share of a lost controller over all the others."""
+    """Pick a live controller for a lost controller's node, so that the nodes spread evenly."""
     return alive[zlib.crc32(node.encode()) % len(alive)]

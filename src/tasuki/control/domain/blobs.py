@@ -13,7 +13,7 @@ _MOST_BYTES = 8 << 20
 
 
 class Blobs:
-    """Asks for each digest once, however many nodes wait for it, and keeps those last used."""
+    """Fetches each digest once, however many nodes wait for it, and caches the most recently used."""
 
     def __init__(self, ask: Callable[[str], None]) -> None:
         self._ask = ask

@@ -78,7 +78,7 @@ class _Controller:
             self._leader.close()
 
     async def handshake(self, sock: socket.socket, _origin: Origin) -> None:
-        """Starts to serve whoever shows the cluster's secret."""
+        """Start to serve a peer once it has shown the cluster's secret."""
         serving = asyncio.create_task(
             self._serve(await accept(self._name, sock, self._directory, FromLeader))
         )
@@ -126,7 +126,10 @@ async def _beat(channel: _LeaderChannel) -> None:
 
 
 class _Share:
-    """The nodes that one leader has given this controller. Each has its own task, so none delays another."""
+    """The nodes that one leader has given this controller.
+
+    Each node has its own task, so no node delays another.
+    """
 
     def __init__(self, lead: messages.Lead, around: Surroundings, tasks: asyncio.TaskGroup) -> None:
         self._epoch, self._added = lead.epoch, lead.added

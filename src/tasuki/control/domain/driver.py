@@ -50,7 +50,10 @@ class Surroundings:
 
 
 class Driver:
-    """Has one write under way at most. Configs that arrive meanwhile fold into the next one."""
+    """Drives one node, with at most one write under way.
+
+    Configs that arrive meanwhile are merged into the next write.
+    """
 
     def __init__(
         self, node: str, election_id: ElectionId, around: Surroundings, recabling: RecableOrder | None = None
@@ -102,7 +105,7 @@ class Driver:
                 await self._session()
             except* (TasukiError, OSError) as failures:
                 if self._client is not None:
-                    lost_s = time.monotonic()  # An earlier word may be of the process before this one.
+                    lost_s = time.monotonic()  # An earlier answer may be about the node's previous process.
                 is_dead = self._around.process_states.has_died(self._node, after_s=lost_s)
                 if self._client is not None or is_dead != said_dead:
                     log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
@@ -193,7 +196,7 @@ class Driver:
                 await asyncio.sleep(_BLOB_RETRY_S)
                 continue
             except InputError as error:
-                # The node's own report says so, and only another config can help.
+                # The node reports the rejection itself, and only another config can help.
                 log.warning("config rejected", node=self._node, why=str(error))
                 holdings = Holdings(await client.inventory())
             await self._config_changed.wait()

@@ -43,7 +43,7 @@ _STORM_S = 15.0
 _HANDSHAKE_TIMEOUT_S = 1.5
 _DEAD_INTERVAL_WHEN_DIALLING = 4
 _BELOW_EVERY_EPOCH = -1
-_PROGRAMS_A_CONTROLLER_KEEPS = 64  # Roughly. It fetches any that it lacks after all.
+_PROGRAMS_A_CONTROLLER_KEEPS = 64  # An estimate. A controller fetches any program that it turns out to lack.
 
 _ControllerChannel = Channel[FromController, FromLeader]
 _decode_fed = msgspec.msgpack.Decoder(Fed).decode
@@ -75,7 +75,10 @@ class _Connection:
 
 
 async def reaches_a_controller(directory: Directory) -> bool:
-    """Say whether any controller completes a handshake. None is led, so this disturbs no leader."""
+    """Say whether any controller completes a handshake.
+
+    No `Lead` is sent, so the present leader is not disturbed.
+    """
     return any(await asyncio.gather(*(_reaches(each, directory) for each in directory.controllers)))
 
 
@@ -98,13 +101,13 @@ class RollCall:
         self._absent, self._called_s = frozenset[str](), -math.inf
 
     def begin(self) -> asyncio.Task[None]:
-        """Call the roll, unless that is under way."""
+        """Start to check which controllers answer, unless a check is under way."""
         if self._calling is None or self._calling.done():
             self._calling = asyncio.create_task(self._call())
         return self._calling
 
     def absent(self) -> frozenset[str]:
-        """Return those that have just let a whole grace pass."""
+        """Return the controllers that did not answer during a recent grace period."""
         return self._absent if time.monotonic() < self._called_s + 2 * _START_GRACE_S else frozenset()
 
     async def _call(self) -> None:
@@ -126,8 +129,8 @@ class RollCall:
 async def highest_epoch(directory: Directory) -> int:
     """Ask the controllers in reach for the latest epoch that they have followed. This disturbs no leader.
 
-    For one that is silent the time of day stands in. Leaders change less than once a second, so that is above
-    every epoch so far, even one that an earlier restore got in this way.
+    For a silent controller, the time of day in seconds is used instead. Leaders change less than once a
+    second, so that number is above every epoch so far, even an epoch that an earlier restore got in this way.
     """
 
     async def ask(controller: str) -> int:
@@ -139,7 +142,7 @@ async def highest_epoch(directory: Directory) -> int:
                     if isinstance(answer := await channel.receive(), messages.Outranked):
                         return answer.by.epoch
         except ConnectionRefusedError:
-            return 0  # It does not run, and so remembers nothing.
+            return 0  # The controller is not running, so it remembers no epoch.
         except OSError:
             pass
         return int(time.time())
@@ -148,13 +151,13 @@ async def highest_epoch(directory: Directory) -> int:
 
 
 class Fleet:
-    """For one leader's one epoch. It reaches nodes only while `run` runs.
+    """A leader's connections to the controllers, for one epoch. It reaches nodes only while `run` runs.
 
-    `blob` fetches a program or bank by digest, and `cached_blob` gives one that is at hand.
+    `blob` fetches a program or bank by digest, and `cached_blob` returns one that is already in memory.
     `on_report` gets None when a live controller cannot reach the node, and `on_death` follows if its process
     is known to be gone. The loss of a controller says nothing about its nodes. `ahead` is the epoch of any
-    later leader that a node or controller has seen: this one is deposed, or the store has gone back.
-    Once the fabric has changed, controllers and nodes are told of the `cabled` one, and of the nodes `added`.
+    later leader that a node or controller has seen: this leader is deposed, or the store has gone back. Once
+    the fabric has changed, controllers and nodes are told of the `cabled` fabric, and of the nodes `added`.
     No share is kept for the controllers that a `RollCall` has found `absent`.
     """
 
@@ -259,7 +262,8 @@ class Fleet:
     ) -> Origin | None:
         """Send frames in by a CPU port. It is safe to repeat, as long as one sender's numbers only rise.
 
-        If the port has other routes than they were made for, those are returned, and none has entered.
+        If the port's routes differ from `made_for`, no frame enters, and the port's present routes are
+        returned.
         """
         order = externs.PacketOutOrder(
             deployment, list(frames.values()), None, sender, list(frames), made_for
@@ -342,10 +346,11 @@ class Fleet:
             await asyncio.sleep(_REDIAL_S)
 
     def _dead_interval(self, controller: str) -> int:
-        """A takeover is work for another controller, which on a full machine then seems dead in its turn.
+        """Return the factor by which to lengthen the time-out for a silent controller.
 
-        So one that is still dialling its nodes gets longer, and each loss that follows close upon another
-        doubles the silence that the next one takes.
+        A takeover loads another controller, which on a busy machine may then seem dead too. So a controller
+        that is still dialling its nodes gets longer, and each loss that closely follows another doubles the
+        time-out.
         """
         recent = sum(at_s > time.monotonic() - _STORM_S for at_s in self._losses_s)
         is_dialling = self._assignments.is_dialling(controller)

@@ -40,7 +40,7 @@ class Holdings:
 
     def __init__(self, inventory: Inventory) -> None:
         self.prepared_banks: frozenset[BankKey] = frozenset()
-        """The next write need not bring the contents of these."""
+        """The banks that the node has already prepared. The next write need not include their contents."""
         self._held = inventory
         self._commits_written: Mapping[str, tuple[int, ...]] = {}
 

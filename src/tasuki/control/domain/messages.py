@@ -20,7 +20,7 @@ class PackedRoutes(msgspec.Struct, frozen=True, array_like=True):
     banks: frozenset[BankKey]
     encoded: bytes
     saved_cells: tuple[RestoreOrder, ...] = ()
-    """These are kept apart, since together they may be more than one write can hold."""
+    """Sent separately, since together they may be larger than one write can hold."""
 
     @classmethod
     def of(cls, routes: NodeRoutes) -> "PackedRoutes":
@@ -45,7 +45,10 @@ class Lead(_Message, frozen=True):
 
 
 class Assign(_Message, frozen=True):
-    """Once the fabric has changed, a node may have started on an earlier one, and is told its `cabling`."""
+    """Assigns a node to a controller.
+
+    Once the fabric has changed, the node may have started on an earlier fabric, and is told its `cabling`.
+    """
 
     assignment: int
     nodes: tuple[str, ...]
@@ -57,14 +60,17 @@ class Release(_Message, frozen=True):
 
 
 class Offer(_Message, frozen=True):
-    """Asks a controller to try a node that another has, by this `assignment`. It answers only if it can."""
+    """Asks a controller to try to reach a node that another controller has under this `assignment`.
+
+    The controller answers only if it succeeds.
+    """
 
     node: str
     assignment: int
 
 
 class Configure(_Message, frozen=True):
-    """A `NodeConfig`. Its `routes` and `commits` travel as patches to those of this assignment's last one.
+    """A `NodeConfig`, whose `routes` and `commits` are patches to this assignment's previous config.
 
     It `can_wait` if nobody is waiting for what it changes. If it `is_urgent`, the node reports at once.
     """
@@ -113,7 +119,7 @@ class Beat(_Message, frozen=True):
 class Report(_Message, frozen=True):
     """An encoded patch to the last `NodeReport`, or None if the node cannot be reached.
 
-    It `is_dead`, and not just silent, if its supervisor says that it has no process.
+    The node `is_dead`, and not just silent, if its supervisor says that it has no process.
     """
 
     node: str

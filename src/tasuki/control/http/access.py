@@ -42,10 +42,13 @@ _UPLOAD = "upload"
 TAKEN_BYTES = "taken_bytes"
 """The key in a request's scope for how much of its body a route has taken."""
 FIND_LEADER_WITHIN_S = 2.0
-"""The caller is better off with another orchestrator than with one that is cut off from the store."""
+"""After this long the caller is told to try another orchestrator, since this one may have no store."""
 LONG_ANSWER_BYTES = 256 << 10
 HAS_ARRIVED = "has_arrived"
-"""Set in a request's scope once all of it is here. Most are by the time they are read, and need no timer."""
+"""Set in a request's scope once its whole body has arrived.
+
+Most bodies have arrived by the time they are read, and need no timer.
+"""
 
 _TENANT_TOKEN_PREFIX = "tenant-"
 
@@ -124,7 +127,10 @@ def new_tenant_token() -> str:
 
 
 async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
-    """Only the leader knows the tenants. Any other orchestrator sends on what looks like a tenant's token.
+    """Authenticate a request.
+
+    Only the leader knows the tenants, so a follower redirects any request with what looks like a tenant's
+    token.
 
     A request that will write to the store anyway need not `confirm` that this orchestrator still leads.
     """
@@ -157,7 +163,7 @@ def may_be_known(server: ServerContext, token: str) -> bool:
 
 
 def caller_with(server: ServerContext, state: State, token: str) -> Caller | None:
-    """Return whoever has this token."""
+    """Return the operator or tenant that has this token, or None."""
     if _is_operators(server, token):
         return Caller(tenancy.OPERATOR)
     hashed = digest(token.encode())
@@ -234,7 +240,9 @@ class GuardedRoute(APIRoute):
                     if self.body_field:  # Routes that parse their own bodies check them in a worker.
                         reject_repeated_keys(body, "The body")
                     request = _with_json(request, body)
-                    if context.tenant:  # Its rights may have changed while it waited, or its body was coming.
+                    # The tenant's rights may have changed while the request waited, or while its body
+                    # arrived.
+                    if context.tenant:
                         context = await admit(request)
                     request.scope["context"] = replace(context, keyed=await self._keyed(request, context))
                 require_token(context.leader.state)

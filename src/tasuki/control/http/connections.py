@@ -132,7 +132,8 @@ class BoundedConnection(HttpToolsProtocol):
         return cast(int, taken_bytes)
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        if len(self.headers) >= MOST_HEADERS:  # Four bytes make one, which takes a hundred here.
+        # A header can be four bytes on the wire, and takes a hundred in memory.
+        if len(self.headers) >= MOST_HEADERS:
             raise ValueError("The request has too many headers.")
         super().on_header(name, value)
 

@@ -18,7 +18,7 @@ KEPT_REFUSALS = 50
 
 
 class ServerContext:
-    """`leader` is None while another orchestrator leads, or none does."""
+    """An orchestrator's state between requests. `leader` is None unless this orchestrator leads."""
 
     def __init__(self, settings: OrchestratorSettings, store: Store) -> None:
         self.settings = settings
@@ -36,7 +36,7 @@ class ServerContext:
         self.machines_heard_s: dict[str, float] = {}
 
     def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:
-        """Each tenant has its own list, so that none can crowd out another's."""
+        """Record a refusal. Each tenant has its own list, so no tenant can crowd out another's refusals."""
         self._refusals[tenant].append(refusal)
         self.metrics.refusals.labels(refusal.reasons[0].code).inc()
 

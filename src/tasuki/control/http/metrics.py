@@ -62,7 +62,7 @@ _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] =
 
 
 class RequestMetrics:
-    """What one orchestrator has answered since it started."""
+    """Metrics of the requests that one orchestrator has answered since it started."""
 
     def __init__(self) -> None:
         self.registry = prometheus_client.CollectorRegistry()
@@ -203,7 +203,11 @@ def of_fabric(
 
 
 def _of_failures(cluster: api.Cluster) -> Iterator[Metric]:
-    """A part has the label `machine` only if all of that machine is down. One alert stands for those."""
+    """Build the metrics of failed parts.
+
+    A part has the label `machine` only if that whole machine is down, so that one alert covers all of its
+    parts.
+    """
     parts = GaugeMetricFamily(
         "tasuki_part_down", "Each part that does not answer.", labels=("role", "name", "machine")
     )
@@ -220,7 +224,10 @@ def _of_failures(cluster: api.Cluster) -> Iterator[Metric]:
 
 
 def of_links(loads: Sequence[api.LinkLoad]) -> Iterator[Metric]:
-    """Only the fullest have a series, since a large fabric has tens of thousands."""
+    """Build the metric of link use.
+
+    Only the fullest links have a series, since a large fabric has tens of thousands.
+    """
     meaning = f"Reserved over capacity, on the {_FULLEST_LINKS} fullest links."
     metric = GaugeMetricFamily("tasuki_link_reserved_ratio", meaning, labels=("from", "to"))
     for load in heapq.nlargest(_FULLEST_LINKS, loads, key=lambda each: each.reserved_mbps / each.mbps):

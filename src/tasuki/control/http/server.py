@@ -36,7 +36,11 @@ def create_app(server: ServerContext) -> ASGIApp:
 
     @app.get("/openapi.json", include_in_schema=False)
     async def describe_api() -> Response:
-        """It takes no token, so it must cost little. FastAPI's own route would encode it each time."""
+        """Serve the cached OpenAPI document.
+
+        The route needs no token, so it must be cheap. FastAPI's own route would encode the document each
+        time.
+        """
         return Response(encoded(), media_type="application/json")
 
     problems.install(app)

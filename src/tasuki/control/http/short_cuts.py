@@ -33,7 +33,7 @@ _WRITE = _route_to(entries.write_entries, entries.router)
 
 @dataclass(frozen=True, slots=True)
 class ShortCuts:
-    """Stands in front of the application. It answers the operator's polls and anyone's small writes."""
+    """ASGI middleware that answers the operator's polls, and anyone's small writes, without FastAPI."""
 
     app: FastAPI
 

@@ -139,8 +139,8 @@ async def read_counts(
 ) -> Counts:
     """Add the totals of pipelines that are gone to what each copy holds now, or last reported.
 
-    A reprogramming moves a copy's counts into the totals, so a reading that one overtook is made again.
-    With `of`, it reads only the cells that those would write, and takes no longer for a large table.
+    A reprogramming moves a copy's counts into the totals, so a read that overlaps a reprogramming is retried.
+    With `of`, it reads only the cells that those writes would set, and takes no longer for a large table.
     """
     epoch = latest_epoch(leader.state, deployment) if epoch is None else epoch
     only = None if of is None else _in_epoch(_cells_of(of), epoch)
@@ -268,7 +268,8 @@ async def _read_copy(
     if not situation.up(switch) or segment not in situation.loaded(switch):
         return None
     if situation.state.node(switch).admin_state is AdminState.REPROGRAMMING:
-        return None  # Its tally is of the old pipeline, and it would answer for the new one.
+        # The copy's tally is of the old pipeline, but the switch would answer for the new pipeline.
+        return None
     try:
         return await leader.fleet.read_counters(switch, segment, only)
     except (NotFoundError, UnavailableError):

@@ -20,7 +20,10 @@ class _Meaning:
 
 
 async def capture(leader: Leader, wanted: api.CaptureRequest) -> list[api.CapturedPacket]:
-    """Tags are reused, so one whose meaning changed during the capture is left unexplained."""
+    """Capture a link's packets.
+
+    Tags are reused, so a tag whose meaning changed during the capture is not decoded.
+    """
     ends = wanted.node, wanted.neighbour
     if wanted.neighbour not in leader.network.fabric.neighbours.get(wanted.node, ()):
         raise NotFoundError(f"There is no link between {wanted.node} and {wanted.neighbour}.")

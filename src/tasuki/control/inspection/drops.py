@@ -65,7 +65,7 @@ async def send_packet(
 async def sample_at(
     leader: Leader, hosts: Iterable[str], deployment: Deployment, *, goes_on: bool
 ) -> dict[str, bytes]:
-    """Return what each switch has gathered, still encoded. One that does not answer is left out."""
+    """Return what each switch has gathered, still encoded. A switch that does not answer is left out."""
     gathered = {}
 
     async def ask(switch: str) -> None:

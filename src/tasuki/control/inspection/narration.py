@@ -22,7 +22,7 @@ class Narrator:
         self._nodes = {node.name: node for node in self.program.nodes()}
 
     def steps(self, outcome: p4.Outcome, switches: Mapping[str, str]) -> Iterator[api.TraceStep]:
-        """Tell one pass. `switches` says which one has each of the segments' tables."""
+        """Yield the trace steps of one pass. `switches` maps each of the segments' tables to its switch."""
         for state in outcome.states:
             if not p4.is_added(state):
                 yield api.TraceStep(kind="parser", text=f"state {state}")
@@ -59,7 +59,7 @@ class Narrator:
         return None if name == "NoError" else name
 
     def _tell(self, step: p4.Step) -> api.TraceStep | None:
-        """Return None for a node that p4c or the loader has made up."""
+        """Describe one step, or return None for a node that p4c or the loader has added."""
         node, excerpt = self._nodes[step.node], self._map.nodes.get(step.node, p4.Excerpt())
         if isinstance(node, p4.Table) and node.fans_out:
             return _copies(node, step)

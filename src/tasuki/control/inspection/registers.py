@@ -107,7 +107,7 @@ def _by_slice(build: Build) -> dict[Slice, Register]:
 async def _serving(leader: Leader, deployment: Deployment) -> dict[Slice, Register]:
     """Return the registers that a packet would meet now, whatever later version is on its way.
 
-    A deployment that is starting again is given a moment, so that it never seems to have none.
+    A deployment that is starting again is waited for briefly, so that it never seems to have no registers.
     """
     deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
     while time.monotonic() < deadline_s:
@@ -139,7 +139,7 @@ async def clock_lag_us(leader: Leader, deployment: Deployment, register: Registe
         asked_us = time.monotonic_ns() // 1000
         answer = await leader.fleet.read_page(owner, OwnerQuery(register.id, generation, 0, 1))
         answered_us = time.monotonic_ns() // 1000
-        # The least that the answer proves, which on one machine is none.
+        # The smallest clock offset that fits the answer. On one machine it is 0.
         return min(max(answer.now_us, asked_us), answered_us) - answer.now_us
 
     return await _ask_owner(leader, deployment, register, ask)
@@ -148,7 +148,8 @@ async def clock_lag_us(leader: Leader, deployment: Deployment, register: Registe
 def cells_to_read(state: State, deployment: Deployment, name: str, indexes: range) -> list[SomeCells]:
     """Find the registers that have some of the latest version's cells.
 
-    During a pause they are those that serve. Raises ConflictError if those have no such cells.
+    While the rollout is paused, the serving version's registers are used. Raises ConflictError if they have
+    no such cells.
     """
     build, serving = _latest_build(state, deployment), _serving_in_a_pause(state, deployment)
     declared, found = {build.sharding.slice_of(each.name): each for each in build.registers}, []
@@ -202,7 +203,7 @@ async def _stored_cells(
             return None
         if (
             current is None or register.id not in current.keepers
-        ):  # Else its last writes are yet to be stored.
+        ):  # Otherwise the register's last writes have yet to be stored.
             pages = state.saved_cells.get(register.id, ())
             bank = await leader.blobs.get(build.unused_presets) if build.unused_presets else b"{}"
             return _looking_up(pages, register, presets_in_bank(bank).get(register.name, {}))
@@ -213,7 +214,10 @@ async def _stored_cells(
 def _looking_up(
     pages: Sequence[Page], register: Register, presets: Mapping[int, int]
 ) -> Callable[[int], int]:
-    """Show stored cells as a switch would have them once it took them up. One page is open at a time."""
+    """Return a function that reads stored cells as a switch would see them in this version.
+
+    One page is decompressed at a time.
+    """
     wanted = presets_of(presets)
 
     @lru_cache(maxsize=1)
@@ -249,7 +253,7 @@ async def write_register(
     Raises ConflictError if a version that a pause holds back changes it.
 
     Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
-    the owner passes over the pieces that were just written for an earlier leader, by whichever owner.
+    the owner skips the pieces that were just written for an earlier leader, by whichever owner.
     """
     build, serving = _latest_build(leader.state, deployment), _serving_in_a_pause(leader.state, deployment)
     latest, by_slice = _by_slice(build), _writes_by_slice(build.sharding, name, writes)
@@ -298,14 +302,17 @@ async def _write_slice(
 
 
 def _is_about_to_change(state: State, deployment: Deployment, register: Register) -> bool:
-    """Say whether the latest version has this register, and the one that serves has another form of it."""
+    """Say whether the latest version has this register, and the serving version has it in another form."""
     serving = state.release(state.deployments.get(deployment.id, deployment).serving)
     is_the_latest = register in _by_slice(_latest_build(state, deployment)).values()
     return is_the_latest and serving is not None and register not in serving.build.registers
 
 
 def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill]:
-    """Yield the writes in parts of at most a page, but none that a later one to every cell overwrites."""
+    """Yield the writes in parts of at most a page.
+
+    Writes that a later write to every cell overwrites are skipped.
+    """
     step, first_that_counts = cells_in_a_page(register.width_bits), 0
     for position, write in enumerate(writes):
         if write.cells is None or write.cells == range(register.size):

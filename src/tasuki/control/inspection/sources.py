@@ -19,7 +19,7 @@ _OUR_PREFIX = re.compile(r"^tasuki[._]")
 
 
 async def document_of(leader: Leader, state: State, deployment: Deployment, number: int) -> bytes | None:
-    """Return what was submitted as a version, unless so many have followed that it is no longer kept."""
+    """Return the document that was submitted as a version, or None if it is too old to be kept."""
     version = state.versions.get(version_key(deployment.id, number))
     return await leader.blobs.get(version.document) if version else None
 
@@ -31,7 +31,10 @@ def sessions_left_out(split: Split) -> set[str]:
 
 
 class SourceNames:
-    """Only what the source declares counts as a table. Statements between tables go by their line."""
+    """Maps compiled names to the source's.
+
+    Only tables that the source declares count as tables. Statements between tables are named by their line.
+    """
 
     def __init__(self, program: p4.Program) -> None:
         tables = program.tables()

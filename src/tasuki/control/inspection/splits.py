@@ -72,7 +72,10 @@ async def grown_values(
 
 
 def _grown(name: str, latest: tuple[bytes, Split], body: bytes, blob: bytes) -> tuple[api.GrownValue, ...]:
-    """An edit may add or move cuts, so the widest is compared with the earlier one that is most like it."""
+    """Compare the values on the new version's widest cut with the most similar cut of the old version.
+
+    An edit may add or move cuts, so cuts cannot be matched by position.
+    """
     old, new = (
         SourceNames(_source(name, document, split)).renamed(split)
         for document, split in (latest, (body, decode_split(blob)))
@@ -128,7 +131,10 @@ def _encoded_graph(deployment: Deployment, body: bytes, split: Split) -> bytes:
 
 
 def _graph(deployment: Deployment, body: bytes, split: Split) -> api.Graph:
-    """One edge for each pair of tables between which something flows. Mere ordering would bury those."""
+    """Build the graph, with one edge for each pair of tables between which data flows.
+
+    Edges that only order tables are left out, since they would hide the others.
+    """
     program = _source(deployment.name, body, split)
     found, names = dependency_graph(program, split), SourceNames(program)
     tables = []

@@ -36,14 +36,16 @@ from tasuki.split import Split
 from tasuki.trial import Passes, changed_fields, copies_of
 
 MOST_COPIES = 64
-"""Of one packet, that are searched for one which the program does not drop."""
+"""How many copies of one packet are searched for a copy that the program does not drop."""
 _MOST_ROUNDS = 64
 
 _EntriesOf = Callable[[Release], Awaitable[View]]
 
 
 class PagedCells(dict[int, int]):
-    """A register for the interpreter. It holds what that writes, and opens a page only to `get` a cell.
+    """A register for the interpreter.
+
+    It keeps the interpreter's writes, and decompresses a page only to `get` a cell.
 
     A meter's buckets hold times. They are moved by `lag_us`, from their owner's clock to the trace's.
     """
@@ -78,7 +80,7 @@ class PagedCells(dict[int, int]):
 
 @dataclass(frozen=True, slots=True)
 class Snapshot:
-    """All that decides a packet's way. Without its `document`, only the route can be told."""
+    """Everything that decides a packet's path. Without `document`, only the route can be traced."""
 
     name: str
     version: int
@@ -90,7 +92,7 @@ class Snapshot:
     down: frozenset[str]
     tenant_mtu_bytes: int
     now_us: int = 0
-    """By the clock that this machine's switches use, so that a meter's bucket has refilled as theirs has."""
+    """The time by the clock of this machine's switches, so that a meter's buckets refill as they do there."""
 
     def new_state(self) -> p4.State:
         """Return the registers for one packet to change."""
@@ -162,7 +164,7 @@ def port_of(situation: Situation, deployment: Deployment, number: int) -> Port:
 async def snapshot_of(
     leader: Leader, deployment: Deployment, *, port: int | None = None, entries_of: _EntriesOf | None = None
 ) -> Snapshot:
-    """Take it of the version that serves, and again of the next if that one is gone before it is whole."""
+    """Take a snapshot of the serving version. Retry if another version replaces it meanwhile."""
     while True:
         situation = leader.situation()
         if port is not None:
@@ -196,7 +198,7 @@ async def _take_snapshot(
 async def snapshot_without_registers(
     leader: Leader, situation: Situation, deployment: Deployment, entries_of: _EntriesOf | None = None
 ) -> Snapshot:
-    """It has a copy of all the entries, or else what `entries_of` its release gives."""
+    """Take a snapshot with a copy of all entries, or with the entries that `entries_of` returns."""
 
     async def copy_all(release: Release) -> View:
         return (await leader.entries.read(deployment.name, View.copy, of=release)).found
@@ -219,7 +221,7 @@ async def snapshot_without_registers(
 
 
 def follow(snapshot: Snapshot, port: int, frame: bytes) -> api.Trace:
-    """Trace a packet through the segments, and then through the source. It runs in a solver process."""
+    """Trace a packet through the segments, and then through the source. It runs in a worker."""
     if snapshot.document is None:
         return _Walker(snapshot).route(port, frame)
     request = read_request(snapshot.name, snapshot.document)
@@ -243,7 +245,10 @@ def narrated(
     switches: list[dict[str, str]],
     arrived_with: dict[str, dict[str, int]],
 ) -> api.Trace:
-    """Add the steps of the copy that took this route, and why the first is dropped if that is another."""
+    """Add the steps of the packet's copy that took this route.
+
+    If it is not the first copy, also say why the first was dropped.
+    """
     kept = [each for each in copies if not each[-1].dropped]
     passes = next((each for each in kept if each[-1].port == route.out_port), (kept or copies)[0])
     steps: list[api.TraceStep] = []
@@ -355,7 +360,10 @@ class _Walker:
         return hop.model_copy(update={"segment": index, "carried": carried.hex(), "values": values})
 
     def _handed_on(self, index: int, packet: bytes) -> dict[str, int]:
-        """Values are packed, coded and parked, so the next segment is asked what it makes of them."""
+        """Return the values that a segment carries to the next.
+
+        They are packed and encoded, so the next segment is run to decode them.
+        """
         carried = self._snapshot.split.segments[index].carried
         if not carried:
             return {}

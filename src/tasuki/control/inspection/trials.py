@@ -142,7 +142,7 @@ async def trace_waiting(
 
 
 async def _live(leader: Leader, deployment: Deployment) -> Snapshot | None:
-    """Return None if no version serves."""
+    """Take a snapshot of the serving version, or return None if no version serves."""
     with contextlib.suppress(ConflictError):
         return await snapshot_of(leader, deployment)
     return None

@@ -46,9 +46,15 @@ _ATOMIC = (p4r.WriteRequest.ROLLBACK_ON_ERROR, p4r.WriteRequest.DATAPLANE_ATOMIC
 MOST_CALLS_IN_A_BATCH = 1 << 24
 """Of its one-shot groups, counting each member as often as its weight says."""
 MOST_COUNTER_CELLS = 1 << 18
-"""That one batch sets. An update that a later one overwrites whole does not count."""
+"""The most counter cells that one batch may set.
+
+An update that a later update wholly overwrites does not count.
+"""
 MOST_UNUSED_CELLS = 1 << 16
-"""Of a deployment's counters that no table uses. No switch's room bounds those, and the leader keeps them."""
+"""The most cells in a deployment's counters that no table uses.
+
+The leader keeps such cells, so no switch's memory bounds them.
+"""
 _FEWEST_READ_IN_RUNS = 32
 _RESPONSE_BYTES = 256 << 10
 
@@ -69,7 +75,7 @@ class _Batch:
         self.plans: dict[int, Plan] = {}
         self.is_atomic = is_atomic
         self.awaited_version = 0
-        """The version with its value sets, if a pause holds that back. It is answered once that is live."""
+        """The paused version that has the batch's value sets. The batch is answered once it is live."""
         self._size = size
         self._errors: dict[int, GRPCError] = {}
 
@@ -99,7 +105,10 @@ class _Batch:
         return bool(writes) and (not is_one_cell or any(plan.counter for plan in self.plans.values()))
 
     def progress(self, *, is_done: bool) -> bytes:
-        """Only the first few errors keep their messages, since no answer has those of the others."""
+        """Encode the batch's progress.
+
+        Only the first few errors keep their messages, since a response shows no more.
+        """
         statuses = {position: error.status.value for position, error in self._errors.items()}
         explained = sorted(self._errors)[: calls.MOST_EXPLAINED_ERRORS]
         messages = {position: calls.shortened(self._errors[position].message) for position in explained}
@@ -138,7 +147,8 @@ async def write(switch: Switch, call: Call) -> None:
     batch = _Batch(len(updates), is_atomic=False)
     name, age_s = switch.deployment.name, calls.age_s(call)
     earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
-    if not (earlier and batch.follow(earlier)):  # What is done is done, whoever is the primary by now.
+    # A repeat of a finished batch succeeds, whichever controller is the primary by now.
+    if not (earlier and batch.follow(earlier)):
         switch.require_own(earlier)
         await switch.require_primary(request)
         with switch.controllers.changing():
@@ -194,7 +204,10 @@ async def _write_once(
 async def _write_in_runs(
     switch: Switch, request: p4r.WriteRequest, encoded: Sequence[bytes], how: Write
 ) -> _Batch | None:
-    """Write a long batch without a `Plan` for each update, if all of them are usual rows. Else do nothing."""
+    """Write a long batch without a `Plan` for each update.
+
+    Return None, and do nothing, unless all updates are rows that native code can read.
+    """
     if len(encoded) < _FEWEST_READ_IN_RUNS or request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
         return None
     pipeline = (await switch.config()).pipeline
@@ -230,7 +243,8 @@ async def _carry_out(
     if counters := _counter_writes(batch):
         _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
     counts = await _read_counts(switch, batch)
-    only_clears = not any(any(write.count) for write in counters)  # Else it matters which of them fail.
+    # With non-zero counts, it matters which updates fail.
+    only_clears = not any(any(write.count) for write in counters)
     if (
         counts and only_clears and not await arrays.cells_to_change(counts, counters)
     ):  # as with most new entries
@@ -260,14 +274,17 @@ async def _carry_out(
 
 
 async def _keep_turn(switch: Switch, batch: _Batch, repeatable: Repeatable) -> None:
-    """Have the next leader wait for a batch's repeat, unless the receipt of its entries does that."""
+    """Make the next leader wait for a batch's repeat, unless its entries' receipt already ensures that."""
     entries, deployment = switch.leader.entries, switch.deployment
     if await entries.earlier_answer(deployment.name, repeatable) is None:
         await entries.note_progress(deployment, repeatable, batch.progress(is_done=False), leaves_cells=True)
 
 
 async def _read_counts(switch: Switch, batch: _Batch) -> arrays.Counts | None:
-    """Read the cells that a batch sets. Only if those are new entries' can it do without a silent copy."""
+    """Read the counter cells that a batch sets.
+
+    Wait for silent copies, unless all the cells belong to new entries.
+    """
     counting = [plan for plan in batch.plans.values() if plan.counter]
     counters = _counter_writes(batch)
     if not counters:
@@ -320,7 +337,7 @@ def _match_words(pipeline: Pipeline, message: object) -> int:
 
 
 def _counter_writes(batch: _Batch) -> list[arrays.CounterWrite]:
-    """List a batch's writes to counters in order, but none that a later one to every cell overwrites."""
+    """List a batch's writes to counters in order, except any that a later write to every cell overwrites."""
     writes, overwritten = [], set()
     for plan in reversed(batch.plans.values()):
         if (write := plan.counter) and write.name not in overwritten:
@@ -405,7 +422,10 @@ async def _edit_program(
 
 
 async def _try_out(switch: Switch, batch: _Batch, claim: str) -> None:
-    """End an atomic batch that is bound to fail before it edits the program. Else other writes wait."""
+    """Reject an atomic batch that is bound to fail, before it edits the program.
+
+    If it passes, other writes wait for it.
+    """
     turned_on: set[str] = set()
     for position, plan in list(batch.plans.items()):
         digests = plan.settings.digests if plan.settings else frozenset()
@@ -481,7 +501,8 @@ async def read(switch: Switch, call: Call) -> None:
 
 async def _send_entities(reader: Reader, entities: framing.Parts[p4r.Entity], call: Call) -> None:
     if reader.pipeline.strings:
-        await reader.pick(lambda _: None)  # That fixes the entries, whose strings all have numbers by now.
+        # This pins the entries that the read sees, whose strings all have numbers by now.
+        await reader.pick(lambda _: None)
     translator = reader.switch.translator(reader.pipeline)
     outcomes: list[GRPCError | None] = []
     response, size_bytes = p4r.ReadResponse(), 0

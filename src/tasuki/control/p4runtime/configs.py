@@ -41,7 +41,8 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
     repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request, config)
     name, age_s = switch.deployment.name, calls.age_s(call)
     earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
-    if earlier and earlier.progress == _DONE:  # What is done is done, whoever is the primary by now.
+    # A repeat of a finished request succeeds, whichever controller is the primary by now.
+    if earlier and earlier.progress == _DONE:
         await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
         return
     switch.require_own(earlier)
@@ -69,7 +70,10 @@ async def _set(
     *,
     has_begun: bool,
 ) -> None:
-    """Carry a request out. One that `has_begun` was cut short, and may have taken some of its steps."""
+    """Carry a request out.
+
+    A request that `has_begun` was interrupted, and may have taken some of its steps.
+    """
 
     async def note(progress: bytes) -> None:
         if repeatable:
@@ -175,7 +179,11 @@ def _require_unpaused(switch: Switch, error: type[ConflictError] = ConflictError
 
 
 async def _resume(switch: Switch, repeatable: Repeatable | None) -> None:
-    """It is recorded even if it changes nothing, so that a repeat cannot undo what others have done since."""
+    """Resume a paused rollout.
+
+    The request is recorded even if it changes nothing, so that its repeat cannot undo what others have done
+    since.
+    """
     deployment, author = switch.deployment, switch.context.caller.name
 
     def decide(now: Situation) -> State:

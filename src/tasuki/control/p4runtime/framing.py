@@ -33,7 +33,7 @@ Part = TypeVar("Part", bound=Message)
 
 @dataclass(frozen=True, slots=True)
 class Parts(Generic[Part]):
-    """A batch's updates or entities. Each is parsed as it is come to."""
+    """A batch's updates or entities, each parsed only when it is reached."""
 
     kind: type[Part]
     encoded: Sequence[bytes]

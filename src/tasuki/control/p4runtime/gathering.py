@@ -26,9 +26,9 @@ from tasuki.rollout import version_key
 
 MOST_DIGESTS_PER_S, MOST_LISTS_PER_S = 50_000, 4000
 _DIGESTS_FOR_A_FETCH = 250
-"""What each fetch that finds any is charged besides."""
+"""The fixed cost, in digests, of each fetch that returns any digest."""
 _DIGESTS_FOR_A_SLOW_ONE = 10
-"""What a digest is charged if it is not plain, or if its program translates any type to strings."""
+"""The cost, in plain digests, of a digest that is not plain or whose program translates types to strings."""
 _DIGESTS_IN_A_STEP = 200
 _LOOK_AGAIN_S = 0.1
 
@@ -45,7 +45,10 @@ class Fetched:
 
 @dataclass(slots=True)
 class _Gathering:
-    """One digest's. `places` has the queue and the number of each message that is being gathered."""
+    """The list that is being gathered for one digest.
+
+    `places` has the queue and the number of each message in it.
+    """
 
     digest: Digest
     lists: DigestLists
@@ -74,7 +77,10 @@ class Gatherer:
         self._queues.discard(fetched)
 
     async def take(self, fetched: Fetched, batch: Batch) -> None:
-        """Gather a switch's answer, and return once more may be fetched. If it raises, none was taken."""
+        """Gather a switch's digests, and return once more may be fetched.
+
+        If this raises, no digest was taken.
+        """
         async with self._turn:
             layouts = await self._layouts_of([message for _, message in batch.messages])
             configs = await self._follow_the_program({message.kind for _, message in batch.messages})

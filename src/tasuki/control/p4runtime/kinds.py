@@ -36,10 +36,10 @@ Found = TypeVar("Found")
 class Plan:
     """What one update is to do, in this order.
 
-    `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
-    A `twin` is the same update to a second table, which always has the same rows, and so the same outcome.
-    With `settings`, the program must first be given those, and the whole batch be planned again. Until
-    then its `update` is only tried, and lacks what needs them.
+    `before` and `after` look at the entries on either side of the batch's write, and raise to reject it. A
+    `twin` is the same update to a second table, which always has the same rows, and so the same outcome. With
+    `settings`, the program must first be given the settings, and the whole batch be planned again. Until then
+    its `update` is only tried, and lacks the parts that need the settings.
     """
 
     before: Callable[[View], None] | None = None
@@ -52,7 +52,7 @@ class Plan:
 
 
 class Reader:
-    """What the parts of one Read share. All see the entries as they were when the first looked."""
+    """The state that the parts of one Read share. All parts see the same snapshot of the entries."""
 
     def __init__(self, switch: Switch, version: int, pipeline: Pipeline) -> None:
         self.switch, self.pipeline = switch, pipeline
@@ -84,7 +84,11 @@ class Reader:
         return self._view
 
     async def count(self, counter: str, cell: int) -> tuple[int, int]:
-        """Read a counter's first cell alone, since it may be the only one, and then all the rest at once."""
+        """Read one cell of a counter.
+
+        The first cell is fetched alone, since it may be the only one that is wanted. The second fetches all
+        cells.
+        """
         if (found := self._counts.get(counter)) is None:
             is_first = counter not in self._counters_asked
             self._counters_asked.add(counter)
@@ -185,7 +189,7 @@ async def _read_direct_counters(reader: Reader, wanted: p4r.DirectCounterEntry) 
 async def _rows_with_resources(
     reader: Reader, table: Table, wanted: p4r.TableEntry
 ) -> AsyncIterator[TableEntry]:
-    """Yield the rows whose direct counters or meters are read. A match that finds none is an error."""
+    """Yield the rows whose direct counters or meters are read. A match that finds no row is an error."""
     is_found = False
     async for row in _rows(reader, table, wanted):
         if isinstance(row, TableEntry) and wanted.priority in (0, row.priority):
@@ -413,7 +417,7 @@ async def _read_digests(reader: Reader, wanted: p4r.DigestEntry) -> AsyncIterato
 
 
 def _plan_value_set(pipeline: Pipeline, verb: Verb, message: p4r.ValueSetEntry) -> Plan:
-    """Its members are cases of the parser, so to change them is always to change the program."""
+    """Plan a write to a value set. Its members are cases of the parser, so this always edits the program."""
     if verb is not Verb.MODIFY:
         raise invalid("A value set always exists, and can only be modified.")
     value_set = by_id(pipeline.value_sets, message.value_set_id, "value set")
@@ -485,7 +489,10 @@ class EntityKind(NamedTuple):
 
 
 def _unsupported(things: str) -> EntityKind:
-    """None can be written, so a read finds none. Controllers read them all when they clear a switch."""
+    """Build a kind whose writes are rejected and whose reads are empty.
+
+    Reads must succeed, since controllers read every kind when they clear a switch.
+    """
 
     def plan(_pipeline: Pipeline, _verb: Verb, _message: object) -> Plan:
         raise GRPCError(Status.UNIMPLEMENTED, f"{things} are not supported.")

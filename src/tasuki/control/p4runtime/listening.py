@@ -19,7 +19,10 @@ from tasuki.errors import NotFoundError
 from tasuki.wire.p4runtime import calls
 
 _HAND_OVER_WITHIN_S = 1.0
-"""For each step of ending a reader, since the role's next primary waits. What it cuts short is counted."""
+"""The time limit for each step of ending a reader, since the role's next primary waits.
+
+Messages that the limit cuts off are counted.
+"""
 _POLL_S = 0.01
 _EXPIRE_EVERY_S = 0.25
 
@@ -101,7 +104,8 @@ def set_listener(switch: Switch, role: str, *, listens: bool) -> None:
 async def expire_unheard_packet_ins(leader: Leader) -> None:
     """Tell each endpoint at which packet-ins wait if no role listens to them. Run until cancelled.
 
-    An endpoint gives none up by itself, since it cannot tell that from a leader or a controller that is away.
+    An endpoint never expires packet-ins by itself: it cannot tell a missing listener from an absent leader or
+    controller.
     """
 
     async def tell(endpoint: str, deployment: str) -> None:

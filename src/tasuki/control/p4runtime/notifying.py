@@ -27,7 +27,7 @@ MOST_ROWS_READ_PER_S = 20_000
 _ROWS_IN_A_READ = 1000
 _BYTES_IN_A_NOTIFICATION, _NOTIFIED_BYTES_PER_S = 256 << 10, 8 << 20
 _KEYS_OF_A_USUAL_ROW = 4
-"""A row with more counts as so many rows."""
+"""A row with more keys than this is charged as several rows."""
 _LOOK_AGAIN_S = 0.1
 
 Found = TypeVar("Found")
@@ -108,7 +108,7 @@ async def _count_hits(switch: Switch, table: Table, cells: tuple[int, ...]) -> C
 
 
 def _notification(table: Table, idle: Sequence[WatchedRow], view: View) -> p4r.StreamMessageResponse:
-    """Name those of some idle rows that have not been written or deleted while their counts were read."""
+    """Build a notification of the idle rows that were not written or deleted while their counts were read."""
     notification = p4r.IdleTimeoutNotification(timestamp=time.time_ns())
     for watched in idle:
         if view.timed_row(table.name, watched.key) == watched.written:

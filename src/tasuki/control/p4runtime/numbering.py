@@ -28,9 +28,9 @@ _Entries = tuple[Schema, Iterable[Entity]]
 
 @contextlib.asynccontextmanager
 async def numbered(switch: Switch, updates: Iterable[p4r.Update]) -> AsyncIterator[None]:
-    """The batch must be written inside. No other frees its numbers meanwhile, although no entry has them yet.
+    """Give a batch's strings their numbers, and reserve the numbers while the context writes the batch.
 
-    Once a type's numbers run out, those that no entry has any more are freed.
+    Once a type's numbers run out, the numbers that no entry has any more are freed.
     """
     pipeline = (await switch.config()).pipeline
     if not pipeline.strings:
@@ -61,7 +61,8 @@ async def _numbers_in_use(switch: Switch) -> dict[str, set[int]]:
         kept = list(switch.leader.state.versions.of(deployment.id).values())
         found = await switch.leader.entries.read_each(deployment, _present_entries)
         for version in kept:
-            with contextlib.suppress(NotFoundError):  # What is damaged in the store cannot come back.
+            # A version that is damaged in the store cannot be brought back by an undo.
+            with contextlib.suppress(NotFoundError):
                 if version.set_aside:
                     found.append(_discarded_entries(await switch.leader.blobs.get(version.set_aside)))
             with contextlib.suppress(NotFoundError, KeyError):
@@ -92,7 +93,7 @@ def _discarded_entries(blob: bytes) -> _Entries:
 
 
 class _StringTypes:
-    """The string types that any of some versions gives to keys and parameters. Rows follow those by name."""
+    """The string types that some versions give to keys and parameters, which are matched by name."""
 
     def __init__(self) -> None:
         self._of_keys = defaultdict[tuple[str, str], set[str]](set)

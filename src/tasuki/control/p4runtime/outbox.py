@@ -27,10 +27,10 @@ class _Entry(NamedTuple):
 
 
 class Outbox:
-    """`wake` is called when there is something to send.
+    """The queue of messages for one stream. `wake` is called when there is something to send.
 
-    A relay acknowledges what it has passed on. P4Runtime has no word for that, so any other controller is
-    taken to have all that was written to its stream.
+    A relay acknowledges what it has passed on. P4Runtime has no such acknowledgement, so any other controller
+    is assumed to have received all that was written to its stream.
     """
 
     def __init__(self, wake: Callable[[], None]) -> None:
@@ -39,7 +39,8 @@ class Outbox:
         self._offered = self._offered_bytes = 0
         self._is_relayed = self._is_closed = False
         self._confirmed = parcels.new_positions()
-        self._begun = parcels.new_positions()  # Those of all messages that are written, or being written.
+        # The positions of all messages that are written, or being written.
+        self._begun = parcels.new_positions()
 
     def __bool__(self) -> bool:
         return bool(self._entries)
@@ -67,7 +68,7 @@ class Outbox:
         parcels.advance(self._confirmed, reached)
 
     def offer(self, responses: Iterable[Response]) -> None:
-        """Queue errors or idle time-outs, unless too many of those wait already."""
+        """Queue errors or idle time-outs, unless too many are already queued."""
         if self._offered < MOST_OFFERED and self._offered_bytes < MOST_OFFERED_BYTES:
             for response in responses:
                 self._entries.append(_Entry(response, {}))
@@ -75,7 +76,7 @@ class Outbox:
             self._wake()
 
     async def deliver(self, parts: Sequence[Part]) -> None:
-        """Return once these are written. If it is cancelled, those that are not yet begun stay unsent."""
+        """Return once the parts are written. On cancellation, parts that have not begun stay unsent."""
         if self._is_relayed:
             reached = {key: number for _, positions in parts for key, number in positions.items()}
             parts = [([parcels.parcel([each for some, _ in parts for each in some], reached)], reached)]

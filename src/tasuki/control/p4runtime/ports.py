@@ -27,7 +27,7 @@ async def get(switch: Switch, call: Call) -> None:
     selections = interfaces.select(request.prefix, request.path or [gnmi.Path()], request.encoding)
     if request.type == gnmi.GetRequest.CONFIG:
         raise GRPCError(Status.NOT_FOUND, "Ports have only state. They are configured in the deployment.")
-    del request  # Its caller may be slow to take the answer.
+    del request  # Free the request now, since the caller may be slow to take the answer.
     ports = _ports(switch)
     found = [(selection, selection.among(ports)) for selection in selections]
     if not all(selected for _, selected in found):

@@ -23,11 +23,14 @@ from tasuki.rollout import Generation
 _LONGEST_WAIT_S = 0.5
 _AGAIN_AFTER_S = 0.05
 _WAIT_FOR_FORMER_NODES_S = 10.0
-"""This bounds a wait that keeps messages in order. It never costs one."""
+"""Limits a wait that keeps messages in order. Reaching the limit loses no message."""
 
 
 class Reader:
-    """`stream` is a relay's name for its session, which outlasts leaders, or else a name of its own."""
+    """Reads the nodes' queues for one stream.
+
+    `stream` is a relay's name for its session, which outlasts leaders, or else a name made for this reader.
+    """
 
     def __init__(self, switch: Switch, role: str, stream: str, outbox: Outbox) -> None:
         self._switch, self._role, self._stream, self._outbox = switch, role, stream, outbox
@@ -98,7 +101,7 @@ class Reader:
             wait_s = _AGAIN_AFTER_S if is_owed_news else _LONGEST_WAIT_S
 
     async def _wait_for(self, former: Collection[str]) -> None:
-        """What waits on nodes that have left the routes is older, and so is sent first."""
+        """Wait for the queues of nodes that have left the routes, whose messages are older and go first."""
         deadline_s = time.monotonic() + _WAIT_FOR_FORMER_NODES_S
         while (
             behind := self._wanted.intersection(former) - self._caught_up
@@ -147,7 +150,7 @@ class Reader:
     def _give_up_on(self, overrun: Collection[str]) -> None:
         """Forget the roles that a queue has no more room for, once their primaries are no longer awaited.
 
-        Otherwise one that never returns would have every later message counted as lost.
+        Otherwise a primary that never returns would have every later message counted as lost.
         """
         controllers, entries = self._switch.controllers, self._switch.leader.entries
         if overrun and time.monotonic() > max(controllers.inherited_until_s, controllers.awaited_until_s):

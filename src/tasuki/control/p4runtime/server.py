@@ -30,7 +30,10 @@ from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
 from tasuki.wire.security import client_context
 
 MOST_OPEN_CALLS = 256
-"""Of one tenant, streams included. The others take their turns with its requests over HTTP."""
+"""The most open calls of one tenant, streams included.
+
+Calls other than streams share the tenant's queue with its HTTP requests.
+"""
 
 _PASSED_ON = (AUTHORIZATION, calls.DEPLOYMENT, calls.DEVICE_ID)
 _MOST_REASONS = 5
@@ -63,13 +66,13 @@ _HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
     calls.GET_PORTS: ports.get,
     calls.WATCH_PORTS: ports.subscribe,
 }
-# These take no turn: they last, or they tell a relay that the leader is alive.
+# These calls bypass the tenant's queue: they are long-lived, or they tell a relay that the leader is alive.
 _NEVER_QUEUED = (service.STREAM, calls.WATCH_PORTS, service.CAPABILITIES)
 _CHANGES = (service.WRITE, service.SET_PIPELINE)
 
 
 class P4RuntimeServer:
-    """One orchestrator's. Of what it remembers, only the highest election ids are stored."""
+    """One orchestrator's P4Runtime server. Of its state, only the highest election ids are stored."""
 
     def __init__(self, server: ServerContext) -> None:
         self._server = server
@@ -81,7 +84,7 @@ class P4RuntimeServer:
         self._awaited_until_s: TTLCache[tuple[int, str], float] = TTLCache(math.inf, RETURN_WITHIN_S)
 
     def new_connection(self, on_admitted: Callable[[], None], on_end: Callable[[], None]) -> GrpcConnection:
-        """`on_admitted` is called whenever one of its calls has shown a good token."""
+        """Set up a connection. `on_admitted` is called whenever one of its calls shows a valid token."""
         directory = self._server.settings.directory
         relay = Relay(list(directory.orchestrators.values()), client_context(directory.tls))
 
@@ -141,7 +144,10 @@ class P4RuntimeServer:
 
     @contextlib.contextmanager
     def _probed(self, leader: Leader, call: Call, token: str) -> Iterator[None]:
-        """A relay whose probe the store holds up, or fails, ends its streams. Its controller has not left."""
+        """Handle a relay's probe, and note a stall if the store delays or fails it.
+
+        The relay then ends its streams, although its controller has not left.
+        """
 
         def note_stall() -> None:
             if (caller := access.caller_with(self._server, leader.state, token)) is None:
@@ -159,7 +165,8 @@ class P4RuntimeServer:
             note_stall()
             raise
         except asyncio.CancelledError:
-            if time.monotonic() > began_s + STALL_S / 2:  # It may have spent the rest of its time on the way.
+            # The probe may have spent the other half of `STALL_S` in transit.
+            if time.monotonic() > began_s + STALL_S / 2:
                 note_stall()
             raise
         finally:
@@ -173,7 +180,7 @@ class P4RuntimeServer:
         if self._server.settings.directory.keyring.is_operators(token):
             await relay.forward(method, call, metadata)
             return
-        holder = digest(token.encode())  # Only the leader knows whose it is.
+        holder = digest(token.encode())  # Only the leader knows which tenant has the token.
         with self._counted_for(holder):
             async with self._turn(holder, method):
                 await relay.forward(method, call, metadata)
@@ -217,7 +224,7 @@ class P4RuntimeServer:
         return Controllers(Arbiter(inherited), inherited_until_s=until_s)
 
     def _forget(self, leader: Leader, deployment: str, controllers: Controllers) -> None:
-        """Forget the ids of the controllers that have left, but not of those that may be coming back."""
+        """Forget the election ids of controllers that have left, unless they may be coming back."""
         now_s, switch = time.monotonic(), (leader.term.epoch, deployment)
         if controllers.were_cut_off(now_s):
             self._awaited_until_s[switch] = now_s + RETURN_WITHIN_S

@@ -34,7 +34,7 @@ from tasuki.wire.p4runtime import calls, parcels
 from tasuki.wire.p4runtime.calls import Call
 
 _MOST_PACKETS_OUT = 256
-"""Of those that wait to enter."""
+"""The most packet-outs that may be queued for one stream."""
 _RETRY_AFTER_S = 0.05
 _SEND_WITHIN_S = 2.0
 _TIME_TO_LEAVE_S = 2.0
@@ -53,7 +53,7 @@ class Controller:
         self.sender, self.next_packet, self.wants_confirmations = secrets.token_hex(16), 0, False
         """The name under which its packet-outs are numbered, the next number, and whether it is a relay."""
         self.packets_out: asyncio.Queue[tuple[int, p4r.PacketOut | None]] = asyncio.Queue(_MOST_PACKETS_OUT)
-        """Each with its number. One that was rejected is None."""
+        """The queued packet-outs with their numbers. A rejected packet is None."""
         self.entrance = Origin()
         """The routes that its packet-outs last entered."""
         self._confirmation: p4r.StreamMessageResponse | None = None
@@ -61,7 +61,7 @@ class Controller:
         self.outbox = Outbox(self._wake)
         self.listening: Listening | None = None
         self.failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
-        """What has gone wrong in reading for it, which ends its stream."""
+        """An error in reading the nodes' queues for this controller. It ends the stream."""
         self._has_news = asyncio.Event()
         self._is_idle = asyncio.Event()
         self._is_idle.set()
@@ -85,7 +85,7 @@ class Controller:
             self.failure.set_result(error)
 
     def tell_standing(self) -> None:
-        """It is sent ahead of all that waits, and as it is by then."""
+        """Send the controller its arbitration status, as of the time of sending, ahead of all else."""
         self._is_owed_standing = True
         self._wake()
 
@@ -133,7 +133,7 @@ async def serve(switch: Switch, call: Call) -> None:
     if first.isdecimal() and len(first) < 19 and len(sender) < 64:
         controller.sender, controller.next_packet, controller.wants_confirmations = sender, int(first), True
     key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
-    if isinstance(earlier := streams.get(key), Controller):  # Its relay has given that connection up.
+    if isinstance(earlier := streams.get(key), Controller):  # The relay has given up the earlier connection.
         earlier.is_replaced.set()
         _leave(earlier, may_return=True, keeps_listening=True)
     streams[key], is_interrupted = controller, False
@@ -220,7 +220,7 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
 
 
 async def _give_up_on_earlier_primaries(controller: Controller) -> None:
-    """Let the highest bidder be the primary, once the one that the last leader had can no longer return."""
+    """Let the highest bidder be the primary, once the last leader's primary can no longer return."""
     switch, arbiter = controller.switch, controller.switch.controllers.arbiter
     await asyncio.sleep(switch.controllers.inherited_until_s - time.monotonic())
     if told := arbiter.give_up_inherited():
@@ -264,7 +264,7 @@ def _cpu_port_of(switch: Switch) -> tuple[Release, str] | None:
 
 
 async def _take_packet_out(controller: Controller, request: p4r.StreamMessageRequest) -> None:
-    """It waits while the queue is full, and so HTTP/2 slows the controller down."""
+    """Queue a packet-out. This waits while the queue is full, so HTTP/2 slows the controller down."""
     number, controller.next_packet = controller.next_packet, controller.next_packet + 1
     try:
         packet = await _checked(controller, request.packet)
@@ -322,7 +322,7 @@ async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketO
             await pace.step()
             try:
                 frames[number] = header.to_frame(packet)
-            except GRPCError as error:  # It was made for another version.
+            except GRPCError as error:  # The packet was made for another version.
                 misfits.append(_stream_error(p4r.StreamMessageRequest(packet=packet), error))
         try:
             present = await switch.leader.fleet.send_numbered_packets(
@@ -343,7 +343,7 @@ async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketO
 
 
 async def _notify_of_idle_rows(controller: Controller) -> None:
-    """One sweep serves every role's primary."""
+    """Send idle time-outs. One sweep of the tables serves the primaries of all roles."""
     switch = controller.switch
 
     def offer(responses: Sequence[p4r.StreamMessageResponse]) -> None:
@@ -374,4 +374,4 @@ _FEEDS = (
     _send_packets_out,
     _notify_of_idle_rows,
 )
-"""These run for as long as a stream does."""
+"""The tasks that run for as long as a stream is open."""

@@ -39,7 +39,7 @@ RETURN_WITHIN_S = 35.0
 PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
 _POLL_S = 0.01
 STALL_S = 2.0
-"""A leader that has stood still for so long, or kept a probe waiting, may have been given up by a relay."""
+"""A relay may give up on a leader that has stalled, or kept a probe waiting, for this long."""
 
 
 Found = TypeVar("Found")
@@ -74,7 +74,7 @@ class Controllers:
     """What all the calls to one deployment share. `streams` are by their idempotency keys.
 
     `idle_watches` are by the table's name. The primaries that the arbiter has inherited are waited for until
-    `inherited_until_s`, and those that have been cut off since until `awaited_until_s`.
+    `inherited_until_s`, and the primaries that have been cut off since until `awaited_until_s`.
     """
 
     arbiter: Arbiter = field(default_factory=Arbiter)
@@ -140,7 +140,7 @@ class Controllers:
             has_ended.set()
 
     async def finish_changes(self) -> None:
-        """Wait for those that are under way now, so that a new primary reads all that the old one wrote."""
+        """Wait for the changes under way, so that a new primary reads all that the old primary wrote."""
         for has_ended in list(self._changes):
             await has_ended.wait()
 
@@ -161,7 +161,7 @@ class Switch:
 
     @property
     def deployment(self) -> Deployment:
-        """The deployment now. A later one of the same name is another switch."""
+        """The deployment's present record. Raises if it was deleted, even if its name was reused."""
         deployment = self.leader.state.deployments.get(self.found.id)
         if deployment is None or deployment.target is None:
             raise NotFoundError(f"{self.found.name} is deleted.")
@@ -185,11 +185,11 @@ class Switch:
         return await self.pipelines.of(self.found.name, document, self.leader, self.context.tenant, left_out)
 
     async def serving_pipeline(self) -> Pipeline:
-        """A later version than the one that serves makes no digests, and ages no rows."""
+        """Return the serving version's pipeline. Later versions make no digests, and age no rows."""
         return (await self.config(self.serving.version if self.serving else None)).pipeline
 
     async def pipeline_of(self, origin: Origin) -> Pipeline:
-        """Return that of some routes, which an edit may have made newer or older than the one that serves."""
+        """Return the pipeline of a generation, which may be newer or older than the serving version's."""
         state = self.leader.state
         generations = state.generations.by_deployment.get(self.found.id, ())
         release = next(
@@ -254,7 +254,10 @@ class Switch:
     async def require_primary(
         self, request: p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
     ) -> None:
-        """A primary's call may come back ahead of its stream, by another connection, and waits for that."""
+        """Raise unless the caller is the primary.
+
+        A primary's call may return ahead of its stream, on another connection, so the stream is waited for.
+        """
         arbiter, deadline_s = self.controllers.arbiter, time.monotonic() + RETURN_WITHIN_S
         while arbiter.awaits_sender(request) and time.monotonic() < deadline_s:
             await asyncio.sleep(_POLL_S)
@@ -264,7 +267,11 @@ class Switch:
     async def require_primary_now(
         self, request: p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
     ) -> None:
-        """A term's end takes its primaries' streams with it, so only a term that goes on may deny one."""
+        """Raise unless the caller is the primary now.
+
+        The end of a term also ends its primaries' streams, so the term is confirmed before a caller is
+        denied.
+        """
         try:
             self.controllers.arbiter.require_primary(request)
         except GRPCError:

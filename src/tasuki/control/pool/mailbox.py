@@ -13,7 +13,7 @@ _KEPT_BYTES = 2 << 20
 
 
 class Mailbox:
-    """One process's end."""
+    """One process's end of the shared memory."""
 
     def __init__(self, descriptor: int) -> None:
         self._descriptor, self._position = descriptor, 0

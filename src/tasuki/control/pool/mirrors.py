@@ -47,7 +47,7 @@ _encode = msgspec.msgpack.Encoder(enc_hook=lambda mapping: dict(mapping.items())
 
 
 def encoding_of(record: object) -> bytes:
-    """Return a large record in MessagePack. It must never change."""
+    """Return a large record in MessagePack. The record must be immutable."""
     if id(record) not in _encodings:
         _remember(record, _encode(record))
     return _encodings[id(record)]
@@ -71,7 +71,7 @@ def _pickle_encoded(record: object) -> tuple[Any, ...]:
 
 
 def _pickle_fields(release: Release) -> tuple[Any, ...]:
-    """Leave out what it caches, which another thread may be adding to."""
+    """Pickle a release without its cached properties, which another thread may be adding to."""
     return Release, tuple(getattr(release, each.name) for each in fields(Release))
 
 
@@ -84,7 +84,7 @@ ForkingPickler.register(Release, _pickle_fields)
 
 
 class _Fields(dict[str, object]):
-    """Those of a record that have changed. So a generation's routes are not sent again with each stage."""
+    """The changed fields of a record, so that a generation's routes are not resent with each stage."""
 
 
 def _briefly(old: object, new: object) -> object:
@@ -95,7 +95,7 @@ def _briefly(old: object, new: object) -> object:
 
 
 class Changes(NamedTuple):
-    """What turns one table into the next. `records` has None for one that is gone."""
+    """The difference between two versions of a table. `records` has None for a deleted record."""
 
     is_from_scratch: bool
     records: Mapping[Any, object]
@@ -115,7 +115,7 @@ class Changes(NamedTuple):
 
 
 class Update(NamedTuple):
-    """What turns one situation into the next. Tables and a policy that are as before are left out."""
+    """The difference between two situations. Unchanged tables and an unchanged policy are left out."""
 
     changes: Mapping[str, Changes]
     down: Mapping[str, float]
@@ -143,7 +143,7 @@ class Sent:
         return Update(changes, outline.observed.down, self.serial, outline.now_s, policy)
 
     def update_charges_to(self, charges: Mapping[str, Occupancy]) -> Changes:
-        """The same for a router, which needs only these."""
+        """Return the update for a router, which needs only the charges."""
         return self._changes_to(_CHARGES, charges)
 
     def _changes_to(self, name: str, table: Mapping[Any, object]) -> Changes:
@@ -155,7 +155,7 @@ class Sent:
         return Changes(is_from_scratch=False, records=records)
 
     def forget(self) -> None:
-        """After a job has failed, nobody knows how far its update came."""
+        """Forget what the worker was sent. After a failed job, it may have only part of the update."""
         self._tables, self.serial, self._policy = {}, None, None
 
 
@@ -183,7 +183,8 @@ class Mirror:
         reports, self._policy = tables.pop(_REPORTS), update.policy or self._policy
         state = State(update.serial, **tables)
         if list(state.generations) != sorted(state.generations):
-            # One can return, if the last situation was a trial. They must be in the order of their age.
+            # A removed generation can reappear, if the last situation was a trial. Generations must be in
+            # order of age.
             state.generations = type(state.generations)(sorted(state.generations.items()))
         self._state, self._reports = state, reports
         self._memory.faults.clear()

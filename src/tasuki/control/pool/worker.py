@@ -30,7 +30,7 @@ LONGEST_JOB_S = 60
 MOST_MEMORY_BYTES = 8 << 30
 
 HUNG_AFTER_LOOKS = 10
-"""A worker is looked at every second. A job waits for nothing, so one that stands still this long is hung."""
+"""A worker is checked every second. Jobs never block, so a job that is idle for this long is hung."""
 
 _LOOK_EVERY_S = 1.0
 _LENGTH_BYTES = 8
@@ -105,7 +105,7 @@ class Worker:
     async def _kill_if_hung(self) -> None:
         """Kill the process if it stands still, or runs on in native code that its own limit cannot stop.
 
-        One that only waits for a core is not hung, however long it takes.
+        A process that only waits for a core is not hung, however long it takes.
         """
         first_s, last_s, idle_looks = None, None, 0
         while self._process:
@@ -116,7 +116,7 @@ class Worker:
             last_s = used_s
             if idle_looks >= HUNG_AFTER_LOOKS or used_s - first_s > 2 * LONGEST_JOB_S:
                 self._process.kill()
-                self.close()  # One that is stuck in the kernel does not even die.
+                self.close()  # A process that is stuck in the kernel survives the kill.
                 return
 
     async def _start(self) -> _Streams:
@@ -127,11 +127,12 @@ class Worker:
             self._process.start()
 
         def start() -> None:
-            """It outlasts a caller that is cancelled, or the fork server would die of half a request."""
+            """Runs to its end even if the caller is cancelled: half a request kills the fork server."""
             with theirs:
                 try:
                     start_by(self._context)
-                except OSError:  # The fork server needs a temporary folder. This is slower, and needs none.
+                # The fork server needs a temporary folder. Spawning is slower, and needs no folder.
+                except OSError:
                     start_by(get_context("spawn"))
 
         try:
@@ -203,7 +204,7 @@ def _confine() -> None:
     gc.set_threshold(_OBJECTS_TO_COLLECT_IN_A_JOB, 1, 1)
     resource.setrlimit(resource.RLIMIT_DATA, (MOST_MEMORY_BYTES, resource.getrlimit(resource.RLIMIT_DATA)[1]))
     signal.signal(signal.SIGPROF, _give_up)
-    # It leaves Ctrl-C to the orchestrator, and ends when that does, however that ends.
+    # A worker leaves Ctrl-C to the orchestrator, and exits whenever the orchestrator does.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=_die_with_parent, daemon=True).start()
 

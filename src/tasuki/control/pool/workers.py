@@ -40,10 +40,10 @@ SWITCHES_FOR_A_ROUTER = 20
 """On a very small fabric routes are found sooner than they could be sent."""
 _CORES_FOR_A_PROMPT_SPLITTER = 8
 _CORES_KEPT_FROM_PLACERS = 2
-"""One for the rest of the control plane, and one for the nodes."""
+"""One core for the rest of the control plane, and one for the nodes."""
 _FEWEST_READY = 4
 _REHEARSERS = 4
-"""So many rehearsals can be under way, and leave a worker for each placement."""
+"""This many rehearsals can be under way and still leave a worker for each placement."""
 _MEMO_BYTES = {"prompt split": 512 << 20, "split": 256 << 20}
 """What a splitter's memos may take. A program of 400 tables with its rows takes about 20 MB."""
 _MOST_OWNERS_NOTED = 1024
@@ -81,7 +81,8 @@ class Workers:
         spare_cores = max(1, cores - _CORES_KEPT_FROM_PLACERS)
         self.placers = min(DEFAULT_POLICY.placers + _REHEARSERS, self.splitters, spare_cores)
         self._is_large = len(fabric.switches) >= _LARGE_FABRIC_SWITCHES
-        self._fabric = pickle.dumps(replace(fabric))  # A copy, which has none of its indexes.
+        # `replace` makes a copy without the fabric's cached indexes.
+        self._fabric = pickle.dumps(replace(fabric))
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload([__name__, *preload])
         self._members: set[_Member] = set()
@@ -103,13 +104,13 @@ class Workers:
         self._start_up_to("place", min(_FEWEST_READY, self.placers))
 
     def prepare_to_lead(self) -> None:
-        """Start the routers. On a large fabric start all the others too, for bursts."""
+        """Start the routers. On a large fabric start all other workers too, for bursts."""
         self.start_routers()
         if self._is_large:
             self._background(self._start_all_later())
 
     def start_routers(self) -> None:
-        """Start those that are missing. Only a leader needs any."""
+        """Start the missing routers. Only a leader needs routers."""
         self._start_up_to("route", self._routers)
 
     @property
@@ -130,7 +131,10 @@ class Workers:
         return not self._has_failed_to_start
 
     def close(self) -> None:
-        """End every job, and each later one. Their callers may be requests, which outlive the workers."""
+        """End every job, and fail all later jobs.
+
+        Their callers may be requests, which outlive the workers.
+        """
         self._is_closed = True
         for task in self._tasks:
             task.cancel()
@@ -151,9 +155,9 @@ class Workers:
     ) -> Result:
         """Run a picklable job in a splitter. A tenant gets a quarter at most; None is the operator.
 
-        It gets one that does not yield to packets if there is one idle, unless the job `is_long`, or the
-        tenant has such a one already. Jobs that packets wait for are urgent, and have turns of their own.
-        A job that names a `deployment` has the tenant's memo of it, and prefers a splitter that holds one.
+        The job gets a splitter of normal priority if one is idle, unless the job `is_long` or the tenant
+        already uses such a splitter. Jobs that packets wait for are urgent, and have turns of their own. A
+        job that names a `deployment` has the tenant's memo of it, and prefers a splitter that holds the memo.
         """
         owner = None if deployment is None or is_long else (tenant, deployment)
         if owner:
@@ -183,20 +187,23 @@ class Workers:
         return await (place() if job.is_the_planners else self._in_turn("place", [self._placing], place))
 
     def refresh_a_mirror(self, situation: Situation) -> None:
-        """Bring the longest idle placer up to date, so that a burst finds none of them far behind."""
+        """Update the mirror of the longest idle placer, so that a burst finds no placer far behind."""
         placers = self._idle["place"]
         if len(placers) > 1 and placers[0].sent.serial != situation.state.serial:
             job = SituationJob(situation.outline(), _do_nothing)
             self._background(self._run_on_mirror(placers.pop(0), job))
 
     async def make_room(self, job: RoomJob, tenant: str | None) -> RoomMade | NoRoom:
-        """This may take seconds, so it runs in a splitter, where no edit's placement waits for it."""
+        """Search for moves that make room.
+
+        The search may take seconds, so it runs in a splitter, where no edit's placement waits for it.
+        """
         return await self.run(partial(_make_room, job), tenant, is_long=True)
 
     async def route(self, batch: RouteBatch) -> dict[str, Routing] | None:
-        """Share a batch out among the routers, or give None if none is idle or soon will be.
+        """Divide a batch among the routers. Return None if no router is idle or soon will be.
 
-        What they do not answer in time is left out.
+        Jobs that the routers do not finish in time are left out of the result.
         """
         self.start_routers()
         count = min(self.idle_routers + self._ordered_routes, self._routers, len(batch.jobs))
@@ -280,7 +287,7 @@ class Workers:
     # Members
 
     def _take(self, kind: Kind) -> _Member:
-        """Take the one that became idle last, whose caches are the warmest, or else make one."""
+        """Take the worker that became idle last, whose caches are the warmest, or else start a new one."""
         return self._idle[kind].pop() if self._idle[kind] else self._new_member(kind)
 
     def _take_for(self, owner: _Owner | None, kind: Kind) -> _Member:
@@ -320,14 +327,15 @@ class Workers:
 
     async def _start_all_later(self) -> None:
         await asyncio.sleep(_TAKING_OVER_S)
-        self._start_up_to("place", self.placers + 1)  # One is for the planner.
+        self._start_up_to("place", self.placers + 1)  # The extra worker is for the planner.
         self._start_up_to("split", self.splitters - self._prompt_splitters)
 
     def _background(self, work: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-        task.add_done_callback(lambda done: done.cancelled() or done.exception())  # Its caller may be gone.
+        # Retrieve the exception, since the task's caller may be gone.
+        task.add_done_callback(lambda done: done.cancelled() or done.exception())
         return task
 
 

@@ -55,7 +55,7 @@ LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
 _POLL_S = 0.005
 _OWED_IN_PASSING_S = 1.0
-"""A write that finds more owed for those just before it waits again."""
+"""A write waits again if the writes just ahead of it have left a longer rate-limit delay than this."""
 
 Found = TypeVar("Found")
 
@@ -70,7 +70,10 @@ class Reading(Generic[Found]):
 
 
 class Entries:
-    """One leader's term. Deployments go by their full names, and whoever calls has checked the caller."""
+    """Access to entries during one leader's term.
+
+    Deployments go by their full names, and callers must have checked the client's rights.
+    """
 
     def __init__(
         self,
@@ -102,7 +105,10 @@ class Entries:
     async def write(
         self, name: str, updates: Sequence[Update], how: Write, *, tenant: str | None = None
     ) -> Written:
-        """Return once the updates that were not rejected are durable and live. `how` has none of its own."""
+        """Return once the updates that were not rejected are durable and live.
+
+        `how` carries the write's options, and no updates.
+        """
         if len(updates) > MOST_UPDATES:
             raise InputError(f"A write may have {MOST_UPDATES} updates.")
 
@@ -190,11 +196,11 @@ class Entries:
         return bool(self._writer.deployment(deployment.id).cut_short)
 
     def give_up_cut_short(self, deployment: Deployment) -> None:
-        """Have no later leader wait for those requests either."""
+        """Tell later leaders not to wait for the repeats of interrupted requests."""
         self._writer.deployment(deployment.id).give_up_cut_short()
 
     def require_unused(self, deployment: Deployment, repeatable: Repeatable) -> None:
-        """Raise if a request's key is another's."""
+        """Raise if a request's idempotency key was already used for a different request."""
         self._writer.deployment(deployment.id).require_unused(repeatable)
 
     def election_ids(self, deployment: str) -> dict[str, int]:
@@ -202,7 +208,7 @@ class Entries:
         return {role: int(each) for role, each in self._writer.deployment(deployment).election_ids.items()}
 
     def note_election_ids(self, deployment: str, highest: Mapping[str, int]) -> None:
-        """They are stored soon, and by the time that `save` returns."""
+        """Record the highest election ids. They are stored soon, at the latest when `save` returns."""
         if highest != self.election_ids(deployment):
             written = {role: str(each) for role, each in highest.items()}
             self._writer.deployment(deployment).note_election_ids(written)
@@ -212,7 +218,7 @@ class Entries:
         return self._writer.deployment(deployment).listeners
 
     def note_listeners(self, deployment: str, roles: frozenset[str]) -> None:
-        """They are stored soon, and by the time that `save` returns."""
+        """Record which roles listen. They are stored soon, at the latest when `save` returns."""
         if roles != self.listeners(deployment):
             self._writer.deployment(deployment).note_listeners(roles)
             self._writing.wake()
@@ -267,7 +273,7 @@ class Entries:
         raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
 
     async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
-        """Wait until a tenant's rate allows it to have read so many entries."""
+        """Wait until a tenant's rate allows it to have read `count` entries."""
         reader = deployment.tenant or deployment.id
         await asyncio.sleep(self._read_rates.wait_s(reader, count, time.monotonic()))
 
@@ -315,7 +321,8 @@ class Entries:
     ) -> frozenset[str]:
         """Name the tables of sessions that the coming version needs by now.
 
-        If it may do without those that a build has `left_out`, that stays so: no first session is written.
+        If the version may do without the clones that a build has `left_out`, that is kept true: writing a
+        first session is refused.
         """
         async with self._opened(deployment) as writes:
             now, coming = ({space.name for space in each.session_spaces} for each in (writes.schema, schema))
@@ -349,7 +356,7 @@ class Entries:
             self._writer.deployment(deployment.id).end_admission()
 
     async def hold_writes(self, deployment: Deployment) -> None:
-        """Have writes wait until `release_writes`. Return once none is being decided."""
+        """Block writes until `release_writes`. Return once no write is being decided."""
         self._holds.add(deployment.id)
         async with self._turn(deployment):
             pass
@@ -370,11 +377,13 @@ class Entries:
 
     async def meter_rates(self, deployment: Deployment) -> Mapping[str, Mapping[bytes, bytes]]:
         """Return the present rates of its direct meters' rows, which say where their buckets are."""
-        latest = self._state.deployments.get(deployment.id)  # It may have moved or gone since the edit began.
+        # The deployment may have moved or gone since the edit began.
+        latest = self._state.deployments.get(deployment.id)
         target = self._state.release(latest.target) if latest else None
         if target is None or not any(each.name.startswith(BUCKETS_PREFIX) for each in target.build.registers):
             return {}
-        with contextlib.suppress(NotFoundError):  # They are damaged, and this very edit may heal them.
+        # The stored entries are damaged, and this very edit may repair them.
+        with contextlib.suppress(NotFoundError):
             async with self._opened(deployment) as writes:
                 return rates_of_direct_meters(writes.view(writes.latest))
         return {}
@@ -505,13 +514,19 @@ def _weight(part: CheckedUpdate | Run | Rejection) -> int:
 
 
 def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
-    """With a session, a new version may leave out only those clones that are left out already."""
+    """Name the session tables that a new version must keep.
+
+    If any session is written, it may leave out only the clones that are already left out.
+    """
     names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions)
     return names.difference(tables_left_out(writes.latest.chain.warnings))
 
 
 def _read_packed(document: bytes, schema: bytes) -> bytes:
-    """Parse a write in a worker. Both ways go as MessagePack, which the leader reads ten times faster."""
+    """Parse a write in a worker.
+
+    Input and output are MessagePack, which the leader reads ten times faster.
+    """
     decoded = Schema.decode(schema)
     runs = read_runs(document, decoded)
     return encode((runs, []) if runs else ([], read_write(document, decoded)))

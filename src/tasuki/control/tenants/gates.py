@@ -14,7 +14,10 @@ class _Gate:
 
 
 class Gates:
-    """A gate for each name. Those who come wait behind one that wants it alone, so none may enter twice."""
+    """A readers-writer lock for each name.
+
+    New readers wait behind a waiting writer, so the lock is not reentrant.
+    """
 
     def __init__(self) -> None:
         self._gates: weakref.WeakValueDictionary[str, _Gate] = weakref.WeakValueDictionary()

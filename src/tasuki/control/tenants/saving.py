@@ -29,7 +29,10 @@ _LOOK_FOR_RETURNS_EVERY_S = 0.25
 _LOOK_FOR_LONE_OWNERS_EVERY_S = 0.1
 _STORE_LONE_CELLS_EVERY_S = 1.0
 _PAGES_PER_S, _STORED_BYTES_PER_S, _COMMITS_PER_S = 100, 1 << 20, 20
-"""For all such registers together. Each is stored less often if there are many, or they are large."""
+"""The limits on storing registers that have no standby, for all of them together.
+
+Each is stored less often if there are many, or they are large.
+"""
 
 Read = dict[CopyId, Arrays]
 
@@ -104,9 +107,9 @@ class Checkpoints:
         self._gathered: Read = {}
         self._gathering: asyncio.Task[None] | None = None
         self.reading = Gates()
-        """By deployment. Whoever reads its counts is inside, until they are added up or stored."""
+        """By deployment. Held while reading its counts, until they are added up or stored."""
         self.setting = Gates()
-        """Whoever sets some is inside this one too, from before they are read. It is entered first."""
+        """By deployment. Held while setting counts, from before they are read. Take it before `reading`."""
 
     async def keep_up(self) -> None:
         """Until cancelled, store the counters of each deployment that has had packets since the last time."""
@@ -158,7 +161,7 @@ class Checkpoints:
     async def _store_cells(
         self, current: Generation, holders: Mapping[str, tuple[str, ...]], sharing: int
     ) -> float:
-        """Store what has changed. Returns when that is next due, if so many deployments take turns."""
+        """Store the changed cells. Return when the next store is due, if `sharing` deployments take turns."""
         found = await read_cells(self._fleet, holders)
         pages = {each: read.pages for each, read in found.items() if read.answered.issuperset(holders[each])}
         saved = self._situation().state.saved_cells
@@ -184,7 +187,7 @@ class Checkpoints:
             await self.take(overruled)
 
     async def take(self, copies: list[CopyId]) -> Read:
-        """Read and store these copies' counters. Returns those that it could."""
+        """Read and store these copies' counters. Return the copies for which that succeeded."""
         return await self._take(copies, self._store)
 
     async def _take(self, copies: list[CopyId], store: Callable[[Read], Awaitable[object]]) -> Read:

@@ -29,14 +29,14 @@ from tasuki.writes.sharded import ShardedLog
 _DIVIDE_AGAIN_AFTER_S = 1.0
 _FEWEST_IN_A_CROWD = 8
 _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
-"""The larger a crowd of writes, the longer they gather. They then share a commit, and their messages."""
+"""The more writes there are, the longer they are batched. A batch shares a commit and its messages."""
 
 
 log = structlog.get_logger()
 
 
 class Writing:
-    """One leader's term."""
+    """Drives the `Writer` for one leader's term."""
 
     def __init__(
         self,

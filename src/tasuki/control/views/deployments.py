@@ -76,7 +76,7 @@ class PacketCounts:
         self._summed_s = -math.inf
 
     def of(self, situation: Situation, stored: State, *, deaf_s: float = 0.0) -> Counts:
-        """Only what is `stored` is shown, since a node and the leader may die together with the rest."""
+        """Sum the `stored` counts only, since other counts are lost if a node and the leader die together."""
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
             packets = packet_counts(stored, Damage(situation).known_losses())
             self._counts, self._summed_s = Counts(packets, situation.counted), situation.now_s
@@ -176,7 +176,8 @@ def drops(situation: Situation, counts: Counts, tenant: str | None) -> list[api.
     for key, name, owner in owners:
         dropped, ages = _dropped(counts[key]), counts.ages(situation, key)
         gaps = situation.state.totals.get(key, Totals()).count_gaps
-        if (ages["stale_counts_s"] or gaps) and not dropped:  # With no row, it would say that there are none.
+        # With no row, the answer would claim that there were no drops.
+        if (ages["stale_counts_s"] or gaps) and not dropped:
             dropped = {"no_path" if name else "unknown_vni": 0}
         row = partial(api.Drops, deployment=name, tenant=owner, count_gaps=gaps, **ages)
         rows += [row(reason=reason, packets=packets) for reason, packets in dropped.items()]
@@ -224,7 +225,10 @@ def routes(state: State, shown: Deployment) -> api.Routes:
 def events(
     state: State, tenant: str | None, *, after: int, name: str | None, audited: bool
 ) -> Iterator[api.Event]:
-    """The latest first. A tenant sees nothing from before it was added: its name may have been another's."""
+    """Yield the visible events, the latest first.
+
+    A tenant sees nothing from before it was added, since another tenant may have had its name.
+    """
     since_s = state.tenants[tenant].created_s if tenant else 0.0
     for serial, event in reversed(state.events.items()):
         if serial <= after or event.at_s < since_s:

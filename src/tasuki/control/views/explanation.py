@@ -42,7 +42,10 @@ def _segment(situation: Situation, release: Release, index: int, segment: Segmen
 
 
 def savings(segments: Sequence[Segment]) -> Iterator[api.Saving]:
-    """Greedy. Only the widest cut counts, so where two tie, the first step may only clear the way."""
+    """Find greedily which values to remove to save bytes.
+
+    Only the widest cut counts, so where two cuts tie, the first step may save nothing by itself.
+    """
     cut_bits = [8 * segment.carried_bytes for segment in segments]
     crossings: dict[tuple[str, tuple[str, ...]], dict[int, CarriedValue]] = {}
     for cut, segment in enumerate(segments):

@@ -76,7 +76,7 @@ def endpoint(situation: Situation, directory: Directory, name: str) -> api.Endpo
 
 
 def switch_state(situation: Situation, name: str) -> api.SwitchState:
-    """A drained switch may be off, and that is no failure."""
+    """Return a switch's state for the API. A drained switch that is off is not shown as down."""
     admin_state = situation.state.node(name).admin_state
     return admin_state.value if situation.up(name) or admin_state is AdminState.DRAINED else "down"
 

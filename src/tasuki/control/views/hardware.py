@@ -74,7 +74,10 @@ def move(situation: Situation) -> api.Move:
 
 @dataclass(frozen=True, slots=True)
 class Presence:
-    """What a leader hears of a machine. `silent_s` is of its supervisor, `is_silent` of all of it."""
+    """What a leader hears of a machine.
+
+    `silent_s` is about its supervisor, and `is_silent` about the whole machine.
+    """
 
     control: tuple[str, ...]
     silent_s: float | None

@@ -63,7 +63,7 @@ class _Reader:
 
 
 def rollouts(situation: Situation, deployments: list[Deployment], limit: int) -> list[api.Rollout]:
-    """The latest so many, oldest first."""
+    """Return the latest `limit` rollouts, oldest first."""
     reader = _Reader(deployments)
     for event in situation.state.events.values():
         reader.read(event)

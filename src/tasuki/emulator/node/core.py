@@ -1,7 +1,7 @@
 """A running node: the forwarding machine on the event loop, and the datapath on a thread beside it.
 
-The two take turns. In Python's turn it takes the datapath's lock, gives the machine what has happened, does
-whatever it came for, carries out what the machine then has to say, and lets the packets move again.
+The two take turns. In its turn, Python takes the datapath's lock, feeds the new events to the machine, does
+its own work, carries out the machine's output, and releases the lock so that packets move again.
 """
 
 import asyncio

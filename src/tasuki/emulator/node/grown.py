@@ -1,20 +1,21 @@
 """Answers packets that their program has made too large for a link.
 
-Whether a packet grows is up to the program and its entries, so all that fit on arrival are let in. The switch
-that has to drop one cannot answer it: earlier segments have rewritten the frame that ICMP must quote, and a
-packet carries nothing that would name it. So it is traced back, by fingerprints of its bytes.
+Whether a packet grows depends on the program and its entries, so every packet that fits on arrival is let in.
+The switch that has to drop a grown packet cannot send the ICMP answer: earlier segments have rewritten the
+frame that ICMP must quote, and the packet carries no id. So the packet is traced back by fingerprints of its
+bytes.
 
 - An endpoint remembers its latest large frames.
 - A switch remembers the fingerprints of each large frame as it left a segment, and as it came in.
-- The switch that drops one reports the fingerprint that it came in with to the hosts of the segment before.
-  The one that made that frame reports what it made it from, and so on back to the endpoints.
+- The switch that drops a frame reports the frame's incoming fingerprint to the hosts of the previous segment.
+  The host that produced that frame reports its own input in turn, and so on back to the endpoints.
 
 So the frame that is answered is one from which the program made the very bytes that went on to be dropped.
 Each is answered once, however many of its copies have grown.
 
 A packet that is buffered gets its link later, and only then is found too large. It cannot have left the
-switch that made it, so that looks it up in its own memory. An endpoint that is asked to restart leaves its
-latest frames to its successor, with the socket to which the reports come.
+switch that made it, so that switch looks it up in its own memory. An endpoint that is asked to restart leaves
+its latest frames to its successor, with the socket to which the reports come.
 """
 
 import asyncio

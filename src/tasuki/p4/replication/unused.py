@@ -1,7 +1,8 @@
-"""The tables of groups and sessions that a program has no use for.
+"""The tables of multicast groups and clone sessions for a program that does not use them.
 
-One switch keeps those whatever it runs, so a controller may write them ahead of the program that uses them.
-Here they are in tables that only the schema has. No segment holds one, so it takes no room.
+A single switch keeps groups and sessions whatever program it runs, so a controller may write them ahead of
+the program that uses them. Here they are kept in tables that only the schema has. No segment holds such a
+table, so it takes no room.
 """
 
 from collections.abc import Container, Iterable

@@ -1,4 +1,4 @@
-"""What a whole program, or its part from the queue on, may read and write. All of it errs toward more."""
+"""The fields that a whole program, or its part from the queue on, may read and write. It overestimates."""
 
 from collections.abc import Iterable, Iterator, Sequence
 

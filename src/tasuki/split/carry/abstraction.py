@@ -34,7 +34,9 @@ OUTPUT = "the output"
 
 @dataclass(frozen=True)
 class Abstraction:
-    """`nodes[i]` is `problem.units[i]`. The last stands for the packet's leaving, and follows all others.
+    """A program's data flow as the search's problem.
+
+    `nodes[i]` is `problem.units[i]`. The last node stands for the packet's departure, and follows all others.
 
     `writer` gives the node that yields a point, and `reads[i]` what node `i` wants of points and of parsed
     values.
@@ -62,7 +64,7 @@ class Abstraction:
         return readers
 
     def repriced(self, witnesses: Sequence[Witness]) -> search.Problem:
-        """Return the problem as it is priced once these packets, and all given before, are samples too."""
+        """Add these packets to the samples, and return the problem with its new prices."""
         self.pricing.learn(witnesses)
         return _priced(self.problem.units, self.pricing)
 
@@ -101,7 +103,7 @@ class _Builder:
                 self._add_unit(item)
             else:
                 self._add_point(item)
-        # Truncation must be done in the last segment, so its table stands for the leaving where there is one.
+        # Truncation must be done in the last segment, so a table that truncates stands for the departure.
         if not (flow.units and flow.units[-1].truncates):
             self.nodes.append([])
             self.reads.append({})
@@ -157,7 +159,7 @@ class _Builder:
         return {point: reads[point] for point in in_order(reads)}
 
     def _frontier(self, uses: Iterable[Use], own: int = 0) -> dict[Term, Use]:
-        """The points and parsed values that these uses come to, less the `own` unit's."""
+        """Return the points and parsed values that these uses depend on, except the `own` unit's."""
         inputs = self._inputs
 
         def is_input(term: Term) -> bool:

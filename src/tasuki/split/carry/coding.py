@@ -5,7 +5,7 @@ from tasuki.split.dataflow import Demand, Facts, Term, Use, all_bits
 
 
 class Coding(Record, frozen=True):
-    """What crosses is the `sent` bits of the value or, where there are `codes`, of its position in them.
+    """How a value is encoded: the `sent` bits of the value, or of its position in `codes` if there are any.
 
     `cases` are as `Demand` gives them.
     """
@@ -25,7 +25,7 @@ class Coding(Record, frozen=True):
 
     @property
     def when(self) -> Facts:
-        """In a packet of which any of these is false, 0 will do for the value."""
+        """The facts under which the value is needed. If any of them is false, 0 can stand for the value."""
         return self.use.care | self.term.support
 
 

@@ -16,7 +16,7 @@ from tasuki.split.dataflow import NO_FACTS, Facts, Term, in_order
 _FEW_GATES = 16
 """A condition on a selection that takes more goes by its arms alone, if they say anything."""
 _MOST_GATES = 48
-"""Every packet pays for a condition in time, so one that is larger than this is taken to hold."""
+"""Conditions cost time for every packet, so a condition with more gates than this is assumed to hold."""
 
 
 class Condition(Record, frozen=True, eq=False):
@@ -52,9 +52,9 @@ def _smallest_first(condition: Condition) -> tuple[int, int]:
 
 
 def gates_of(conditions: Iterable[Condition]) -> list[Condition]:
-    """All that they are made of, operands first.
+    """List all the gates of these conditions, operands first.
 
-    Gates of two makers can have the same number. They keep the order in which they are found, so that a
+    Gates of two `Conditions` can have the same number. They keep the order in which they are found, so that a
     segment comes out the same each time.
     """
     found: dict[Condition, None] = {}
@@ -81,9 +81,10 @@ class Conditions:
         self._weakened: dict[Facts | tuple[Facts, ...], Condition] = {}
 
     def deciding_by(self, deciders: Mapping[Term, Facts]) -> "Conditions":
-        """Return a maker of conditions that goes by these deciders, and shares the gates made so far.
+        """Return a `Conditions` that uses these deciders, and shares the gates made so far.
 
-        If it only has fewer, it also keeps the answers that did without the others.
+        If the deciders are a subset of the present ones, it also keeps the cached answers that used only that
+        subset.
         """
         other = Conditions(self._is_stable)
         other._deciders, other._made = deciders, dict(self._made)
@@ -95,7 +96,7 @@ class Conditions:
         return other
 
     def may_hold(self, facts: Facts) -> Condition:
-        """Holds in every packet of which all the facts hold, and in as few others as can be told."""
+        """Return a condition, as tight as possible, that holds wherever all the facts hold."""
         if (condition := self._weakened.get(facts)) is None:
             parsed = [fact for fact in facts if fact.kind == "parsed" and self._is_stable(fact)]
             asked = [
@@ -107,7 +108,7 @@ class Conditions:
         return condition
 
     def _all_that_fit(self, conditions: Iterable[Condition]) -> Condition:
-        """Joins the conditions, the smallest first, and leaves out those that take too many gates."""
+        """AND the conditions, the smallest first, leaving out any that would exceed `_MOST_GATES`."""
         kept, size = [], 0
         for condition in sorted([each for each in conditions if each is not ALWAYS], key=_smallest_first):
             if size + condition.size <= _MOST_GATES:
@@ -157,7 +158,7 @@ class Conditions:
         return answers[asked]
 
     def _parts(self, question: _Question) -> list[_Question]:
-        """The questions about the term's operands that settle this one."""
+        """List the questions about the term's operands that decide this question."""
         term, values, among = question
         if term in self._deciders or not values:
             return []
@@ -192,12 +193,12 @@ class Conditions:
         return self._all_that_fit(parts)
 
     def _by_support(self, question: _Question) -> Condition:
-        """All that is known without looking into the term: it is 0 in a packet that lacks certain headers."""
+        """Answer from the term's support alone: the term is 0 in a packet that lacks certain headers."""
         term, values, among = question
         return ALWAYS if (0 in values) == among else self._has_headers(term.support)
 
     def _has_headers(self, facts: Facts) -> Condition:
-        """Tests those of the facts that the parser finds out, less the ones that others imply."""
+        """Return a test of the facts that the parser decides, without those that other facts imply."""
         parsed = {fact for fact in facts if fact.kind == "parsed" and self._is_stable(fact)}
         implied = {lesser for fact in parsed for lesser in fact.support - {fact}}
         return self.all_of([self.negation(self._test(fact, _ZERO)) for fact in in_order(parsed - implied)])

@@ -31,9 +31,9 @@ Layouts = dict[Hashable, Layout]
 def parts_of(
     abstraction: Abstraction, segments: Sequence[Sequence[int]], layouts: Layouts | None = None
 ) -> list[Part]:
-    """Works from the last segment back, since a cut carries only what is needed after it.
+    """Build each segment's `Part`, from the last back, since a cut carries only what is needed after it.
 
-    It takes from `layouts` and adds to them, since the splits of one search share most of their cuts.
+    `layouts` is a cache that this reads and fills, since the splits of one search share most of their cuts.
     """
     return _Cutter(abstraction, segments).parts({} if layouts is None else layouts)
 

@@ -107,21 +107,22 @@ class Layout:
         return 8 * self.bytes - self.fixed_bits
 
     def without(self, terms: Collection[Term], growth: Sequence[Growth]) -> "Layout":
-        """What the layout would come to if these values did not have to cross."""
+        """Return the layout as it would be if these values did not have to cross."""
         groups = (Group(g.when, tuple(v for v in g.values if v.term not in terms)) for g in self.groups)
         layout = replace(self, groups=tuple(groups))
         excess_bits, packet = most_excess(_weights(layout), growth if self.overflow_headers else ())
         return replace(layout, excess_bits=excess_bits, worst_packet=packet)
 
     def uses(self) -> list[Use]:
-        """All that the sender must know."""
+        """List the terms that the sender must compute."""
         return [Use(value.term, value.use.bits, care) for value in self.values for care in value.cases]
 
 
 class Planner:
     """Lays out one cut. `still_read` has the uses that later segments make of overwritable fields.
 
-    The cut may carry any of `choices`. It does where that frees some field by which the parser chose.
+    The cut may carry any of `choices`. It carries a choice if that frees a field on which the parser
+    branched.
     """
 
     def __init__(
@@ -169,13 +170,16 @@ class Planner:
         return self._arranged(values, deciders, conditions.deciding_by(_headers_needed(deciders)), matched)
 
     def _candidates(self, values: Sequence[Coding], flags: Mapping[Term, Coding]) -> list[Coding]:
-        """What could decide, made right in every packet that has its headers, since all such test it."""
+        """Find the values that could be deciders.
+
+        Each is made valid in every packet that has its headers, since all such packets test it.
+        """
         narrow = {each.term: each for each in values if _can_decide(each) and each.term not in self._partial}
         cases = [care | value.term.support for value in values for care in value.cases if value.bits > 2]
         cases += (care for parsed in self._still_read.uses for care in self._still_read.cases(parsed))
         forwarded = {self._flow.departure.forwarded}
         for facts in dict.fromkeys(cases):
-            # The latest facts about headers say most, and those before them are seldom worth a bit.
+            # The latest facts about headers are the most useful. Earlier facts are seldom worth a bit.
             known = facts & flags.keys()
             latest = in_order(known - forwarded)[-_FLAGS_PER_CASE:]
             for flag in (flags[fact] for fact in (*latest, *known & forwarded)):
@@ -208,7 +212,11 @@ class Planner:
         )
 
     def _free(self, conditions: Conditions) -> dict[Condition, list[Slot]]:
-        """Bits that nobody reads are free wherever their header is, and the others where nobody cares."""
+        """Find the free slots by condition.
+
+        Bits that no segment reads are free wherever their header is present. Other bits are free in the
+        packets for which no reader needs them.
+        """
         flow = self._flow
         free: dict[Condition, list[Slot]] = defaultdict(list)
         for field in self._frame.overwritable:
@@ -232,7 +240,7 @@ class Planner:
         return replace(layout, excess_bits=excess_bits, worst_packet=packet)
 
     def _with_overflow(self, layout: Layout) -> Layout:
-        """What the head has no room for follows it, in packets that will leave at least that much longer."""
+        """Move the bits that do not fit the head into overflow headers, in packets that grow by as much."""
         excess_bits, packet = most_excess(_weights(layout), self._flow.departure.growth, layout.excess_bits)
         overflow_bytes = -(-(layout.excess_bits - excess_bits) // 8)
         return replace(
@@ -258,7 +266,7 @@ def _shorter(preferred: Layout, other: Layout) -> Layout:
 
 
 def _can_decide(value: Coding) -> bool:
-    """It must be narrow, and cross whole."""
+    """Say whether a value can be a decider: it must be narrow, and cross whole."""
     is_whole = value.use.bits == value.term.ones and (value.codes or value.sent == all_bits(value.bits))
     return bool(is_whole) and 0 < value.bits <= _WIDEST_DECIDER_BITS
 
@@ -274,7 +282,7 @@ def _weights(layout: Layout) -> dict[Condition, int]:
 
 
 def _first(slots: Sequence[Slot], bits: int) -> tuple[Slot, ...]:
-    """Enough of the slots to hold so many bits. More would only cost each packet time."""
+    """Take just enough of the slots to hold `bits` bits. More slots would only cost each packet time."""
     taken = []
     for slot in slots:
         if bits > 0:

@@ -108,7 +108,11 @@ def _partial_terms(needed: _NeededOperands, demand: Demand) -> set[Term]:
 
 
 def _saves_bits(coding: Coding, whole_bits: int, share_bits: float) -> bool:
-    """What a field held counts all its operands' bits, since their other users mostly came before it."""
+    """Say whether carrying a term saves bits over carrying its operands.
+
+    A term that a field held is compared with all its operands' bits, since their other users mostly run
+    earlier.
+    """
     bits = coding.bits
     return share_bits > _LEAST_GAIN * bits or (
         bool(coding.term.label) and whole_bits >= bits + max(1, bits // 2)

@@ -68,7 +68,10 @@ class Pricing:
                     self._never_free[field] |= samples
 
     def values(self) -> list[search.Value]:
-        """Those that differ only in name and width are one, since the search pays for each in time."""
+        """List the search's values.
+
+        Values that differ only in name and width are merged, to speed up the search.
+        """
         values = [value for coding in self._points.codings.values() for value in self._point_values(coding)]
         alike: dict[tuple[_Readers, _Readers, int], search.Value] = {}
         for value in (*values, *self._occupying_values(), *self._doubted_growth()):
@@ -93,7 +96,7 @@ class Pricing:
         return self._samples.total(growth[dropped].bytes_if if growth else ()).clip(min=0)
 
     def _doubted_growth(self) -> Iterator[search.Value]:
-        """What egress will add is no room until it is known that ingress does not drop the packet."""
+        """Yield values for the bytes that egress adds, which are room only if ingress keeps the packet."""
         doubted_bytes = (self._grown_bytes(dropped=False) - self._grown_bytes(dropped=True)).clip(min=0)
         verdict = self._points.inputs.get(self._flow.departure.forwarded, ())
         if deciders := tuple(sorted({self._writer[point] for point in verdict if point in self._writer})):
@@ -108,7 +111,7 @@ class Pricing:
         return decided & self._where(term.support) | self._always_sent.get(term, 0)
 
     def _where_decided_by(self, care: Facts, units: int) -> int:
-        """The samples in which those of the facts may hold that so many of the first units decide."""
+        """Return the samples in which `care` may hold, going only by facts that the first `units` decide."""
         return self._where(
             frozenset([fact for fact in care & self._samples.settled if not fact.origins >> units])
         )

@@ -32,7 +32,7 @@ from tasuki.split.dataflow import (
 _SHAPES = 128
 _SAMPLES_OF_EACH = 16
 _SHARES_THAT_DO_NOTHING = (0.1, 0.3, 0.6, 0.9)
-"""In some samples nearly every table does something, and in others few do, so that they get far."""
+"""The shares of tables that do nothing in a sample. With a high share, a packet gets far."""
 _GENERATIONS = 4
 _MUTATION = 0.12
 _SAMPLES_OF_A_PACKET = 8
@@ -42,7 +42,7 @@ _LOW_BITS = 0xFFFFFFFF
 _OPEN = -1
 
 _Column = NDArray[np.int64]
-"""A term's value in each sample. Those of facts are held in single bytes, which is many times quicker."""
+"""A term's value in each sample. A fact's values are single bytes, which is many times faster."""
 
 
 class Samples:
@@ -126,8 +126,10 @@ class Samples:
         return total
 
     def _rarest(self, facts: Sequence[Term]) -> _Column:
-        """Gives each sample a parent of its own shape: for half of them itself, and else one of the few in
-        which most holds that is rare.
+        """Choose for each sample a parent of the same shape.
+
+        For half of the samples that is the sample itself. For the rest it is one of the few samples in which
+        the most rare facts hold.
         """
         truth = np.array([self._columns[fact] for fact in facts], bool)
         rarity = np.einsum("f,fs->s", (1.0 + truth.sum(axis=1)) ** -0.5, truth)
@@ -193,7 +195,7 @@ class Samples:
 
 
 def _cone_of(facts: Iterable[Term]) -> tuple[list[Term], dict[Term, set[int]]]:
-    """What the facts are made of, headers' validities first, and the values that each is tested for."""
+    """Return the terms that the facts depend on, validities first, and the values that each is tested for."""
     cone: set[Term] = set()
     tested: dict[Term, set[int]] = defaultdict(set)
     pending = list(facts)
@@ -216,7 +218,7 @@ def _is_followed(term: Term) -> bool:
 
 
 def _is_exit(term: Term) -> bool:
-    """An exit only ends a packet's changes early, so no sample takes one."""
+    """Say whether a term marks an exit. No sample exits, since that only ends a packet's changes early."""
     return term.label == str(EXITED)
 
 

@@ -19,7 +19,10 @@ _LEAST_GAIN = 4
 
 
 class Slot(Record, frozen=True):
-    """These `bits` of a field. Where the parser has shown them to be `known`, the next one puts that back."""
+    """Some `bits` of a field that can hold values.
+
+    If the parser has shown the bits to be `known`, the next segment restores them before it parses.
+    """
 
     field: p4.Field
     bits: int
@@ -28,16 +31,19 @@ class Slot(Record, frozen=True):
 
 @dataclass(frozen=True, slots=True)
 class Matched:
-    """What the parser has matched on its way to a header, such as an EtherType. `valid` is that header's."""
+    """What the parser has matched on its way to a header, such as an EtherType.
+
+    `valid` is that header's validity.
+    """
 
     valid: Term
     slots: tuple[Slot, ...]
 
 
 class Frame:
-    """`overwritable` are the fields that some packet does not leave with as they came.
+    """The frame's fields as room. `overwritable` are the fields that are changed or removed in some packet.
 
-    Those in `choices` steer the parser, and so are room only on a cut that carries its choice.
+    The fields in `choices` steer the parser, and so are room only on a cut that carries its choice.
     """
 
     def __init__(self, flow: Dataflow, *, in_place: bool) -> None:
@@ -48,7 +54,7 @@ class Frame:
         self._is_overwritable = set(self.overwritable)
 
     def on_the_wire(self, field: p4.Field) -> p4.Field:
-        """The field of the frame that an overwritable one is parsed from."""
+        """Return the field of the frame from which an overwritable field is parsed."""
         return p4.Field(self._flow.wire.homes[field.header], field.name)
 
     def is_stable(self, parsed: Term) -> bool:
@@ -104,7 +110,7 @@ def free_bits(slots: Iterable[Slot]) -> int:
 def _rewritten_steering(flow: Dataflow) -> dict[p4.Field, Choice]:
     """The fields that steer the parser, and that a table gives a value much wider than the choice.
 
-    One that gets only constants and copies costs a few facts as it is.
+    A field that is assigned only constants and copies is left out, since it already costs only a few facts.
     """
     rewritten = {}
     for field, choice in flow.parser_facts.choices.items():

@@ -17,7 +17,7 @@ _MOST_FACTS = 3000
 
 
 Packet = Mapping[Term, int]
-"""What some terms come to in one packet."""
+"""The values of some terms in one packet."""
 
 
 class Excess(NamedTuple):
@@ -60,7 +60,10 @@ class _Model:
         return Excess(bound, self._packet(values) if values else {})
 
     def _packet(self, values: Sequence[int]) -> Packet:
-        """A term that equals none of the values that it is tested for is given another that it can take."""
+        """Turn a solution into a packet.
+
+        A term that equals none of the values that it is tested for gets another value that it can take.
+        """
         packet = {}
         for term, equalities in self._equalities.items():
             if term.ones == 1 and not term.choices:
@@ -72,7 +75,10 @@ class _Model:
         return packet
 
     def _less_growth(self, case: Growth) -> list[tuple[Literal, int]]:
-        """Where the case does not apply, these addends come to 0 or more."""
+        """Return the addends that subtract a case's growth.
+
+        Where it does not apply, they sum to 0 or more.
+        """
         most_bits = sum(8 * size for _, size in case.bytes_if if size > 0)
         changes = [(self._fact(fact), -8 * size) for fact, size in case.bytes_if]
         return [*changes, (self._fact(case.when) ^ 1, most_bits)]

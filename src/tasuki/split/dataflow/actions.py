@@ -27,10 +27,11 @@ _LARGEST_INLINE_SIZE = 48
 
 @dataclass(slots=True)
 class Ledger:
-    """Statements whose effects add up at the end. Each leaves its mark in a pseudo-field of its own.
+    """Statements whose effects are summed at the end. Each records its effect in its own pseudo-field.
 
-    One in `resized` holds bytes, by which egress's packet_length grows (1) or shrinks (-1). It is None
-    where nothing reads that. One in `truncated` says whether it ran, and maps to that of its length.
+    A pseudo-field in `resized` holds the bytes by which egress's packet_length grows (1) or shrinks (-1).
+    `resized` is None if nothing reads packet_length. A pseudo-field in `truncated` says whether a truncation
+    ran, and maps to the pseudo-field of its length.
     """
 
     resized: dict[p4.Field, int] | None
@@ -39,7 +40,7 @@ class Ledger:
 
 @dataclass(slots=True)
 class Results:
-    """A table's results. Its actions share one for their `n`th write to a field.
+    """A table's results. Its actions share one result for their `n`th write to a field.
 
     `ones` outlives an attempt: where a later action needs more bits than a result was given, `stale`
     is set, and the table is run again.
@@ -199,8 +200,11 @@ class ActionRun(Fields):
                     self._edit_headers(statement)
 
     def _assign(self, target: p4.Field, expression: p4.Expression) -> None:
-        """A field that is worked out from its own header's is worked out twice, for a valid header and for an
-        invalid one. Mostly nobody reads the second, and then what the header remembers need not cross.
+        """Assign to a field.
+
+        A field that is computed from fields of its own header is computed twice: for a valid header and for
+        an invalid one. Usually nothing reads the second result, and then the invalid header's values need not
+        cross.
         """
         if type(expression) is p4.Field and self.program.type_of(target).varbit:
             self.changes[target] = self.read(expression)
@@ -294,7 +298,10 @@ class ActionRun(Fields):
         )
 
     def _draw(self, statement: p4.Random | p4.ReadRegister | p4.Meter) -> None:
-        """Each of these leaves its target alone where its operands are out of range."""
+        """Run a hash or a random draw.
+
+        Either leaves its target unchanged if its operands are out of range.
+        """
         operands = self._operands(statement)
         if isinstance(statement, p4.Random):
             low, high = operands
@@ -316,7 +323,7 @@ class ActionRun(Fields):
         if not kind.saturating or fits:
             result = self._preset(target, ones & all_bits(kind.bits), kept or terms.false)
             value = terms.mask(result, all_bits(kind.bits))
-        else:  # what is drawn must saturate and what is kept must not, so one more bit tells them apart
+        else:  # A drawn value must saturate and a kept value must not, so one more bit tells them apart.
             untouched = terms.const(ones + 1 if kept else 0)
             result = self._preset(target, ones, untouched)
             value = self._stored(target, result)

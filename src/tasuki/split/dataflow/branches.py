@@ -84,7 +84,10 @@ class Branches:
         return [self.nodes[i] for i in reversed(finished)]
 
     def _trunk(self, fork: int) -> list[int]:
-        """It is empty unless the branch is long. It has only nodes before which all other arms have ended."""
+        """Return a branch's trunk, which is empty unless the branch is long.
+
+        The trunk has only nodes before which all other arms have ended.
+        """
         join = self.rejoin[fork]
         *others, last = self.predecessors[join]
         passed = [last]

@@ -110,7 +110,7 @@ class _Walk:
             )
         else:
             if not (node.direct_counter or node.direct_meter or p4.arrays(node)):
-                # It need not wait to hear of an exit, since nobody will then use what it yields.
+                # The table need not wait to learn of an exit, since nothing uses its results after an exit.
                 guard = reached
             applied = apply_table(
                 node, at, self._lowering.ledger, number=len(units), guard=guard, in_egress=self._in_egress
@@ -169,7 +169,7 @@ class _Walk:
             )
 
     def _commit(self, branch: _LongBranch, node: int, ends: Mapping[_Edge, Written]) -> list[p4.Field]:
-        """Brings the committed fields up to this node of the trunk, and returns those that have changed.
+        """Update the committed fields to this node of the trunk, and return the fields that changed.
 
         A packet that has left for the join keeps what it left with. If the join chose among all those
         versions of a field at once, a cut on the trunk would have to carry every one.
@@ -207,8 +207,8 @@ class _Walk:
     def _tie_to_validity(self, written: Written, changed: Iterable[p4.Field]) -> None:
         """Makes each field of a header whose validity has changed a selection by the new validity.
 
-        That changes no value that matters. But whoever uses the field from now on is then seen to need it
-        only where the header is valid, and what it remembers only where it is not.
+        This changes no observable value. But later readers are then seen to need the field only where the
+        header is valid, and its remembered value only where the header is invalid.
         """
         terms, parsed = self._terms, self._lowering.parsed
         for header, name in changed:
@@ -228,7 +228,7 @@ class _Walk:
                     )
 
     def _fold(self, region: list[int], goal: int, ends: Mapping[_Edge, Term], missing: Term | None) -> Term:
-        """Selects by the edge on which a packet gets to the goal or past it. None lets it be anything."""
+        """Select a value by the edge on which a packet reaches or passes the goal. None means any value."""
         values: dict[int, Term | None] = {}
         value = None
         for node in region:
@@ -245,7 +245,7 @@ class _Walk:
 
 
 def _differing(first: Written, others: Sequence[Written]) -> list[p4.Field]:
-    """The fields that do not hold the same term in all of these."""
+    """Find the fields whose term in `first` differs from their term in any of `others`."""
     differing: dict[p4.Field, None] = {}
     for other in others:
         if other is first:
@@ -259,9 +259,10 @@ def _differing(first: Written, others: Sequence[Written]) -> list[p4.Field]:
 
 
 def _adopting(own: Written, committed: Written, changed: Iterable[p4.Field], reached: Term) -> Written:
-    """The trunk's fields, with the committed version of each for which it would wait for no further table.
+    """Return the trunk's fields, using the committed version wherever that waits for no further table.
 
-    Both are right on the trunk. Where it reads the committed one, only that crosses a cut.
+    Both versions are correct on the trunk. If the trunk reads the committed version, only that one crosses a
+    cut.
     """
     adopted = dict(own)
     for field in changed:

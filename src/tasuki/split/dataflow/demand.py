@@ -10,14 +10,14 @@ _MOST_CASES = 6
 
 
 class Demand:
-    """Follows uses down to the leaves, or to the terms at which `stops_at` says so.
+    """Follows uses down to the leaves, or to the terms for which `stops_at` is true.
 
-    A term that is absent from `uses` can be taken as 0, and so can a term's other bits, and its value
-    in the packets that nobody cares about. A term's `care` is what all its users have in common, and
-    `cases` tells them apart.
+    A term that is absent from `uses` can be taken as 0, and so can a term's other bits, and its value in the
+    packets in which no reader needs it. A term's `care` is what all its users have in common, and `cases`
+    tells them apart.
 
-    A use that cares about more packets than the program does can lead to terms that the program never
-    needs. `within` names those that it does need, and keeps the others out.
+    A use that cares about more packets than the program does can lead to terms that the program never needs.
+    `within` limits the result to the terms that the program does need.
     """
 
     def __init__(
@@ -38,7 +38,7 @@ class Demand:
         return use.bits if (use := self.uses.get(term)) else 0
 
     def cases(self, term: Term) -> tuple[Facts, ...]:
-        """The term is needed only in the packets of which all the facts of one of these hold."""
+        """List the cases in which the term is needed. A case is a set of facts that must all hold."""
         if term not in self._cares:
             return (self.uses[term].care,)
         cases: list[Facts] = []

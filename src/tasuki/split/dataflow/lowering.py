@@ -197,7 +197,7 @@ def _may_become_valid(header: str, earlier: Fields, later: Fields) -> bool:
 
 
 def _growth(at: Fields, parsed: Parsed, wire: WireFormat, when: Term) -> Growth:
-    """Headers that the packet has by now, less those that it came with. Doubt counts against it."""
+    """Count the headers that the packet has by now, minus those that it came with, as a lower bound."""
     program, true = at.program, at.terms.true
     bytes_if: Counter[Term] = Counter()
     for name in dict.fromkeys(program.deparser):

@@ -16,7 +16,7 @@ _UNREPEATABLE = _ARRAY_USES | {p4.Random}
 
 
 class Use(Record, frozen=True):
-    """Someone needs these `bits` of a term, in the packets in which all of `care` holds."""
+    """A reader's need for these `bits` of a term, in the packets in which all of `care` holds."""
 
     term: Term
     bits: int = UNBOUNDED
@@ -57,9 +57,9 @@ class Step(Record, frozen=True):
 class Unit(Record, frozen=True):
     """A table that runs where `guard` holds, and writes nothing but its own results, which start as 0.
 
-    `bodies` replace its actions' bodies. `branch` is a result that is set on the way out of the table:
-    on a hit, or else to the number that `branch_codes` gives the action. `meter` is its direct meter's
-    target, and what that holds on a miss. `uses` is all that it reads.
+    `bodies` replace its actions' bodies. `branch` is a result that is set on the way out of the table: on a
+    hit, or else to the number that `branch_codes` gives the action. `meter` is its direct meter's target, and
+    the target's value on a miss. `uses` is all that it reads.
     """
 
     number: int
@@ -139,7 +139,7 @@ class Unit(Record, frozen=True):
 
 @dataclass(frozen=True, slots=True)
 class Growth:
-    """Where `when` holds, the packet ends up longer by at least the bytes of those facts that hold."""
+    """Where `when` holds, the packet grows by at least the bytes of the facts in `bytes_if` that hold."""
 
     when: Term
     bytes_if: tuple[tuple[Term, int], ...]
@@ -149,10 +149,10 @@ class Growth:
 class Departure:
     """What the last segment must do to the packet as it arrived.
 
-    `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed,
-    and the fields in `kept` leave as they came. `growth` is empty if no packet is known to grow.
-    A packet that ingress drops never grows by what egress adds, so those fields are wanted only where
-    `forwarded` holds. That is the constant 1 if there are none.
+    `port` is the drop port where ingress drops it. `valid` and `fields` hold only what has changed, and the
+    fields in `kept` leave as they came. `growth` is empty if no packet is known to grow. A packet that
+    ingress drops never grows by what egress adds, so those fields are wanted only where `forwarded` holds.
+    `forwarded` is the constant 1 if there are no such fields.
     """
 
     port: Term

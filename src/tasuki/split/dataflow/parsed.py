@@ -14,11 +14,12 @@ class Parsed(dict[p4.Field, Term]):
     A term has no length, so a varbit field holds a code instead: twice the number of the parsed varbit
     whose length it has, counted from 1 in `varbits`, plus 1 if its content has since been zeroed.
 
-    A field of a header that the controls add or remove is kept as two terms. The field's own, for the fields
-    in `shown`, is right where the header is valid. Where it is not, an expression finds what the pseudo-field
-    in `remembered` holds. So the two can cross a cut in different packets, and most never need the second.
-    For a wide field, the fact in `marks` holds wherever what it remembers may be other than 0.
-    `plain_ones` has all the bits of each field that is not a varbit, signed or saturating.
+    A field of a header that the controls add or remove is kept as two terms. The field's own term, for the
+    fields in `shown`, is right where the header is valid. Where the header is invalid, an expression finds
+    what the pseudo-field in `remembered` holds. So the two can cross a cut in different packets, and most
+    packets never need the second term. For a wide field, the fact in `marks` holds wherever what it remembers
+    may be other than 0. `plain_ones` has all the bits of each field that is not a varbit, signed or
+    saturating.
     """
 
     def __init__(self, program: p4.Program, wire: WireFormat, facts: ParserFacts, terms: Terms) -> None:
@@ -52,9 +53,10 @@ class Parsed(dict[p4.Field, Term]):
         self._constants = {field: self._by_headers(field, known) for field, known in constants.items()}
 
     def _by_headers(self, field: p4.Field, known: Constants) -> Term:
-        """A field in which the parser notes what it found, as a selection by the headers that say the same.
+        """Express a field in which the parser notes what it found as a selection by the headers' validity.
 
-        So nobody reckons with a packet that has, say, a tunnel's header and a note that it has none.
+        This rules out impossible packets, such as one with a tunnel's header and a note that it has no
+        tunnel.
         """
         terms = self._terms
         term = terms.const(min(known.otherwise)) if len(known.otherwise) == 1 else self[field]
@@ -131,7 +133,10 @@ def _fields_that_come_and_go(program: p4.Program, wire: WireFormat) -> set[p4.Fi
 
 
 def _read_by_expressions(program: p4.Program) -> set[p4.Field]:
-    """What one element of a stack remembers can move to any other."""
+    """Find the fields that expressions read.
+
+    A read of one element of a stack counts for all, since a remembered value can move to any other element.
+    """
     read: set[p4.Field] = set()
     expressions = [checksum.condition for checksum in program.checksums]
     for node in program.nodes():

@@ -27,7 +27,7 @@ def prune(units: Sequence[Unit], departure: Departure, terms: Terms) -> tuple[Un
 
 
 def _with_headers(care: Facts, facts: Facts) -> Facts:
-    """Add those of the facts that are about the headers which a packet came with."""
+    """Add to `care` the facts that say which headers a packet arrived with."""
     return care if facts <= care else care | validity_facts(facts)
 
 
@@ -58,9 +58,10 @@ class _Pruner:
         return replace(pruned, uses=tuple(dict.fromkeys(self._uses)))
 
     def _headers_needed_for(self, results: Iterable[Term]) -> Facts:
-        """Nobody reads these results in a packet that lacks any of those headers.
+        """Return the validity facts of the headers without which nothing reads these results.
 
-        So their inputs need not cross in such a packet, whether or not the author tested for the header.
+        The table's inputs need not cross in a packet that lacks one of them, whether or not the author tested
+        for the header.
         """
         return validity_facts(frozenset.intersection(*[self._demand.uses[r].care for r in results]))
 

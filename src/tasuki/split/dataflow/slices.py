@@ -55,7 +55,10 @@ class Slices:
 
 
 def _inner_terms(term: Term, mask: int) -> tuple[Term, ...]:
-    """The terms whose bits under the mask give this one's, unless it has no others or none of those."""
+    """Return the operands that give a term's bits under the mask.
+
+    The result is empty if the term has no bits under the mask, or no bits outside it.
+    """
     if term.ones & mask in (0, term.ones):
         return ()
     if term.kind == "&" and term.operands[1].kind == "const" and term.operands[1].value & mask == mask:

@@ -16,7 +16,7 @@ _Outcome = tuple[frozenset[tuple[p4.Field, Term]], str | None]
 class Applied(Record, frozen=True):
     """For a packet that reaches the table: what it changes, and where it goes next.
 
-    Of `branches`, the first whose fact holds is taken. There is no unit where all of it is glue.
+    Of `branches`, the first whose fact holds is taken. A table that is all glue has no unit.
     """
 
     unit: Unit | None

@@ -85,7 +85,7 @@ def in_order(terms: Iterable[Term]) -> list[Term]:
 
 
 def validity_facts(facts: Facts) -> Facts:
-    """Those that say of a header that the packet arrived with it."""
+    """Select the facts that say that the packet arrived with some header."""
     return frozenset([fact for fact in facts if fact.source and fact.source.name == p4.VALID])
 
 
@@ -102,8 +102,8 @@ def clash(some: Facts, others: Facts) -> bool:
 def assuming(term: Term, facts: Facts) -> Term:
     """The term, less the outer selections that the facts decide.
 
-    It does not look into what a field once held. Or else one reader would use that and another its parts,
-    and a cut would carry both.
+    It does not look inside a term that a field once held. Otherwise one reader would use the whole term and
+    another its parts, and a cut would carry both.
     """
     while term.kind == "?" and not term.label:
         condition, then, otherwise = term.operands

@@ -33,6 +33,6 @@ def depart(flow: Dataflow, values: Values, scratch: Scratch) -> list[Item]:
 
 
 def _signed(value: p4.Expression, bits: int) -> p4.Expression:
-    """Read bits as two's complement. `two_comp_mod` is not glue, and would take a stage nobody counted."""
+    """Read bits as two's complement. `two_comp_mod` is not glue, and would take an uncounted stage."""
     negative = p4.op("|", value, -1 << bits)
     return p4.op("?", p4.op("&", value, 1 << bits - 1), negative, p4.op("&", value, (1 << bits) - 1))

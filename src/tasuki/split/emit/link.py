@@ -96,7 +96,7 @@ class _End:
         return p4.Field(self._name, name)
 
     def _evaluating(self, *conditional: Group | Room | None) -> Iterator[p4.Statement]:
-        """Each of their conditions gets a field, and so does every gate that two others share."""
+        """Evaluate the conditions. Each gets a field, as does every gate that two other gates share."""
         wanted = dict.fromkeys(each.when for each in conditional if each)
         gates = [gate for gate in gates_of(wanted) if gate not in self._holds]
         users = Counter(operand for gate in gates for operand in gate.operands)
@@ -169,7 +169,7 @@ class Receiver(_End):
         self._saved = {slot: scratch.field("matched", program.bits(slot.field)) for slot in known}
 
     def first_states(self, following: str, *, fix_length: bool) -> list[p4.ParserState]:
-        """They take off what is in front of the frame, and with `fix_length` off packet_length too."""
+        """Build the parser states that remove the carried headers. `fix_length` also lowers packet_length."""
 
         def extract(header: p4.Header) -> tuple[p4.ParserStep, ...]:
             shorter = p4.Assign(p4.PACKET_LENGTH, p4.op("-", p4.PACKET_LENGTH, header.fixed_bits // 8))
@@ -280,7 +280,7 @@ class Sender(_End):
             yield When(flag, (p4.SetValid(header.name), *filling))
 
     def _sent(self, value: Coding, items: list[Item]) -> p4.Field:
-        """A field that holds what is sent of the value. Adds what fills it to `items`."""
+        """Return a field that holds the value's encoded bits, and add the code that fills it to `items`."""
         width = value.term.ones.bit_length() if value.term.portable else value.use.bits.bit_length()
         field = self._values.field(value.term, width)
         if not value.codes or not value.bits:

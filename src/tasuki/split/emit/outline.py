@@ -36,7 +36,10 @@ class _Numbers(dict[Term, int]):
 
 
 def _outline(flow: Dataflow, part: Part, tables: Mapping[str, int]) -> list[object]:
-    """Python's hash of numbers is the same in every process. That of text is not."""
+    """Hash a part's structure.
+
+    Python's `hash` is the same in every process for numbers, but not for text.
+    """
     terms, uses = in_order(part.uses), part.uses
     number_of = _Numbers(zip(terms, range(len(terms)), strict=True)).__getitem__
     outline: list[object] = [

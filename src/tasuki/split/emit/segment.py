@@ -113,9 +113,10 @@ class _Writer:
         return p4.Parser(first[0].name if first else start, {state.name: state for state in states})
 
     def _headers_to_clear(self) -> list[str]:
-        """List those that may be read while invalid, since simple_switch leaves an earlier packet's values.
+        """List the headers that may be read while invalid, in which simple_switch leaves stale values.
 
-        Segments would otherwise disagree about how a frame parses. And to copy a stale varbit kills it.
+        Unless they are cleared, segments would disagree about how a frame parses. Copying a stale varbit also
+        crashes simple_switch.
         """
         flow = self._flow
         on_the_wire = replace(self._source, parser=flow.wire.parser, headers=flow.wire.headers)
@@ -125,7 +126,7 @@ class _Writer:
         return [*sorted(name for name in names if not flow.wire.headers[name].metadata), *copies]
 
     def _source_states(self) -> Iterator[p4.ParserState]:
-        """They follow the choices that came with the packet, and note those that are to go on with it."""
+        """Yield the source's parser states, which replay incoming choices and record outgoing ones."""
         told = {choice.state: choice for choice in self._part.incoming.choices}
         asked = {choice.state: choice for choice in self._choices()}
         for name, state in self._flow.wire.parser.states.items():

@@ -90,7 +90,11 @@ class UnitWriter:
                 yield p4.Meter(target, array, *operands)
 
     def _calculation(self, digest: Digest) -> tuple[p4.Calculation, _Preparation]:
-        """An input that may be left out is put in a header of its own, which is valid as the source's is."""
+        """Build a hash's calculation.
+
+        An input that may be absent is put in its own header, which is valid exactly when the source's header
+        is.
+        """
         flow, values = self._flow, self._values
         fields: dict[p4.Field, p4.Field] = {}
         preparation: _Preparation = []

@@ -60,7 +60,8 @@ class Values:
         self, flow: Dataflow, part: Part, scratch: Scratch, received: Mapping[Term, p4.Field]
     ) -> None:
         self._flow, self._uses, self._scratch = flow, part.uses, scratch
-        # A link may go by the outcome of a table that runs again here. That table then has its own field.
+        # A link's conditions may test the outcome of a table that runs again here. That table then has its
+        # own field.
         yielded = {result for unit in part.units for result in unit.results}
         self._held = {term: field for term, field in received.items() if term not in yielded}
         self._received = set(self._held)
@@ -68,7 +69,7 @@ class Values:
         self._waits_for: dict[Term, int] = defaultdict(int)
         self._groups: dict[int, list[Item]] = defaultdict(list)
         branches = {unit.branch for unit in part.units}
-        # An arm that nobody takes is left out, or else a table might wait a stage for it.
+        # An arm that no packet takes is left out, since a table might otherwise wait a stage for it.
         self._operands = {term: needed_operands(use) for term, use in part.uses.items()}
         for term in in_order(part.uses.keys() - self._received):
             for operand in self._operands[term]:
@@ -155,7 +156,10 @@ class Values:
         return kind.bits == bits and not kind.varbit and not may_be_invalid
 
     def _read(self, term: Term, source: p4.Field) -> p4.Expression:
-        """simple_switch leaves an earlier packet's values in a header that is not valid."""
+        """Read a parsed field.
+
+        It is guarded, since simple_switch leaves stale values in an invalid header.
+        """
         kind = self._flow.program.type_of(source)
         value = p4.op("&", source, all_bits(kind.bits)) if kind.signed else source
         if source.name == p4.VALID or self._is_metadata(term) or source.header in self._flow.wire.edited:

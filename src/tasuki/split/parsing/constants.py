@@ -13,7 +13,11 @@ _Endings = dict[int, frozenset[str]]
 
 @dataclass(frozen=True, slots=True)
 class Constants:
-    """The first of `by_header` that a packet has gives the field's value. Else it is one of `otherwise`."""
+    """The constants that the parser can leave in a field.
+
+    The first header of `by_header` that a packet has gives the value. With none of them, it is one of
+    `otherwise`.
+    """
 
     by_header: tuple[tuple[str, int], ...]
     otherwise: frozenset[int]
@@ -54,7 +58,7 @@ def _constants_of(field: p4.Field, program: p4.Program, facts: ParserFacts) -> C
 
 
 def _endings(field: p4.Field, program: p4.Program, without: Collection[str]) -> _Endings:
-    """How parsing can end for packets that lack those headers. It can fail at any state or risky step."""
+    """Find how parsing can end for packets `without` some headers. It can fail at any state or risky step."""
     parser, every_bit = program.parser, (1 << program.bits(field)) - 1
     entering: dict[str, _Endings] = {parser.start: {0: frozenset()}}
     endings: _Endings = {}
@@ -88,7 +92,7 @@ def _may_fail(step: p4.ParserStep) -> bool:
 
 
 def _widen(known: _Endings, more: _Endings) -> bool:
-    """Adds to what is known, and says whether that changed it."""
+    """Merge `more` into `known`, and say whether `known` changed."""
     before = dict(known)
     for value, headers in more.items():
         known[value] = known.get(value, headers) | headers

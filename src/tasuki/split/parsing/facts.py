@@ -22,7 +22,7 @@ _WHOLE_FRAME_BITS = 8 << 16
 class Context:
     """The headers that were surely extracted, that may have been, and the bits that were matched.
 
-    `latest` are those that may have been extracted last, where None stands for none at all.
+    `latest` are the headers that may have been extracted last, where None stands for none at all.
     """
 
     surely: frozenset[str] = frozenset()
@@ -49,12 +49,13 @@ class ParserFacts:
     `peeked` are the fields that a lookahead
     or a hash of the payload may see before they are extracted.
 
-    `steering` are the fields that decide which way the parser goes, however indirectly, and `sources` those
-    that each written field may be made of. Those in `choices` steer it only there.
+    `steering` are the fields that decide which way the parser goes, however indirectly, and `sources` are the
+    fields that each written field may be made of. The fields in `choices` steer the parser only at their
+    choice.
 
-    `restored` are the fields that differ from switch to switch and steer the parser, so that every cut
-    must carry them. `first_only` are those that differ and do not, with what the parser makes of them, and
-    the verdict on checksums, whose fields later segments may find overwritten.
+    `restored` are the fields that differ from switch to switch and steer the parser, so that every cut must
+    carry them. `first_only` are the fields that differ but do not steer the parser, with the values derived
+    from them, and the verdict on checksums, whose fields later segments may find overwritten.
     """
 
     contexts: Mapping[str, Context]

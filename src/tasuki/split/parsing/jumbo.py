@@ -13,7 +13,10 @@ _LONGEST_FRAME_BYTES = (1 << 16) - 1
 
 
 def frame_limit_bytes(wire: WireFormat, program: p4.Program) -> int | None:
-    """Return the longest frame that can overrun neither a log nor the shadow of a skip. None if none can."""
+    """Return the longest frame that can overrun neither a log nor the shadow of a skip.
+
+    None means no limit.
+    """
     steps = (step for state in program.parser.states.values() for step in state.steps)
     skips = {step.bits for step in steps if isinstance(step, p4.Advance)}
     if wire.logs or any(_may_overrun(bits, program, _MOST_STEPS // len(skips)) for bits in skips):

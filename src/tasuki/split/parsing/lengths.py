@@ -26,7 +26,7 @@ def noting_lengths(program: p4.Program) -> p4.Program:
         )
         for name, state in program.parser.states.items()
     }
-    # It is noted first, because the parser may overwrite packet_length.
+    # The length is noted first, because the parser may overwrite packet_length.
     states[_NOTES] = p4.ParserState(
         _NOTES, (p4.Assign(PARSED_BYTES, p4.PACKET_LENGTH),), default=program.parser.start
     )

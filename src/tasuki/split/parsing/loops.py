@@ -50,7 +50,9 @@ class Log:
 def logged(
     name: str, loop: Mapping[str, p4.ParserState], shadows: Sequence[p4.Header]
 ) -> tuple[Log, dict[str, p4.ParserState]]:
-    """The log of a loop that extracts only into `shadows`, and its states anew. Both are given in order.
+    """Build the log of a loop that extracts only into `shadows`, and rewrite its states.
+
+    `loop` and `shadows` must both be in order.
 
     Raises `UnsupportedError` unless a round has one of a few lengths. To shift the log by a computed length
     would take far more work than a packet is allowed.

@@ -32,7 +32,7 @@ class Choice:
         return (len(self.targets) - 1).bit_length()
 
     def noting(self, state: p4.ParserState) -> Iterator[p4.ParserState]:
-        """The state, and those after it that note what it chose."""
+        """Yield the state, and new states after it that record which way it went."""
         names = {target: f"{PREFIX}{self.field.name}_{i}" for i, target in enumerate(self.targets)}
         cases = tuple(replace(case, next=names[case.next]) for case in state.cases)
         yield replace(state, cases=cases, default=names[state.default])

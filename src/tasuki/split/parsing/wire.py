@@ -23,10 +23,10 @@ _SKIPPING = p4.Field(_SKIPS.name, "under_way")
 class WireFormat:
     """Emitting `order` undoes `parser`, once each of `logs` has been written out.
 
-    `headers` are the source's, the shadows and the logs'. `edited` are the headers that the parser
-    writes by other means than extracting them. `homes` gives, for a header of the source, the one in `order`
-    that is on the wire exactly where it is valid. A header that has no such one is left out.
-    `looping` are the states that a packet may pass more than once.
+    `headers` are the source's, the shadows and the logs'. `edited` are the headers that the parser writes by
+    other means than extracting them. `homes` gives, for a header of the source, the header in `order` that is
+    on the wire exactly where it is valid. A header with no such counterpart is left out. `looping` are the
+    states that a packet may pass more than once.
     """
 
     parser: p4.Parser
@@ -73,10 +73,10 @@ def wire_format(program: p4.Program) -> WireFormat:
 
 
 def _with_loop_heads_peeled(parser: p4.Parser) -> tuple[p4.Parser, dict[str, set[str]]]:
-    """Gives a loop that has one way in a copy of its first state, which only the first round takes.
+    """Peel the first state off each loop that has one entrance, so that only the first round runs the copy.
 
-    What that extracts stays in a header of its own, and not in the log, so it can hold values. Also returns
-    each such state with the headers that no packet gets without passing it.
+    What the copy extracts stays in a header of its own, and not in the log, so it can hold values. Also
+    returns each such state with the headers that no packet gets without passing it.
     """
     states, start, first_rounds = _in_reverse_postorder(parser), parser.start, {}
     for loop in _cycles({name: following(state) for name, state in states.items()}):
@@ -108,7 +108,7 @@ def _extracts(states: Iterable[p4.ParserState]) -> list[str]:
 
 
 def _in_reverse_postorder(parser: p4.Parser) -> dict[str, p4.ParserState]:
-    """Each state comes before those that follow it, except where a loop goes back."""
+    """Order the states so that each comes before its successors, except where a loop goes back."""
     states, path, finished = parser.states, [parser.start], []
     seen = set(path)
     while path:
@@ -121,7 +121,7 @@ def _in_reverse_postorder(parser: p4.Parser) -> dict[str, p4.ParserState]:
 
 
 def _precedence(states: Mapping[str, p4.ParserState]) -> dict[str, set[str]]:
-    """For each header, those that can be extracted right after it."""
+    """Map each header to the headers that can be extracted right after it."""
     first: dict[str, set[str]] = defaultdict(set)
     after: dict[str, set[str]] = defaultdict(set)
     size = -1

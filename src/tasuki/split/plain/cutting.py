@@ -30,7 +30,7 @@ class PlainSplitter:
         self._reaches: dict[int, int] = {}
 
     def best_cuts(self, below_bytes: int | None = None) -> list[int] | None:
-        """None if there is no split within the limits on segments, and below so many bytes."""
+        """Return the best places to cut, or None if no split is within the limits and `below_bytes`."""
         sizes = sorted({cut.bytes for cut in self.cuts.values()})
         sizes = [size for size in sizes if below_bytes is None or size < below_bytes]
         while sizes and self._fewest_cuts(sizes[-1]) is not None:
@@ -74,13 +74,13 @@ class PlainSplitter:
         return sorted((value for value in values if value.bits), key=lambda value: -value.bits)
 
     def landmarks(self, places: Sequence[int]) -> list[tuple[str, int]]:
-        """Each place as so many steps after a table with a key, by which it can be found after an edit."""
+        """Express each place as an offset from a keyed table, so that it can be found after an edit."""
         keyed = [(0, ""), *((place, table.name) for place, table in self._outline.tables() if table.keys)]
         nearest = [max(each for each in keyed if each[0] <= place) for place in places]
         return [(name, place - at) for place, (at, name) in zip(places, nearest, strict=True)]
 
     def places_of(self, landmarks: Sequence[tuple[str, int]]) -> list[int] | None:
-        """None unless they are all still places to cut, in the same order."""
+        """Turn landmarks back into places. Return None unless all are still valid cuts, in the same order."""
         known = {"": 0, **self._outline.places}
         places = [known[name] + steps for name, steps in landmarks if name in known]
         are_cuts = len(places) == len(landmarks) and all(place in self.cuts for place in places)
@@ -105,7 +105,7 @@ class PlainSplitter:
         return self._written[first, stop]
 
     def source_needs(self, first: int, stop: int) -> Needs:
-        """What the steps between two places need in the source. That is far quicker than to write them."""
+        """Return what the source's steps between two places need. This is far faster than emitting them."""
         graph, places = self._source_graph
         return graph.needs(unit for unit, place in enumerate(places) if first <= place < stop)
 

@@ -16,7 +16,7 @@ from tasuki.split.plain.shapes import Shapes
 PORT = p4.Field(NOTES, "port")
 """The port that ingress chose, in a program whose egress overwrites egress_port."""
 LENGTH = p4.Field(NOTES, "length")
-"""What egress's packet_length has come to so far."""
+"""The running value of egress's packet_length."""
 
 _Fields = frozenset[p4.Field]
 
@@ -57,7 +57,10 @@ class Liveness:
         self._written = self._find_written()
 
     def cuts(self) -> dict[int, Cut]:
-        """By place. There is none where a varbit would have to cross outside its header."""
+        """Return the possible cuts by place.
+
+        No cut is possible where a varbit would cross outside its header.
+        """
         outline, cuts = self._outline, {}
         waiting: set[int] = set()
         for place in range(1, outline.end + 1):
@@ -155,7 +158,8 @@ class Liveness:
                 case p4.Assign(target, value):
                     read = self._read_by([value])
                     if target not in live:
-                        # It matters only if it lands in the frame, and then so do its header's other fields.
+                        # The target matters only if it ends up in the frame, and then its header's other
+                        # fields matter too.
                         in_frame = target.header in self._framed
                         read = {field for field in read if in_frame and field.header != target.header}
                     live.discard(target)

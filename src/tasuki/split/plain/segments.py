@@ -129,7 +129,7 @@ class _Writer:
         return name
 
     def _steps(self, places: range, leaving: _Body) -> dict[int, str | None]:
-        """Adds the nodes at these places. Returns the node to go to for each, and for those beyond."""
+        """Add the nodes at these places. Return the entry node for each place, and for the places beyond."""
         outline, last = self._outline, self._glue(leaving, None)
         entrances: dict[int, str | None] = {outline.queue: last, outline.end: last}
         if self._outgoing and places.stop == self._stop:
@@ -208,7 +208,7 @@ class _Writer:
         return self._glue([corrected] * (LENGTH in self._received), following, "sum")
 
     def _parser(self) -> p4.Parser:
-        """It first clears what an earlier packet left in the invalid headers whose fields are read."""
+        """Build the parser. It first clears stale values from the invalid headers whose fields are read."""
         headers, cut = self._source.headers, self._incoming
         live = {field.header for place in cut.resumes for field in self._liveness.live[place]}
         if not self._first:  # Only the first segment runs the source's parser.
@@ -226,7 +226,7 @@ class _Writer:
         return p4.Parser(start.name, {state.name: state for state in (start, *states)})
 
     def _frame_states(self) -> tuple[str | None, list[p4.ParserState]]:
-        """They go by the carried header, since a half-edited frame need not parse as the source's would."""
+        """Build states that parse the frame by the carried flags, since it may be only partly edited."""
         cut, following, states = self._incoming, None, []
         for name in reversed(cut.headers):
             varies = self._source.headers[name].has_varbit

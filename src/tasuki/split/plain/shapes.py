@@ -20,7 +20,7 @@ _Lengths = dict[int, int]
 
 
 class _TooManyShapesError(Exception):
-    """There are too many to follow one by one."""
+    """A packet can have too many shapes to enumerate."""
 
 
 class Shapes:
@@ -54,7 +54,10 @@ class Shapes:
 
     @cached_property
     def _copied_varbit_bytes(self) -> int:
-        """Shapes take a varbit to keep the length with which it came, so each copy may add all of its own."""
+        """Bound the bytes that copies of varbit headers may add.
+
+        Shapes assume that a varbit keeps its length on arrival, so each copy may add its whole length.
+        """
         program = self._program
         steps = [step for state in program.parser.states.values() for step in state.steps]
         steps += (statement for node in program.nodes() for statement in p4.statements_in(node))
@@ -106,7 +109,7 @@ class Shapes:
         return [known[id(arrived), id(left)] for arrived, left in zip(self._arrived, leaving, strict=True)]
 
     def _rough_bulges(self) -> list[int]:
-        """The lesser of all that may have been added so far, and all that may yet be taken off."""
+        """Bound each place's bulge by the bytes that may have been added, and that may yet be removed."""
         steps = [s for state in self._program.parser.states.values() for s in state.steps]
         added = self._changed([s for s in steps if isinstance(s, p4.CopyHeader | p4.SetValid)], p4.SetInvalid)
         bulges = []
@@ -212,7 +215,7 @@ class Shapes:
         return shape | bit if valid else shape & ~bit
 
     def _value(self, expression: p4.Expression, shape: int) -> int | None:
-        """What the shape alone shows an expression to be."""
+        """Evaluate an expression from the shape alone, or return None if the shape does not decide it."""
         match expression:
             case p4.Const(value):
                 return value
@@ -235,7 +238,7 @@ def _size_bytes(header: p4.Header, *, varbits: bool) -> int:
 
 
 def _least_of(some: _Lengths, others: _Lengths) -> _Lengths:
-    """Most steps change nothing, so these mappings are shared, and never changed."""
+    """Merge two mappings by minimum. Most steps change nothing, so mappings are shared and never mutated."""
     if not some or some is others:
         return others
     if len(least := some | {s: n for s, n in others.items() if n < some.get(s, n + 1)}) > _MOST_SHAPES:

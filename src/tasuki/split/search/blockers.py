@@ -42,7 +42,10 @@ def _plainly_fits(unit: Unit, model: SwitchModel) -> bool:
 
 
 def too_many_segments(graph: Graph, max_segments: int, found: int | None = None) -> list[Reason]:
-    """What the whole program needs beyond `max_segments` switches. `found` is the fewest found."""
+    """Explain what the program needs beyond `max_segments` switches.
+
+    `found` is the shortest split's length.
+    """
     needs = graph.whole_needs
     reasons = list(_shortages(needs, graph.model, max_segments, "The program"))
     if found and not reasons:

@@ -63,7 +63,10 @@ def _objective(solution: Solution) -> tuple[int, int]:
 
 
 def _conflict(graph: Graph, units: Sequence[int]) -> tuple[Sequence[int], bool] | None:
-    """Few of these units that do not pack together, and whether that is proven. None if all of them do."""
+    """Find a small set of these units that does not pack, and whether that is proven.
+
+    None if they all pack.
+    """
     core = list(units)
     for unit in sorted(units, key=lambda unit: graph.units[unit].sram_blocks + graph.units[unit].tcam_blocks):
         if not graph.fits(fewer := [other for other in core if other != unit]):

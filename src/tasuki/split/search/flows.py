@@ -34,7 +34,7 @@ class Network:
         for unit, predecessors in enumerate(graph.predecessors):
             implied += [(late[earlier], late[unit]) for earlier in predecessors]
 
-        # Values with the same readers share a node, and with only one reader they need none of their own.
+        # Values with the same readers share a node. A value with one reader uses that reader's node.
         node_of: dict[tuple[int, ...], int] = {(unit,): node for unit, node in enumerate(after)}
         self.size = 2 + 2 * units
         carried = []
@@ -51,7 +51,7 @@ class Network:
         self._implications.add_edges_from_no_data(implied)
 
     def contracted(self, late: Integers, not_after: Integers) -> Integers:
-        """Renumber the nodes, so that all whose side follows from these units' are the source or the sink."""
+        """Renumber the nodes, merging each node whose side these units imply into the source or the sink."""
         implications = self._implications.copy()
         implications.add_edges_from_no_data([(_SOURCE, node) for node in self.late[late].tolist()])
         implications.add_edges_from_no_data([(node, _SINK) for node in self.after[not_after].tolist()])
@@ -100,7 +100,7 @@ class Cut:
 
 
 def _can_be_cut(arcs: Integers) -> Flags:
-    """Say for each arc whether it depends on the choice of cut if it leads from one side to the other."""
+    """Say for each arc whether the choice of cut decides if the arc is cut."""
     tails, heads = arcs.T
     is_fixed: Flags = (
         (tails == _SINK) | (heads == _SOURCE) | (tails == heads) | ((tails == _SOURCE) & (heads == _SINK))

@@ -67,7 +67,7 @@ class Graph:
 
     @cached_property
     def predecessors(self) -> list[set[int]]:
-        """For each unit, those that cannot be in a later segment. Arrays make cycles."""
+        """For each unit, the units that cannot be in a later segment than it. Shared arrays make cycles."""
         found = [{earlier for earlier, _ in unit.after} | set(unit.follows) for unit in self.units]
         users: dict[str, list[int]] = {}
         for index, unit in enumerate(self.units):
@@ -101,7 +101,7 @@ class Graph:
 
     @cached_property
     def repeatable(self) -> list[bool]:
-        """Of the units that the problem calls repeatable, those that also meet the conditions for it."""
+        """Select the units that the problem marks as repeatable and that really can be repeated."""
         barred = {block_unit for block in self.blocks if len(block) > 1 for block_unit in block}
         for index, earlier in enumerate(self.predecessors):
             barred.update(unit for unit in earlier if index not in self.consumers[unit])
@@ -118,7 +118,7 @@ class Graph:
         ]
 
     def needs(self, units: Iterable[int]) -> Needs:
-        """Of a segment that runs these units."""
+        """Return the needs of a segment that runs these units."""
         waits: dict[int, tuple[int, int]] = {}
         staged: dict[int, tuple[int, int]] = {}
         for index in sorted(units):
@@ -160,7 +160,7 @@ class Graph:
     def fits(self, units: Iterable[int], *, thorough: bool = False, packed: Collection[int] = ()) -> bool:
         """Say whether these units are found to pack into a switch. The first answer for them is final.
 
-        `packed` has the fingerprints of segments that are known to.
+        `packed` has the fingerprints of segments that are known to pack.
         """
         key = tuple(sorted(units))
         if key not in self._fits and packed and self.fingerprint(key) in packed:
@@ -209,7 +209,7 @@ class Graph:
         return self.classes.cut_bits(runs, occupied_segments(runs))
 
     def solution(self, assignment: Assignment) -> Solution:
-        """Segments in which nothing runs are left out. Its bytes are the estimate, until it is measured."""
+        """Turn an assignment into a solution, without empty segments. Its bytes are only an estimate."""
         runs = self.runs(assignment)
         occupied = occupied_segments(runs)
         segments = tuple(units_in(segment, runs) for segment in occupied)

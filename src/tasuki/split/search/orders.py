@@ -20,7 +20,7 @@ def fill_in_order(graph: Graph) -> Assignment:
 def fill_deferring(graph: Graph) -> Assignment | None:
     """Fills segments in order too, but leaves to the last unit all the work that only it needs.
 
-    That is the glue, and a second run of each table with a wide result. None if that does not fit.
+    That work is the glue, and a second run of each table with a wide result. Returns None if it does not fit.
     """
     widest_bits = [0] * len(graph.units)
     for value in graph.problem.values:

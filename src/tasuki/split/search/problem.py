@@ -73,7 +73,7 @@ class Start:
     that their segments are new in any case. Any other new unit is taken for a step that its readers
     used to do by themselves.
 
-    `carried_bytes` is its worst cut. Where its cuts still fit and carry no more, the search changes none,
+    `carried_bytes` is its worst cut. Where its cuts still fit and carry no more, the search changes no cut,
     unless it `seeks_gains`. `usual_bytes` is the least that has been carried since the last split from
     scratch, and `usual_bits` the least estimate. A search that must change cuts will change a few more to get
     back there, so that bytes do not creep.

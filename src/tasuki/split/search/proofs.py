@@ -54,7 +54,7 @@ def _hopeless(problem: Problem, limits: Limits) -> Iterator[str]:
 def _may_hold(
     models: Sequence[SwitchModel], tables: Sequence[Unit], arrays: Sequence[ArrayNeed], *, switches: int = 1
 ) -> bool:
-    """Say whether so many switches have enough, if each has as much of everything as any of these models."""
+    """Say whether `switches` switches suffice, if each has the most of every resource that any model has."""
     sram_blocks = sum(table.sram_blocks for table in tables) + sum(array.sram_blocks for array in arrays)
     tcam_blocks = sum(table.tcam_blocks for table in tables)
     return (

@@ -34,7 +34,7 @@ _NEAR_WORST_BITS = 8
 """A class that is this far below the worst gets about a third of the worst's share in the mix."""
 _LEAST_SHARE = 0.01
 _UNSEEN_SHARE = 0.02
-"""Every value is taken to count in so many packets more, since some kinds of packet are in no class."""
+"""Every value is assumed to count in this extra share of packets, since some packets are in no class."""
 _FIRST_TOLL_BITS = 0.5
 _TOLL_GROWTH = 16
 _FEW_TABLES = 2
@@ -68,7 +68,7 @@ class Recutter:
     def improved(
         self, assignment: Assignment, closed: Container[int] = (), *, thorough: bool = False
     ) -> Assignment:
-        """Drop the cuts that are needless, and improve the rest. Those beside a `closed` segment stay.
+        """Drop the cuts that are needless, and improve the rest. Cuts beside a `closed` segment stay.
 
         A first sweep moves only glue, which is quick and nearly always packs. A second moves tables too, and
         ends at the first cut that gains nothing. But one cut may have to move before the next can, so a
@@ -85,7 +85,7 @@ class Recutter:
         return split.assignment
 
     def _swept(self, split: _Split, cuts: Collection[int], *, moves_tables: bool, gives_up: bool) -> _Split:
-        """Work on each of these cuts once, the worst first, until those that are left are minor."""
+        """Work on each of these cuts once, the worst first, until the remaining cuts are minor."""
         cuts_left = set(cuts)
         while (cut := _worst_of(cuts_left, split)) is not None:
             cuts_left.remove(cut)
@@ -126,7 +126,7 @@ class Recutter:
             after = choice.cheapest(value_bits, after_gains, late_gains=tolls * is_late)
             bits = classes.bits_before(after)
 
-            # No cut is cheaper than this one for the mix, and so none can be for its worst class.
+            # No cut is cheaper than this one for the mix, and so no cut can be cheaper for its worst class.
             if bits @ mix / solutions > best.bits[cut].max() - 1:
                 break
             if bits.max() >= best.bits[cut].max():
@@ -141,7 +141,7 @@ class Recutter:
     def _pinned(self, split: _Split, cut: int, is_late: Flags) -> Flags:
         """Say which units cannot change sides.
 
-        They are those of segments away from the cut, and the tables whose chain would then be too long. A
+        They are the units of segments away from the cut, and the tables whose chain would then be too long. A
         table farther up such a chain may run again behind the cut, since the chain is broken below it.
         """
         graph = self._graph
@@ -160,10 +160,10 @@ class Recutter:
         return _Split(assignment, segments, runs, self._graph.classes.cut_bits(runs, segments))
 
     def _with_sides_changed(self, split: _Split, cut: int, units: list[int]) -> _Split:
-        """Have each of these units run last just before the cut if it ran after it, and else just after it.
+        """Move the last run of each of these units to the segment just across the cut.
 
-        One that can be repeated also runs in any earlier segment that reads it. If its results then cross no
-        cut, it may as well run wherever it is read from now on.
+        A unit that can be repeated also runs in any earlier segment that reads it. If its results then cross
+        no cut, it may as well run wherever it is read from now on.
         """
         graph = self._graph
         before, behind = split.segments[cut : cut + 2]
@@ -197,9 +197,11 @@ class Recutter:
         return sorted(blamed)
 
     def _most_guilty(self, newcomers: Sequence[int], segment: int, old: _Split) -> Collection[int]:
-        """Of many tables, choose the half that has come farthest, so that the cut is found by bisection.
+        """Choose the units to blame for an overfull segment.
 
-        A few tables may be here only because some glue reads them, so that is blamed with them.
+        Of many tables it chooses the half that has moved farthest, so that the cut is found by bisection.
+
+        A few tables may be here only because some glue reads them, so that glue is blamed with them.
         """
         tables = [unit for unit in newcomers if self._is_table[unit]]
         if len(tables) > _FEW_TABLES:

@@ -35,8 +35,8 @@ def solve(
 ) -> Solution | Refusal:
     """The best split found whose segments each pack into a switch, even if it is over the budget.
 
-    `measure` says what a solution really carries. `reprice` returns the problem with truer values, if the
-    solutions measured so far have shown some. Only the default solver uses that, or `start`. It returns early
+    `measure` says what a solution really carries. `reprice` returns the problem with more accurate values, if
+    the measurements so far provide any. Only the default solver uses `reprice` or `start`. It returns early
     when it stops gaining.
     """
     deadline_s = clock() + time_limit_s

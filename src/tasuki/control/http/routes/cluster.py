@@ -96,7 +96,7 @@ async def start_cluster(context: Context) -> None:
 
 @router.get("/caller")
 async def get_caller(context: Context) -> api.Caller:
-    """Whom the token belongs to, and what it allows."""
+    """The token's owner and rights."""
     tenant = views.tenant(context.state, context.tenant) if context.tenant else None
     return api.Caller(name=context.caller.name, tenant=tenant)
 
@@ -143,13 +143,13 @@ async def list_refusals(context: Context) -> list[api.Refusal]:
 
 @open_router.get("/healthz")
 async def check_health() -> dict[str, bool]:
-    """This orchestrator's process is up."""
+    """Liveness check: succeeds while this orchestrator's process is up."""
     return {"up": True}
 
 
 @open_router.get("/readyz")
 async def check_readiness(request: Request) -> dict[str, bool]:
-    """This orchestrator leads, and has heard from every node."""
+    """Readiness check: succeeds if this orchestrator leads, and has heard from every node."""
     leader = await access.confirmed_leader(request)
     state = leader.state  # A restore forgets the nodes' boots, and keeps their tallies.
     booted = (state.node(name).boot or name in state.tallies for name in leader.network.fabric.neighbours)
@@ -176,7 +176,7 @@ async def get_metrics(
 
 async def _leaders_metrics(context: RequestContext) -> list[Metric]:
     budget_bytes = context.situation.fabric.metadata_budget_bytes
-    # The alerts need these most of all when no controller is left.
+    # The alerts need these metrics most of all when no controller is left.
     context = await context.with_fresh_counts(allow_stale=True)
     drops = views.drops(context.situation, context.packet_counts(), context.tenant)
     deployments = await list_deployments(context, allow_stale=True)

@@ -52,7 +52,7 @@ def _is_live_or_gone(deployment: str, version: int, situation: Situation) -> boo
 
 @router.get("")
 async def list_deployments(context: Context, allow_stale: AllowStale = False) -> list[api.Deployment]:
-    """All that the caller may see, by name."""
+    """The deployments that the caller may see, by name."""
     context = await context.with_fresh_counts(allow_stale=allow_stale)
     return [
         _view(context, deployment) for deployment in tenancy.deployments_of(context.state, context.tenant)
@@ -101,7 +101,7 @@ async def get_version(
 
 @router.get("/{name}/versions/{number}/chunks")
 async def get_chunks(name: str, number: int, context: Context) -> api.RowChunks:
-    """The chunks in which a version's file has its rows, if those are many. An edit need not send them."""
+    """The chunks that hold the rows of a version with many rows. An edit need not send them again."""
     version = context.find_version(name, number)
     listing = partial(list_chunks, await context.leader.blobs.get(version.file))
     found = await context.leader.workers.run(listing, context.tenant)

@@ -22,7 +22,7 @@ def _usable_endpoints(context: RequestContext) -> Collection[str]:
 
 @router.get("/endpoints")
 async def list_endpoints(context: Context) -> list[api.Endpoint]:
-    """Those at which the caller may have ports."""
+    """The endpoints at which the caller may have ports."""
     return [
         views.endpoint(context.situation, context.directory, name)
         for name in sorted(_usable_endpoints(context))

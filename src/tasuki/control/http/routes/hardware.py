@@ -32,7 +32,10 @@ async def plan_fabric(request: Request, context: Context) -> api.FabricPlan:
 
 @router.put("/fabric", status_code=202, openapi_extra=FABRIC_BODY)
 async def put_fabric(request: Request, context: Context) -> api.FabricPlan:
-    """Begin to change to this fabric. Answered once that is durable. The present one undoes a change."""
+    """Begin to change to this fabric.
+
+    Answered once the change is durable. Sending the present fabric undoes a change that is under way.
+    """
     plan = await _refit(context, await request.body(), is_dry_run=False)
     if plan.reasons:
         raise api.RefusedError(f"The new fabric is refused. {plan.reasons[0].message}", plan.reasons)

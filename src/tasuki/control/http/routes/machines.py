@@ -43,7 +43,7 @@ def _machine(context: RequestContext, situation: Situation, name: str) -> api.Ma
 
 @router.put("/machines/{name}/off", status_code=202)
 async def say_machine_is_off(name: str, context: Context) -> api.Machine:
-    """Give up a silent machine's switches, once they have been silent for 60 s. It ends if it returns."""
+    """Give up a silent machine's switches, once they have been silent for 60 s, until it returns."""
     if _machine(context, context.situation, name).state not in ("silent", "off"):
         raise ConflictError(f"Machine {name} is not off: it answers. `tasuki machines drain` empties one.")
     state = await context.change_once(partial(outages.say_off, machine=name, author=context.caller.name))
@@ -52,7 +52,7 @@ async def say_machine_is_off(name: str, context: Context) -> api.Machine:
 
 @router.put("/fabric/move", status_code=202)
 async def put_move(wanted: api.MoveRequest, context: Context) -> api.Move:
-    """Begin to move nodes to other machines. Answered once that is durable."""
+    """Begin to move nodes to other machines. Answered once the move is durable."""
     fabric = context.situation.fabric
     if unknown := [node for node in wanted.nodes if node not in fabric.neighbours]:
         raise InputError(f"The fabric has no switch or rack named {unknown[0]}.")

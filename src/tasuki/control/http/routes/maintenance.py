@@ -21,7 +21,7 @@ Name = Annotated[str, Path(max_length=200)]
 
 @router.get("")
 async def list_maintenance(context: Context) -> list[api.Maintenance]:
-    """All that has been asked for and not yet ended."""
+    """Every maintenance that has been requested and has not ended."""
     return [views.maintenance(context.situation, name) for name in sorted(context.state.maintenance)]
 
 
@@ -39,7 +39,7 @@ async def put_maintenance(name: Name, wanted: api.MaintenanceRequest, context: C
 async def plan_maintenance(
     name: Name, wanted: api.MaintenanceRequest, context: Context
 ) -> api.MaintenancePlan:
-    """Which of these switches could be drained, and whom that would move. Nothing changes."""
+    """Which of these switches could be drained, and which deployments would move. Nothing changes."""
     moved = (
         await _try_links(context, _requesting(name, wanted, context), is_dry_run=True) if wanted.links else ()
     )

@@ -124,7 +124,7 @@ async def plan_deployment(
     ] = api.USUAL_SAMPLING_S,
     rows_of: RowsOf = None,
 ) -> api.Plan:
-    """What submitting this would do, or every reason why it would be refused. Nothing changes."""
+    """What submitting this deployment would do, or why it would be refused. Nothing changes."""
     sampling = inspection.Sampling(replay_packets, replay_s) if replay else None
     return await _plan(context, name, await sent_deployment(request), [], sampling, rows_of)
 
@@ -139,7 +139,7 @@ class _Named(msgspec.Struct):
 
 @plans_router.post("", openapi_extra=PLANS_BODY)
 async def plan_deployments(request: Request, context: Context) -> list[api.Plan]:
-    """What submitting these would do, one after another. Nothing changes."""
+    """What submitting these deployments would do, one after another. Nothing changes."""
     try:
         bodies = msgspec.json.decode(await request.body(), type=_Several).deployments
         names = [msgspec.json.decode(body, type=_Named).name for body in bodies]
@@ -167,7 +167,7 @@ async def _plan(
     sampling: inspection.Sampling | None = None,
     rows_of: int | None = None,
 ) -> api.Plan:
-    """Plan a version as if the `earlier` ones were live, and add it to those if it fits."""
+    """Plan a version as if the `earlier` ones were live, and add it to `earlier` if it fits."""
     leader, situation, tenant = context.leader, context.situation, context.tenant
     wanted, document = await _read(context, name, body, is_sent=True, rows_of=rows_of)
     wanted, known = replace(wanted, after=tuple(earlier)), context.state.named(wanted.name)
@@ -218,7 +218,10 @@ async def _dry_run_beside(
 
 @router.post("/{name}/plan/explanation", openapi_extra=DEPLOYMENT_BODY)
 async def explain_document(name: Name, request: Request, context: Context) -> api.Explanation:
-    """How this would be cut, if it were submitted now. Its tests are not run, and nothing changes."""
+    """How this deployment would be cut if it were submitted now.
+
+    Its tests are not run, and nothing changes.
+    """
     wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
     proposal = await _unless_refused(context, wanted, replace(document, trial=None))
     known = context.state.named(wanted.name)
@@ -236,7 +239,10 @@ async def trace_document(
     port: Annotated[int, Query(ge=0, le=510, description="Where the packet enters.")],
     frame: Annotated[str, Query(description="An Ethernet frame, in hex.")],
 ) -> Response:
-    """One packet's way through this, with the entries and registers it would start from. Nothing changes."""
+    """Trace one packet through a deployment that has not been submitted.
+
+    It uses the entries and registers that the deployment would start from. Nothing changes.
+    """
     packet = api.TraceRequest(port=port, frame=frames.from_hex(frame).hex())
     wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
     known = own_deployment(context.leader, wanted)
@@ -268,7 +274,7 @@ async def _read(
 ) -> tuple[Submission, Document]:
     """Parse a document, and check the addresses in it. All other checks are the reconciler's.
 
-    One that `is_sent` comes from the caller, and must pass its tests. Any other was made from a stored
+    A document that `is_sent` comes from the caller, and must pass its tests. Any other was made from a stored
     version: an undo or a controller's write is never held up by a test that later writes have outdated.
     """
     leader = context.leader

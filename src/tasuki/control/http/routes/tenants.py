@@ -33,7 +33,8 @@ async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) ->
     def decide(now: Situation) -> State:
         known = now.state.tenants.get(name)
         if earlier := repeats.earlier(now.state, context.keyed):
-            # The first token was lost with its answer, and only its hash is kept. So another takes its place.
+            # The first token was lost with its answer, and only its hash is kept. So a new token takes its
+            # place.
             if known is None or known.token_sha256 != earlier.token_sha256:
                 raise ConflictError(
                     f"This took effect, but {name} has since got another token, or is removed."
@@ -55,7 +56,7 @@ async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) ->
 
 @router.patch("/{name}")
 async def change_tenant(name: Name, wanted: api.TenantRequest, context: Context) -> api.Tenant:
-    """Change the rights that are named. The others, and the token, stay as they are."""
+    """Change the rights that are named. The other rights, and the token, stay as they are."""
 
     def decide(now: Situation) -> State:
         if name not in now.state.tenants:
@@ -71,7 +72,7 @@ async def change_tenant(name: Name, wanted: api.TenantRequest, context: Context)
 
 @router.delete("/{name}", status_code=204)
 async def remove_tenant(name: str, context: Context) -> None:
-    """Its token stops working. Its deployments must have been deleted."""
+    """Remove a tenant, whose deployments must have been deleted. Its token stops working."""
     await context.change_once(lambda now: tenancy.remove_tenant(now, name, context.caller.name))
     context.server.open_calls.end_those_of_ended_tokens()
 

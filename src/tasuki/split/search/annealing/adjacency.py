@@ -16,10 +16,13 @@ _MOST_LINKS_PER_VALUE = 256
 
 @dataclass(frozen=True, slots=True)
 class Adjacency:
-    """`seeds` has each unit as often as moves should start from it. The other lists have an item for each.
+    """The graph's units and edges, for a walk.
 
-    `span` is the fewest stages that it takes. `arrays` are the blocks of the arrays of which it is the
-    first user, and `total_sram` includes them. `links` holds (unit, weight) for those with which it
+    `seeds` repeats each unit as often as moves should start from it. The other lists have one item for each
+    unit.
+
+    `span` is the fewest stages that a unit takes. `arrays` are the blocks of the arrays of which it is the
+    first user, and `total_sram` includes them. `links` holds (unit, weight) for the units with which it
     shares a value, where wide values with few readers weigh most.
     """
 

@@ -44,7 +44,7 @@ def carve(graph: Graph, limits: Limits, carving: Carving, effort: Effort, start:
 
 
 def _with_fewer_repeats(graph: Graph, solution: Solution, effort: Effort, staying: Set[int]) -> Solution:
-    """Drop the further runs of tables that save no byte, the largest first. The walk gets memory for free.
+    """Drop repeated runs of tables that save no byte, the largest first, since the walk ignores memory.
 
     A run is kept if its result would otherwise cross one of the segments that are `staying` as they are.
     """

@@ -25,7 +25,10 @@ from tasuki.split.search.problem import Start
 
 @dataclass(frozen=True, slots=True)
 class Mended:
-    """`assignment` is to the slots of `kept`. It is `intact` if no unit has come or moved."""
+    """The last split, repaired for the edited program.
+
+    `assignment` refers to the slots of `kept`. The split is `intact` if no unit was added or moved.
+    """
 
     assignment: Assignment
     kept: tuple[Kept, ...]
@@ -93,7 +96,7 @@ def _in_slots(
 
 
 def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
-    """Each unit's old segments, which are none if it is new, and the units that were repeated."""
+    """Return each unit's old segments (empty for a new unit), and the units that were repeated."""
     index_of = {unit.name: index for index, unit in enumerate(graph.units)}
     runs = [0] * len(graph.units)
     for number, names in enumerate(start.segments):
@@ -110,7 +113,10 @@ def _where_units_ran(graph: Graph, start: Start) -> tuple[list[int], set[int]]:
 
 
 def _places(graph: Graph, old_runs: Sequence[int], last_place: int) -> list[int]:
-    """Old units stay, unless they must now follow a later one. New ones go as late as they can."""
+    """Place the units.
+
+    An old unit stays unless it must now follow a later one, and a new unit goes as late as it can.
+    """
     place_of = [0] * len(graph.units)
     for block in graph.blocks:
         old_places = [2 * first_of(old_runs[u]) + 1 for u in block]

@@ -24,7 +24,7 @@ TOTAL_RANK_BITS = 20
 """Below the rank proper comes the sum of all cuts, to break ties."""
 
 SEGMENT_RANK = 7
-"""A segment costs every packet a hop, and the fabric two switches. One more must save a byte."""
+"""A segment costs every packet a hop, and the fabric two switches. So an extra segment must save a byte."""
 CHANGE_RANK = 3
 STATEFUL_CHANGE_RANK = 7
 _CREEP_RANK_PER_BYTE = 16
@@ -65,7 +65,9 @@ class Kept(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Prices:
-    """Tables by a cut's bits, a segment's units, or the number of segments. Each ends in a plateau.
+    """Lookup tables of cost by a cut's bits, a segment's units or the number of segments.
+
+    Each ends in a plateau.
 
     A move is taken if it raises the cost by no more than an allowance drawn at random.
     `kept` has an item for each slot, and `classes` are those that the walk watches.
@@ -149,7 +151,7 @@ class CostModel:
         return rank + (int(change) << TOTAL_RANK_BITS)
 
     def really_ranked(self, rank: int, worst_bits: int, carried_bytes: int) -> int:
-        """A rank that was given for an estimate, had it been given for these bytes. They come first in it."""
+        """Correct a rank that came from an estimate, given the real bytes, which are its top digits."""
         by_bytes = int(self._rank_of(np.array([carried_bytes]), self._usual_bytes)[0])
         if self._usual_bytes is None:
             by_bytes *= MAX_SLOTS

@@ -25,7 +25,7 @@ from tasuki.split.search.graph import Assignment, Graph, occupied_segments
 from tasuki.split.search.orders import cut_source_order, fill_deferring
 from tasuki.split.search.problem import Problem, Solution, Start
 
-# The runs. Their figures were found by trial: see journal/decisions/cutting-by-flows.md.
+# The parameters of runs were found by trial: see journal/decisions/cutting-by-flows.md.
 _HOT, _WARM = 50.0, 7.0
 _FIRST_MOVES_PER_TABLE, _MOST_MOVES_PER_TABLE = 150, 2400
 _GROWTH = 1.6
@@ -45,7 +45,7 @@ _MOST_LESSONS_IN_A_ROUND = 2
 _PATIENCE_ROUNDS, _PATIENCE_ROUNDS_FOR_A_SEGMENT = 4, 2
 _ROUNDS_BEFORE_A_REFUSAL = 5
 _WORK_BEFORE_A_REFUSAL = 40_000
-"""In rounds times units times segments. It comes to some ten seconds."""
+"""The work done before refusing, in rounds times units times segments. It takes about ten seconds."""
 _HOPELESS_TIMES_THE_BUDGET = 1.5
 
 
@@ -53,7 +53,8 @@ _HOPELESS_TIMES_THE_BUDGET = 1.5
 class Effort:
     """A search that has a split within the limits ends by `deadline_s`.
 
-    `measure` gives a solution's real bytes, and `reprice` a truer problem if those have taught it anything.
+    `measure` gives a solution's real bytes, and `reprice` returns a more accurate problem if the measurements
+    have improved the estimates.
     """
 
     clock: Callable[[], float]
@@ -205,7 +206,7 @@ class Search:
         return solution
 
     def _measure(self, found: Found) -> Solution:
-        """Return the best by its real bytes, of this split and all that were measured before."""
+        """Measure a split, and return the best of all measured splits by their real bytes."""
         solution = self._runner.graph.solution(found.assignment)
         if solution.segments not in self._measured:
             solution = self._effort.measured(solution)

@@ -21,7 +21,7 @@ _MOVES_PER_STRETCH = 6000
 _LEAST_STRETCHES = 6
 _BIT_WEIGHT, _MOST_BIT_WEIGHT = 0.04, 1.5
 _ORDINARY_CUT_BITS = 100
-"""The temperatures suit cuts of up to about so many bits. Wider ones have higher walls to climb."""
+"""The temperatures suit cuts of up to about this many bits. Wider cuts have higher cost barriers."""
 _MILD_POWERS, _FIERCE_POWERS = (0.5, 0.0), (1.35, 1.5)
 """How a run's first and last temperature grow with the cuts' width beyond that."""
 

@@ -16,13 +16,16 @@ from tasuki.split.search.problem import Solution, Start
 
 _FEW_CHANGES = 2
 _GRACE_S = 0.6
-"""How long past its deadline an edit goes on to win back bytes. One that has lost many always tries twice."""
+"""How long past its deadline an edit's search goes on to win back bytes.
+
+After losing many bytes it always tries twice.
+"""
 _MANY_TIMES_THE_USUAL = 1.15
 _MOST_WIDENINGS = 6
 
 
 def anneal(graph: Graph, limits: Limits, effort: Effort, start: Start | None = None) -> Solution:
-    """Search for a split. With a `start`, prefer those that leave its segments as they are, if any fits."""
+    """Search for a split. With a `start`, prefer a split that leaves its segments unchanged."""
     if graph.model.stages > MAX_STAGES:
         return effort.measured(graph.solution(cut_source_order(graph, limits.max_segments)))
     if limits.carving:
@@ -49,8 +52,8 @@ def _for_any_gain(graph: Graph, limits: Limits, effort: Effort, start: Start, me
 def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start, mended: Mended) -> Solution:
     """Open ever more segments to change, until the worst cut is back to what is usual.
 
-    At first those are the segments whose units the edit has changed. Next come those that change anyway for
-    what crosses their cuts, and then, again and again, those nearest to the worst cut.
+    At first only the segments whose units the edit has changed are open. Next come the segments whose cuts
+    change anyway, and then, repeatedly, the segments nearest to the worst cut.
     """
     if mended.intact:
         solution = effort.measured(graph.solution(mended.assignment))
@@ -76,7 +79,7 @@ def _with_few_changes(graph: Graph, limits: Limits, effort: Effort, start: Start
 
 
 def _closed_but(open_slots: Collection[int], kept: Slots) -> Slots:
-    """Close every old segment but these."""
+    """Close every old segment except `open_slots`."""
     return tuple(
         closed(was) if was.units and slot not in open_slots else was for slot, was in enumerate(kept)
     )
@@ -92,7 +95,7 @@ def _nearest_to_the_worst_cut(graph: Graph, state: Assignment, open_slots: Colle
 
 
 def _remembering_the_least(solution: Solution, start: Start) -> Solution:
-    """What is usual only ever falls, so that each edit tries to get back to the best that there has been."""
+    """Lower the usual bytes to this solution's, so that each edit aims for the best result so far."""
     usual_bytes = min(start.usual_bytes or solution.carried_bytes, solution.carried_bytes)
     usual_bits = min(start.usual_bits or solution.worst_bits, solution.worst_bits)
     restart = replace(solution.restart, usual_bytes=usual_bytes, usual_bits=usual_bits)

@@ -245,7 +245,10 @@ class _State:
         return inputs[dice.draw(len(inputs))] if inputs else unit
 
     def _set_reruns(self, unit: int, reruns: int) -> None:
-        """A unit that ran wherever it was read has had a slot only for the order. It gets the latest one."""
+        """Set where a unit is repeated.
+
+        A unit that ran wherever it was read first moves to its latest slot.
+        """
         if self._is_repeated(unit):
             self._slot_of[unit] = min(self._slot_of[later] for later in self._adjacency.successors[unit])
             reruns &= self.runs[unit]
