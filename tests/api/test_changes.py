@@ -55,7 +55,7 @@ def test_another_order_among_rules_of_equal_priority_is_a_change():
     assert planned(old, new) == ["entries of rules"]
 
 
-def test_presets_beside_keep_entries_are_a_change_and_its_rows_are_not():
+def test_with_keep_entries_a_plan_shows_changed_presets_and_ignores_the_files_rows():
     presets = {"register_entries": [{"register": "ingress.latest", "index": 0, "value": 9}]}
     assert planned(deployment(100), deployment(100, mark=8, keep_entries=True)) == []
     assert planned(deployment(100), deployment(100, entries=presets, keep_entries=True)) == [
@@ -79,7 +79,7 @@ def test_another_fan_out_or_p4info_is_a_change():
 
 
 @pytest.mark.parametrize("keys", [{}, {"keep_entries": True}])
-def test_presets_of_0_are_a_change_from_none(keys):
+def test_presets_of_0_differ_from_having_no_presets(keys):
     zeroed = deployment(
         100, entries={"register_entries": [{"register": "ingress.latest", "index": 0, "value": 0}]}, **keys
     )

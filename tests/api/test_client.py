@@ -38,7 +38,7 @@ def losing_answers(leader, meanwhile=lambda: None):
         server.shutdown()
 
 
-def test_connections_are_probed_since_a_machine_that_loses_power_closes_none(rig):
+def test_client_connections_use_tcp_keepalive(rig):
     with Client([rig.leader], rig.cluster.token) as client:
         answer = client._transport._http.get(f"{rig.leader}/v1/cluster")
         connection = answer.extensions["network_stream"].get_extra_info("socket")
@@ -97,7 +97,7 @@ def test_a_repeated_start_does_not_end_a_later_stop(rig):
     assert rig.client.cluster().stopped
 
 
-def test_a_repeated_rotation_gives_a_token_that_works_and_ends_no_later_one(rig):
+def test_a_repeated_rotation_gives_a_working_token_and_does_not_revoke_a_later_token(rig):
     rig.add_tenant("acme", rig.vni())
     with repeating(rig, lambda: None) as client:
         tokens = [client.rotate_token("acme").token]

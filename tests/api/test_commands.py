@@ -142,7 +142,7 @@ def test_a_name_cannot_steer_the_terminal():
     assert plain("table\x1b[2J[bold]").plain == "table?[2J[bold]"
 
 
-def test_no_way_to_a_new_token_or_one_new_right_widens_the_others(rig, tasuki):
+def test_a_new_token_or_one_changed_right_does_not_widen_a_tenants_other_rights(rig, tasuki):
     vni = rig.vni()
     first = json.loads(
         tasuki(f"tenant add acme --vni {vni} --endpoint {RACKS[0]} --most-deployments 1 -o json")
@@ -214,7 +214,7 @@ def test_init_writes_a_deployment_that_goes_live_within_a_tenants_rights(rig, ta
 
 
 @pytest.mark.parametrize(("file", "what"), [("a.p4", "P4 source"), ("a.p4info.txtpb", "a P4Info")])
-def test_apply_says_what_it_wants_instead(tasuki, file, what):
+def test_apply_says_what_input_it_expects_instead(tasuki, file, what):
     with pytest.raises(InputError, match=f"is {what}. Give a deployment"):
         tasuki(f"apply {file}")
 

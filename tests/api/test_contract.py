@@ -40,7 +40,7 @@ def test_a_deployment_is_created_edited_and_deleted(rig):
     assert_problem(http.get("/v1/deployments/one"), 404)
 
 
-def test_the_same_key_finds_out_the_same_acknowledgement(rig):
+def test_a_repeated_idempotency_key_gets_the_same_acknowledgement(rig):
     http, vni, key = rig.http(), rig.vni(), {"Idempotency-Key": "k"}
     answers = [http.put("/v1/deployments/keyed", content=body(vni), headers=key).json() for _ in range(2)]
     assert answers[0] == answers[1]
@@ -48,7 +48,7 @@ def test_the_same_key_finds_out_the_same_acknowledgement(rig):
     assert rig.client.deployment("keyed").version == 1
 
 
-def test_the_same_key_finds_out_a_restore_that_pushed_its_own_version_out(rig):
+def test_a_repeated_restore_gets_its_first_answer_although_its_source_version_has_expired(rig):
     http, vni, key = rig.http(), rig.vni(), {"Idempotency-Key": "k"}
     for _ in range(KEPT_VERSIONS):
         rig.client.apply("old", body(vni))
@@ -117,7 +117,7 @@ def test_405_names_every_method_that_the_path_has(rig):
     assert rig.http().patch("/v1/deployments/x").headers["Allow"] == "DELETE, GET, PUT"
 
 
-def test_another_orchestrator_redirects_those_with_a_token_and_no_others(rig):
+def test_a_follower_redirects_only_requests_that_have_a_token(rig):
     (follower,) = set(rig.cluster.api) - {rig.leader}
     redirect = rig.http().get(f"{follower}/v1/events?limit=1")
     assert (redirect.status_code, redirect.headers["Location"]) == (307, f"{rig.leader}/v1/events?limit=1")
@@ -143,7 +143,7 @@ def test_a_body_is_bounded_whether_or_not_its_length_is_declared(rig):
     assert_problem(rig.http().put("/v1/maintenance/x", content=iter([large])), 413)
 
 
-def test_a_stranger_is_answered_before_sending_any_body(rig):
+def test_a_caller_with_no_token_is_answered_before_sending_any_body(rig):
     with rig.connect() as connection:
         connection.sendall(b"PUT /v1/deployments/x HTTP/1.1\r\nHost: x\r\nContent-Length: 1000\r\n\r\n")
         assert connection.recv(1000).startswith(b"HTTP/1.1 401")

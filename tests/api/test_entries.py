@@ -168,7 +168,7 @@ def test_copies_that_take_over_in_a_drain_have_every_write(app):
         assert app.answer_to(2) == value
 
 
-def test_a_tenant_writes_only_to_its_own(app):
+def test_a_tenant_writes_only_to_its_own_deployments(app):
     tenant = Client(app.rig.cluster.api, app.rig.add_tenant("acme", vni := app.rig.vni()))
     with pytest.raises(NotFoundError):
         tenant.write("app", insert=chain(2, 50))

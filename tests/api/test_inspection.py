@@ -80,7 +80,7 @@ def test_a_trace_has_the_switches_clock_by_which_meters_refill(rig):
     assert before_us <= int.from_bytes(bytes.fromhex(found.frame)[5:13]) <= time.monotonic_ns() // 1000
 
 
-def test_a_trace_ends_as_the_real_packet_does(rig):
+def test_a_trace_gives_the_same_port_and_frame_as_the_real_packet(rig):
     with socket.socket(type=socket.SOCK_DGRAM) as host:
         host.bind(("127.0.0.1", 0))
         host.settimeout(60)

@@ -34,7 +34,7 @@ def test_no_request_but_the_health_checks_is_answered_without_a_token(rig):
         assert answered == {"/healthz", "/readyz"}
 
 
-def test_all_else_is_the_operators(rig):
+def test_a_tenant_is_forbidden_every_route_that_is_not_open_to_tenants(rig):
     http = rig.http(rig.add_tenant("acme", rig.vni()))
     for method, path in operations(rig):
         assert (http.request(method, path).status_code == 403) != bool(TENANTS_MAY.match(path)), path
@@ -60,7 +60,7 @@ def test_no_answer_to_one_tenant_mentions_another(rig):
     assert [each.name for each in rig.client.deployments()] == ["acme.app", "secret.app"]
 
 
-def test_anothers_deployment_cannot_be_told_from_one_that_does_not_exist(rig):
+def test_another_tenants_deployment_looks_like_a_deployment_that_does_not_exist(rig):
     rig.add_tenant("other", theirs := rig.vni())
     rig.deploy("other.app", theirs)
     acme = rig.http(rig.add_tenant("acme", rig.vni()))
@@ -75,7 +75,7 @@ def test_anothers_deployment_cannot_be_told_from_one_that_does_not_exist(rig):
     assert rig.client.deployment("other.app").state == "live"
 
 
-def test_ports_must_be_at_its_own_endpoints_with_its_own_vnis(rig):
+def test_a_tenants_ports_must_be_at_its_own_endpoints_with_its_own_vnis(rig):
     vni = rig.vni()
     acme = rig.http(rig.add_tenant("acme", vni, endpoints=[RACKS[0]]))
     assert RACKS[1] in acme.put("/v1/deployments/app", content=body(vni)).json()["detail"]
@@ -208,7 +208,7 @@ def test_a_tenant_delivers_only_to_its_receivers(rig):
         )
 
 
-def test_nobody_delivers_to_the_fabric_itself(rig):
+def test_no_tenant_may_deliver_packets_to_the_fabrics_own_addresses(rig):
     acme = rig.http(rig.add_tenant("acme", vni := rig.vni(), receivers=["0.0.0.0/0", "::/0"]))
     port = rig.client.endpoint(RACKS[1]).vxlan.partition(":")[2]
     for host in ("127.0.0.1", "0.0.0.0", "[::ffff:127.0.0.1]"):
@@ -253,7 +253,7 @@ def demanding(vni, mbps):
     return body(vni, demand=[{"from": 1, "to": 2, "pps": mbps * 125, "packet_bytes": 996}])
 
 
-def test_a_tenant_reserves_only_its_share_of_links_and_the_operator_any(rig):
+def test_a_tenant_reserves_only_its_share_of_links_and_the_operator_has_no_limit(rig):
     vni, link_mbps = rig.vni(), max(FABRIC.capacity_mbps.values())
     acme = rig.http(rig.add_tenant("acme", vni, link_share=0.1))
     assert acme.put("/v1/deployments/a", content=demanding(vni, 0.15 * link_mbps)).status_code == 201

@@ -130,7 +130,7 @@ def test_a_plan_names_the_values_that_add_bytes(rig, tmp_path):
 # Replays
 
 
-def test_a_replay_meets_the_present_registers_and_changes_none(rig):
+def test_a_replay_sees_the_present_registers_and_does_not_change_them(rig):
     client, vni = rig.client, rig.vni()
     ports = [{"port": 1, "endpoint": RACKS[1], "vni": vni + 1}, {"port": 2, "endpoint": RACKS[0], "vni": vni}]
     rig.deploy("replayed", vni, **FIREWALL, ports=ports)

@@ -12,14 +12,14 @@ from tasuki.wire.directory import Address
 from tests.support.cluster import FABRIC
 
 
-def test_two_machines_of_one_host_give_them_different_ports():
+def test_two_machines_of_one_host_give_added_nodes_different_ports():
     blueprint = draft_cluster(FABRIC, dict.fromkeys("ab", "127.0.0.2"), control_hosts={}, first_port=7400)
     takers = [up._later_ports(blueprint, machine) for machine in "ab"]
     assert len({take() for take in takers for _ in range(3)}) == 6
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
-async def test_a_machine_does_not_say_that_it_has_started_one_that_keeps_ending(is_withdrawn):
+async def test_a_machine_does_not_report_an_added_node_as_started_while_it_keeps_crashing(is_withdrawn):
     async def adopt(_change):
         return next(launches, [])
 

@@ -108,7 +108,7 @@ def test_a_new_store_that_has_counted_further_replaces_no_good_backup(rig, tmp_p
 
 
 @pytest.mark.parametrize("fate", ["lost", "rolled back", "restored"])
-def test_a_store_that_went_another_way_never_replaces_a_backup_however_far_it_gets(tmp_path, fate):
+def test_a_store_whose_history_has_diverged_never_replaces_a_backup(tmp_path, fate):
     state, monday, tuesday = tmp_path / "state", tmp_path / "monday", tmp_path / "tuesday"
     with running_rig(state) as rig:
         rig.deploy("app", 100)
@@ -450,7 +450,7 @@ def foreign_etcd(tmp_path):
 
 
 @pytest.mark.timeout(300)
-def test_an_etcd_of_ones_own_serves_one_cluster_until_it_is_restored_to_another(tmp_path, foreign_etcd):
+def test_an_external_etcd_serves_one_cluster_until_it_is_restored_to_another(tmp_path, foreign_etcd):
     url, second = foreign_etcd, ("--state", tmp_path / "second")
     with running_rig(tmp_path / "first", url) as rig:
         rig.deploy("app", 100)

@@ -32,7 +32,7 @@ def open_to_others(folder):
     return {each.name for each in folder.iterdir() if each.stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO)}
 
 
-def test_nothing_of_ours_is_open_in_a_folder_that_was_there_before(tmp_path):
+def test_only_the_fabric_is_open_to_other_users_in_a_folder_that_already_existed(tmp_path):
     tmp_path.chmod(0o777)
     with running_cluster(FABRIC, tmp_path):
         assert open_to_others(tmp_path) <= {"fabric.json"}

@@ -351,7 +351,7 @@ def test_a_log_that_cannot_be_opened_just_now_is_not_taken_for_empty(tmp_path):
         log_position(tmp_path)
 
 
-def test_a_log_of_garbage_reaches_nowhere(tmp_path):
+def test_a_log_of_garbage_counts_as_empty(tmp_path):
     log = tmp_path / "member" / "wal" / "0.wal"
     log.parent.mkdir(parents=True)
     entry_without_an_index = b"\x08\x02\x10\x00"

@@ -114,7 +114,7 @@ def presets_in(result: Compiled) -> dict[int, int]:
     return {index: value for bank in banks for index, value in bank.get("ingress.latest", {}).items()}
 
 
-def test_presets_of_0_replace_others():
+def test_presets_of_0_replace_earlier_presets():
     first = compiled(preset(deployment(10), 5))
     zeroed = compiled(preset(deployment(10), 0), first)
     assert (register_ids(zeroed), presets_in(zeroed)) == (register_ids(first), {})
@@ -219,7 +219,7 @@ def test_no_segment_of_an_earlier_compiler_is_used_again_and_registers_are_kept(
 
 
 @pytest.mark.parametrize("table", [p4.EGRESS_SESSIONS, p4.WHOLE_ENVELOPES])
-def test_what_an_earlier_source_did_without_is_tried_again(table):
+def test_clones_that_were_left_out_for_an_earlier_source_are_tried_again(table):
     def cloning(*kept: p4.Field) -> dict:
         source = replicating.simple_program(
             [], [*(p4.Assign(OUT, f) for f in kept), replicating.request(replicating.CLONE)]

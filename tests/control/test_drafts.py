@@ -17,7 +17,7 @@ from tests.support.programs.lab import EGRESS_CLONE, Shape
 
 
 @pytest.mark.parametrize("family", ["modular", "tangled"])
-def test_every_edit_with_a_new_segment_has_a_true_draft_and_the_same_build_as_without(family):
+def test_every_edit_with_a_new_segment_has_a_correct_draft_that_does_not_change_the_build(family):
     first, *edits = documents(family, 8)
     last, count = compiled(first, None), 0
     for document in edits:
@@ -60,7 +60,7 @@ def test_a_program_that_is_split_again_without_its_clones_sends_no_second_draft(
     assert len(drafts) == 1
 
 
-def test_a_draft_misses_no_slight_edit():
+def test_a_draft_matches_the_build_after_each_slight_edit():
     last = None
     for document in islice(slight_edits(documents("modular", 1)[0]), 8):
         drafts = []

@@ -173,7 +173,7 @@ async def test_a_leader_that_can_start_no_solver_asks_for_relief(store, term, mo
             await asyncio.sleep(0.01)
 
 
-async def test_a_leader_is_taken_for_gone_if_its_machine_is_silent_and_not_if_only_its_process_is():
+async def test_a_leader_counts_as_gone_if_its_machine_is_silent_but_not_if_its_process_is_only_paused():
     with socket.create_server(("127.0.0.1", 0), backlog=0) as paused:
         address = "{}:{}".format(*paused.getsockname())
         assert not await orchestrator.is_dead_or_cut_off(address)

@@ -9,7 +9,9 @@ from tasuki.control import health
 
 
 @pytest.mark.parametrize(("look_s", "looks"), [(health.ANSWER_WITHIN_S, 1), (0.01, 2), (10, 2)])
-async def test_a_look_that_times_out_is_enough_unless_the_leader_stood_still(monkeypatch, look_s, looks):
+async def test_a_health_check_that_times_out_is_a_failure_unless_the_leader_itself_stalled(
+    monkeypatch, look_s, looks
+):
     clock_s, taken = [0.0], []
 
     async def look(_client):

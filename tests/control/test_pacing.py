@@ -11,7 +11,9 @@ from tasuki.control import pacing
 @pytest.mark.parametrize(
     ("is_busy", "is_an_edit", "rests"), [(True, False, True), (True, True, False), (False, False, False)]
 )
-async def test_bulk_work_rests_only_while_the_reconciler_is_busy_for_others(is_busy, is_an_edit, rests):
+async def test_bulk_work_sleeps_only_while_the_reconciler_is_busy_with_other_requests(
+    is_busy, is_an_edit, rests
+):
     def slices():
         for _ in range(10):
             time.sleep(2 * pacing.SLICE_S)

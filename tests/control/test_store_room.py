@@ -43,7 +43,7 @@ async def test_a_tenants_versions_may_take_an_eighth_of_the_store(term):
         require_room_for_version(term, state, author, blobs_of(size))
 
 
-async def test_the_operator_has_room_when_tenants_have_none_and_leaves_some_too(term):
+async def test_the_operator_may_fill_the_store_further_than_tenants_but_not_completely(term):
     term.usage = Usage(60 * MIB, 100 * MIB)
     require_room(term, None)
     with pytest.raises(QuotaError):

@@ -291,7 +291,7 @@ async def test_a_counter_write_that_a_new_leader_repeats_undoes_no_later_one(app
     assert (await arrays.read_counts(leader, deployment)).arrays == {"seen": {0: (2, 0)}}
 
 
-async def test_a_repeated_undo_says_so_too_once_its_version_is_no_longer_kept(app):
+async def test_a_repeated_undo_gets_its_first_answer_after_its_source_version_has_expired(app):
     await app.put(PLAIN.keys())
     await app.put(Shape(route_mask=0x0F).keys())
     await app.write(insert=[route(1)])
@@ -340,7 +340,7 @@ async def test_a_write_that_races_an_edit_follows_its_wider_key_and_added_parame
     assert found == [(2, {"offset": 5, "value": 22}), (3, {"offset": 5, "value": 33})]
 
 
-async def test_the_repeat_of_an_edit_that_is_still_being_decided_gets_its_answer_and_joins_no_line(app):
+async def test_the_repeat_of_an_edit_that_is_still_being_decided_shares_its_answer_and_is_not_queued(app):
     await app.put(PLAIN.keys())
     refused = NO_OLD_RULE.keys() | {"demand": [{"from": 1, "to": 2, "pps": 1e8, "packet_bytes": 1000}]}
     first = await app.begin(app.put(refused, key="k"))
@@ -518,7 +518,7 @@ async def test_an_edit_finds_no_meters_in_a_deployment_that_has_gone_since_it_be
     assert await app.leader.entries.meter_rates(replace(known, target=app.leader.state.serial + 1)) == {}
 
 
-async def test_rows_that_fill_a_table_are_not_charged_to_the_rate_of_bytes_but_those_that_come_again_are(app):
+async def test_the_byte_rate_is_charged_for_rewriting_rows_but_not_for_first_filling_a_table(app):
     await app.put(
         {"program": json.loads(p4.dump_program(large_program(1000))), "p4info": None, "cpu_port": None}
     )

@@ -86,7 +86,7 @@ def damaged(text: bytes, random: Random) -> bytes:
     return text[:at] + other + text[at + 1 :] if random.random() < 0.3 else text
 
 
-def test_a_row_in_json_is_read_natively_only_as_python_reads_it():
+def test_the_native_reader_of_json_rows_agrees_with_python_or_declines():
     random, read = Random(1), 0
     for _ in range(10_000):
         written = json.dumps(
@@ -141,7 +141,7 @@ def update_message(random: Random, table: Table) -> bytes:
     return update.SerializeToString()
 
 
-def test_an_update_message_is_read_natively_only_as_python_reads_it():
+def test_the_native_reader_of_update_messages_agrees_with_python_or_declines():
     random, read, by_id = Random(1), 0, {1: message_table(ROUTES, 1), 2: message_table(RULES, 2)}
     forms = {table.name: _form_of(table) for table in by_id.values()}
     for _ in range(10_000):

@@ -24,7 +24,7 @@ def test_the_list_names_only_checks_that_exist():
     assert named - {"switch_failure", "deliver_to"} <= CHECKS
 
 
-def test_every_check_has_a_lie_that_it_must_find():
+def test_every_check_has_a_planted_fault_that_it_must_find():
     assert set(LIES) == CHECKS
 
 

@@ -123,7 +123,7 @@ def faultless_record():
 
 
 @pytest.mark.parametrize("name", LIES_TOLD)
-def test_a_verdict_passes_the_truth_and_finds_each_lie(name):
+def test_a_verdict_passes_a_correct_record_and_finds_each_planted_fault(name):
     check, record, found = next(c for c in PROMISES if c.__name__ == name), faultless_record(), []
     assert check(Evidence(record)).breaches == []
     for lie in doctor.lies_for(check):

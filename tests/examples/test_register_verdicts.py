@@ -45,7 +45,7 @@ def faultless_record():
 
 
 @pytest.mark.parametrize("check", CHECKS)
-def test_a_verdict_passes_the_truth_and_finds_each_lie(check):
+def test_a_verdict_passes_a_correct_record_and_finds_each_planted_fault(check):
     record = faultless_record()
     assert check(Evidence(record)).breaches == []
     assert set(doctor.found(check, record)) == {True}

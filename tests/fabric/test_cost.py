@@ -92,7 +92,7 @@ def test_only_arrays_that_are_used_are_needed_and_their_users_keep_their_order()
     assert gaps(nodes) == {("first", "second"): 0}
 
 
-def test_a_register_of_no_bits_takes_the_room_of_one():
+def test_a_register_of_zero_bits_takes_as_much_room_as_a_register_of_one_bit():
     """A switch keeps a word for each cell all the same."""
     empty, narrow = (array_need(p4.Array("a", "register", 10**8, bits)) for bits in (0, 1))
     assert empty == narrow

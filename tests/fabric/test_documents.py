@@ -52,7 +52,7 @@ def test_uplinks_make_neighbours_but_have_no_capacity():
         (lambda d: d.pop("mtu_bytes"), "mtu_bytes"),
     ],
 )
-def test_a_bad_fabric_is_rejected_by_place(spoil, message):
+def test_a_bad_fabric_is_rejected_with_the_place_of_the_error(spoil, message):
     document = json.loads(dump_fabric(FABRIC))
     spoil(document)
     with pytest.raises(InputError, match=message):
@@ -71,7 +71,7 @@ def test_a_bad_fabric_is_rejected_by_place(spoil, message):
         (lambda d: d.update(copies=0), "copies"),
     ],
 )
-def test_a_bad_service_is_rejected_by_place(spoil, message):
+def test_a_bad_service_is_rejected_with_the_place_of_the_error(spoil, message):
     document = deployment()
     spoil(document)
     with pytest.raises(InputError, match=message):
@@ -87,7 +87,7 @@ def test_broken_text_is_an_input_error(text):
 @pytest.mark.parametrize(
     "text", ["52:54:00:12:34:56", "1:2:3:4:5:6:7:8", "010", "no", "2027-01-05", "1:30.5"]
 )
-def test_yaml_keeps_as_text_what_only_its_old_rules_take_for_something_else(text):
+def test_values_that_only_yaml_1_1_would_convert_stay_text(text):
     assert parse_document(f"key: {text}".encode(), "It") == {"key": text}
 
 

@@ -31,14 +31,14 @@ class OthersEntry(Entry):
     generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="b"))
 
 
-def test_one_deployments_flood_leaves_room_for_anothers_packets():
+def test_one_deployments_flood_leaves_room_for_another_deployments_packets():
     buffer, megabyte = PacketBuffer(), Batch(bytes(1 << 20), bytes(ORIGIN_BYTES))
     while buffer.put(NoRoute(Entry(3), 0), megabyte):
         pass
     assert all(buffer.put(NoRoute(OthersEntry(4), 0), megabyte) for _ in range(20))
 
 
-def test_a_repeated_sweep_and_those_of_other_deployments_drop_nothing():
+def test_a_repeated_sweep_and_other_deployments_sweeps_drop_nothing():
     buffer, place = PacketBuffer(), NoRoute(Entry(2), 0)
     buffer.put(place, FIRST)
     for deployment, number in [("a", 1), ("a", 1), ("b", 2), ("b", 3)]:

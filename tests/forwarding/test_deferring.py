@@ -114,7 +114,7 @@ def test_a_deployment_is_blamed_for_its_time_and_not_for_its_packets():
     assert work_s["slow"] > 100 * work_s["fast"]
 
 
-def test_packets_that_would_hold_a_drain_up_for_good_are_given_up_and_counted():
+def test_packets_that_would_block_a_drain_for_ever_are_dropped_and_counted():
     switch, packets = Switch(), round(2 * MOST_DEFERRED_S / PACKET_S)
     switch.receive(SLOW, range(packets), size_bytes=500)
     switch.finish()
@@ -144,7 +144,7 @@ def test_several_slow_deployments_take_turns_and_keep_the_links_waiting_no_longe
     assert {tag for tag, _ in switch.sent[1000:1100]} == {SLOW, FAST}
 
 
-def test_one_deployments_holds_leave_room_for_anothers():
+def test_one_deployments_holds_leave_room_for_other_deployments():
     switch = Switch()
     switch.receive(SLOW, range(100))
     for _ in range(MOST_HELD_BYTES // 6_000_000 + 5):

@@ -247,7 +247,7 @@ def test_packets_with_no_route_are_buffered_until_the_second_sweep_drops_them():
     assert not scene.nodes["a"].needs_tick
 
 
-def test_buffered_packets_that_nothing_can_finish_are_put_down_to_the_failure():
+def test_buffered_packets_that_no_generation_can_finish_are_counted_against_the_failure():
     scene, graph = with_no_route(4), Graph(2)
     graph.add("west", Ingress(1, (1.0,)), {0: ()})
     graph.add("a", Resume(1, 0, 2))
@@ -269,7 +269,7 @@ def test_what_finds_no_room_to_buffer_is_counted():
     assert 0 <= room - (counts["entered"] - counts["no_path"]) <= PIECE_BYTES // TENANT_MTU_BYTES
 
 
-def test_the_next_generation_resumes_buffered_packets_and_takes_them_into_its_books():
+def test_the_next_generation_resumes_buffered_packets_and_takes_over_their_accounting():
     scene, graph = with_no_route(4), Graph(2)
     out = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
     graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("c", Run(0, 1), {2: (out,)}),)})
@@ -296,7 +296,7 @@ def test_packets_that_come_while_a_refusal_travels_are_all_buffered_until_the_se
         assert scene.counts("tenant") == counts
 
 
-def test_a_restarted_switch_cannot_revive_the_edges_of_its_last_life():
+def test_a_restarted_switch_cannot_revive_the_edges_of_its_last_boot():
     first = stateless(1)
     scene = Scene(first)
     scene.kill("a")

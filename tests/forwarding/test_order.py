@@ -153,7 +153,7 @@ def test_a_switch_that_is_short_of_a_core_reorders_no_flow_in_a_flip(stall_s, ha
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
 
 
-def test_a_hop_that_is_recalled_in_the_turn_in_which_it_finds_its_links_dead_is_sent_none():
+def test_a_hop_that_is_recalled_just_as_it_finds_its_links_dead_is_sent_no_packet():
     scene = Scene(stateless(1))
     cut_off_and_buffer(scene, 5)
     scene.down.update("bcd")
@@ -236,7 +236,7 @@ def test_two_uplinks_that_are_fenced_in_a_flip_the_newer_first_reorder_no_flow()
     assert [packet.number for _, packet in scene.delivered] == [0, 1]
 
 
-def test_resumed_packets_are_not_passed_on_a_faster_route():
+def test_resumed_packets_are_not_overtaken_on_a_faster_route():
     """They have left a, and are held up at c on their way to the owner."""
     scene, graph = Scene(through("a", 1).routes()), Graph(2, registers=(COUNT,))
     scene.cut("a", "b")
@@ -393,7 +393,7 @@ def kept_its_order(scene: Scene) -> bool:
     return [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
 
 
-def test_new_packets_do_not_pass_a_backlog_when_a_third_ingress_has_no_hop_yet():
+def test_new_packets_do_not_overtake_a_backlog_when_a_third_ingress_has_no_hop_yet():
     scene, waiting = with_a_backlog_and_new_routes(by(2, "ac")), Graph(3)
     waiting.add("west", Ingress(1, (1.0,)), {0: ()})
     scene.nodes["west"].install(replace(waiting.routes()["west"], waits=((0, 0),)))
@@ -405,7 +405,7 @@ def test_new_packets_do_not_pass_a_backlog_when_a_third_ingress_has_no_hop_yet()
     assert kept_its_order(scene)
 
 
-def test_new_packets_do_not_pass_a_backlog_when_only_some_groups_have_a_hop():
+def test_new_packets_do_not_overtake_a_backlog_when_only_some_groups_have_a_hop():
     scene = Scene(by(1, "ac"))
     cut_off_and_buffer(scene, 3 * TURN_PACKETS)
     scene.prepare(by(2, "a", "c"))

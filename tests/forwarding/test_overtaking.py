@@ -48,13 +48,13 @@ def passed_on_a_switch_that_is_cut_off(routes) -> Scene:
     return scene
 
 
-def test_a_packet_that_a_backup_has_passed_is_counted_and_meets_no_register():
+def test_a_packet_that_was_overtaken_by_way_of_a_backup_is_counted_and_reaches_no_register():
     scene = passed_on_a_switch_that_is_cut_off(stateful(1, "b"))
     assert (delivered(scene), overtaken(scene)) == ([1], 1)
     assert scene.counts_are_exact()
 
 
-def test_one_with_no_register_ahead_is_delivered():
+def test_an_overtaken_packet_with_no_register_ahead_of_it_is_delivered():
     assert sorted(delivered(passed_on_a_switch_that_is_cut_off(stateless(1)))) == [0, 1]
 
 
@@ -106,7 +106,7 @@ def bring_the_first_hop_back(scene: Scene, *slow: tuple[str, str]) -> None:
     run_without(scene, *slow)
 
 
-def test_a_hop_that_returns_passes_no_packet_on_the_backup_and_is_taken_when_that_fails():
+def test_a_hop_that_returns_overtakes_no_packet_on_the_backup_and_is_used_if_the_backup_fails():
     scene = on_the_backup()
     send(scene)
     bring_the_first_hop_back(scene, ("c", "d"))
@@ -120,7 +120,7 @@ def test_a_hop_that_returns_passes_no_packet_on_the_backup_and_is_taken_when_tha
 
 
 @pytest.mark.parametrize("slow", "cd")
-def test_a_hop_that_returns_passes_no_queue_on_the_backup_however_long(slow):
+def test_a_hop_that_returns_overtakes_no_queue_on_the_backup_however_long(slow):
     scene = on_the_backup()
     scene.paused.add(slow)
     send(scene)
@@ -174,7 +174,7 @@ def test_a_hop_that_returns_waits_for_the_packets_that_are_stuck_on_the_backup()
     assert delivered(scene) == [0, 1]
 
 
-def test_a_backup_that_goes_on_refusing_is_left_and_its_packets_are_overtaken():
+def test_a_backup_that_keeps_refusing_is_abandoned_and_its_packets_are_overtaken():
     scene = stuck_on_the_backup()
     ticks(scene, A_WHILE_TICKS)
     assert delivered(scene) == [1]
@@ -309,7 +309,7 @@ def test_an_owner_that_returns_runs_no_packet_before_those_that_its_standby_coul
     assert counts[scene.sent - 2] + 1 == counts[scene.sent - 1]
 
 
-def test_an_owner_that_is_deposed_passes_on_first_what_it_could_not_run():
+def test_a_deposed_owner_first_forwards_the_packets_that_it_could_not_run():
     """It has lost both routes to its standby, and the standby has the arbiter's vote."""
     scene = Scene(stateful(1, "b"))
     for neighbour in "cd":
@@ -340,7 +340,7 @@ def test_a_packet_on_a_switch_that_is_short_of_a_core_for_long_is_not_run_late()
     assert (delivered(scene), overtaken(scene)) == ([1], 1)
 
 
-def test_a_lost_source_costs_another_none_of_its_stuck_packets():
+def test_losing_one_upstream_switch_drops_none_of_the_stuck_packets_that_came_by_another():
     """Packet 0 came to d by a. Packet 1 came by c, which is then lost."""
     graph = Graph(1, registers=(COUNT,))
     shared = graph.add(

@@ -15,7 +15,7 @@ def sampled(entry, *packets):
     return sampler
 
 
-def test_only_a_packet_that_was_seen_all_the_way_is_given():
+def test_a_dropped_packet_is_reported_only_if_every_segment_on_its_way_sampled_it():
     first = sampled(FIRST, (b"good", 0, b"g"), (b"bad", 0, b"b"), (b"lost", 0, b"lost"))
     second = sampled(
         SECOND,

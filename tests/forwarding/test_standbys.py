@@ -371,7 +371,7 @@ def test_a_standby_that_wakes_with_a_backlog_waits_to_hear_whether_its_owner_wen
 
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("standby", ["has taken over", "is dead"])
-def test_an_owner_that_wakes_goes_on_only_if_its_standby_has_not(standby, seed):
+def test_an_owner_that_wakes_goes_on_only_if_its_standby_has_not_taken_over(standby, seed):
     scene = Scene(stateful(1, "b", between="c"), seed)
     send(scene, 10)
     send_unheard(scene, 10, "bc")
@@ -437,7 +437,7 @@ def test_a_break_of_the_witnesss_route_that_has_healed_is_no_sign_of_a_dead_owne
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_standby_stands_in_for_a_dead_owner_after_such_a_break(seed):
+def test_a_standby_replaces_a_dead_owner_after_a_link_between_them_has_broken(seed):
     scene = Scene(stateful(1, "b"), seed)
     scene.cut("b", "c")
     for _ in range(3):
@@ -560,7 +560,7 @@ def test_a_flip_that_keeps_a_silent_owner_keeps_what_its_standby_ran_in_the_old_
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_standby_does_not_stand_in_on_the_cells_of_an_earlier_stint(seed):
+def test_a_standby_does_not_take_over_with_cells_from_an_earlier_time_as_standby(seed):
     """It has kept them while the owner went on in routes without it, and the owner pauses as it returns."""
     scene, third = Scene(stateful(1, "b"), seed), stateful(3, "b", after=[FIRST, ReplicaSet(("b",), 2)])
     send(scene, 10)
@@ -634,7 +634,7 @@ def test_a_controllers_write_is_safe_only_once_the_standby_has_it(is_cut_off):
     assert outcomes == [not is_cut_off]
 
 
-def test_no_write_is_lost_if_the_standby_is_made_the_owner_while_that_goes_on_alone():
+def test_no_write_is_lost_if_the_standby_is_made_the_owner_while_the_old_owner_runs_alone():
     scene, second = Scene(stateful(1, "b")), alone(2, "d", after=[FIRST], hand_overs=["bad"])
     fence(scene, "d")
     send(scene, 10)

@@ -104,7 +104,7 @@ def test_each_broken_rule_is_found(planted):
 
 
 @pytest.mark.parametrize("planted", FIRST_STEPS)
-def test_the_true_rules_hold_after_the_steps_that_lead_to_a_deep_fault(planted):
+def test_the_correct_rules_hold_on_the_steps_where_a_broken_rule_has_a_deep_fault(planted):
     _, generations, options = PLANTED[planted]
     model = advance(SafeTerms(generations, packets=6, **options), *FIRST_STEPS[planted])
     outcome = walk(model, range(300))

@@ -21,7 +21,7 @@ def test_removing_a_header_writes_all_its_fields():
     }
 
 
-def test_what_a_table_touches_without_naming_it_is_kept_apart():
+def test_a_tables_implicit_reads_and_writes_are_listed_separately():
     tables = PROGRAM.tables()
     assert {A, B, valid("h")} <= p4.implicit_reads(tables["group"], PROGRAM)
     assert p4.implicit_writes(tables["by_range"], PROGRAM) == {

@@ -225,7 +225,7 @@ def test_a_control_cannot_take_the_name_of_what_the_loader_adds(name, counter):
         p4.load_program(document, is_new=True)
 
 
-def test_a_name_is_suggested_in_one_step_for_each_character_of_the_others():
+def test_suggesting_a_name_takes_time_linear_in_the_length_of_the_known_names():
     """The leader does this for a tenant's write. difflib takes some 100,000 steps for each of these."""
     known = [("aab" * 40)[:114] + f"{number:04}" for number in range(20)]
     with counted_steps() as steps:

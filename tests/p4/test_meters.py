@@ -57,14 +57,14 @@ def test_colours_are_those_of_two_token_buckets(unit):
     assert seen == {GREEN, YELLOW, RED}
 
 
-def test_cells_are_apart_and_an_index_out_of_range_changes_nothing():
+def test_cells_are_independent_and_an_index_out_of_range_changes_nothing():
     switch = p4.Interpreter(*load(running(Assign(OUT, Const(9)), RUN), {"config": CONFIG}, {"index": 2}))
     assert outputs(switch, 4, a=0) == outputs(switch, 4, a=1) == [GREEN, GREEN, YELLOW, RED]
     assert outputs(switch, 4, a=2) == [GREEN] * 4
     assert outputs(switch, 1, a=4) == [9]
 
 
-def test_late_packets_earn_nothing_and_another_clock_is_followed():
+def test_an_earlier_timestamp_refills_no_bucket_and_a_much_earlier_clock_is_followed():
     switch = p4.Interpreter(*load(running(RUN), {"config": CONFIG}))
     outputs(switch, 3, 60_000_000)
     assert outputs(switch, 1, 59_900_000) == outputs(switch, 1, 60_000_000) == outputs(switch, 1, 5) == [RED]
@@ -144,7 +144,7 @@ def test_a_meter_survives_random_cuts(seed):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_a_meter_goes_by_its_own_switchs_clock_whatever_those_before_it_say(seed):
+def test_a_meter_uses_its_own_switchs_clock_and_not_the_timestamp_of_an_earlier_segment(seed):
     source = branching()
     reading = step(
         "reads the time", Assign(SUM, source.intrinsic(p4.ARRIVAL_TIME)), Assign(A, op("&", SUM, 0))

@@ -43,5 +43,5 @@ def test_a_crc_that_is_given_parameters_is_no_omission():
     assert not p4.find_omissions(document, {"crc_entries": [{"calculation": "calc", "polynomial": 7}]})
 
 
-def test_a_program_that_gets_all_it_asks_for_has_none():
+def test_a_program_that_uses_only_supported_features_has_no_omissions():
     assert not p4.find_omissions((EXAMPLES / "programs/mirror.json").read_bytes())

@@ -189,7 +189,7 @@ def test_egress_runs_for_a_copy_to_the_drop_port_which_then_goes_nowhere(ingress
 
 @needs_simple_switch
 @pytest.mark.parametrize(("ingress", "egress"), ASKING_FOR_A_COPY)
-def test_simple_switch_too_lets_egress_send_such_a_copy_round(ingress, egress):
+def test_simple_switch_also_lets_egress_recirculate_a_copy_to_the_drop_port(ingress, egress):
     again = p4.If(op("==", p4.EGRESS_PORT, p4.DROP_PORT), (Assign(OUT, Const(7)), request(RECIRCULATE)))
     first = [p4.If(op("!=", OUT, 7), tuple(each)) for each in (ingress, [*map(once, egress)])]
     source = replicating.document(replicating.simple_program(first[:1], [first[1], again]))

@@ -138,7 +138,7 @@ def test_a_counter_that_a_batch_sets_again_and_again_is_set_once(new_switch):
     assert [each.data.packet_count for each in controller.read(*cells)] == [99_999, 1]
 
 
-def test_the_cells_that_a_batch_sets_are_bounded_and_so_are_those_that_no_switch_holds(new_switch):
+def test_the_cells_that_a_batch_sets_and_the_cells_that_no_switch_holds_are_both_bounded(new_switch):
     controller, ids = with_counters(new_switch, 16, unused=5)
     assert controller.write(*(every_cell(ids[f"c{n}"], 1) for n in range(5))) == TOO_MUCH
     assert controller.write(every_cell(ids["c0"], 1)) == ["OK"]

@@ -310,7 +310,7 @@ def test_a_preset_register_that_has_been_cleared_stays_so_through_a_planned_stop
     assert findings(switch, frame())[0].preset == 0
 
 
-def test_a_derived_p4info_describes_them_as_p4c_does(new_switch):
+def test_a_derived_p4info_describes_externs_as_p4c_does(new_switch):
     derived = new_switch(**externs.KEYS | {"p4info": None}).primary().get_pipeline().p4info
     for kind in ("meters", "direct_meters", "digests", "value_sets", "direct_counters"):
         ours, p4cs = (
@@ -322,7 +322,7 @@ def test_a_derived_p4info_describes_them_as_p4c_does(new_switch):
     ] == ["hosts"]
 
 
-def test_a_kept_crc_follows_its_hash_when_p4c_numbers_that_anew(new_switch):
+def test_a_kept_crc_follows_its_hash_call_when_p4c_renumbers_the_call(new_switch):
     crc = {"calculation": "calc", "polynomial": "0x3d65", "final_xor_value": 7}
     switch = new_switch(entries={"crc_entries": [crc]}, **externs.KEYS)
     (before,) = findings(switch, frame(1))

@@ -53,7 +53,7 @@ def test_switches_and_the_store_forget_what_deleted_rows_have_counted(new_switch
     assert packets(controller, 1, 2, MANY[0]) == [1, 1, 1]
 
 
-def test_counts_that_were_only_written_are_forgotten_but_not_those_of_a_version_that_serves(new_switch):
+def test_written_counts_are_forgotten_unless_they_belong_to_a_version_that_serves(new_switch):
     switch = new_switch(program=roomy_program())
     controller, client = switch.primary(), switch.rig.client
     controller.write(

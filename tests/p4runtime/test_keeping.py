@@ -97,7 +97,7 @@ def test_the_earlier_of_two_equal_rows_still_wins_after_an_edit(new_switch, shap
     assert (met(switch, 1).rule, met(switch, 8).rule) == (33, 4)
 
 
-def test_a_session_reaches_each_pipeline_that_clones_as_edits_change_those(new_switch):
+def test_a_session_reaches_each_pipeline_that_clones_as_edits_change_which_pipelines_clone(new_switch):
     switch = new_switch(**Shape(clones=(INGRESS_CLONE,)).keys())
     controller, client = switch.primary(), switch.rig.client
     assert controller.write((INSERT, session(1, 3))) == ["OK"]

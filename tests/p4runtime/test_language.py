@@ -55,7 +55,7 @@ def test_entries_that_are_not_const_can_be_changed_deleted_and_added_to(new_swit
     assert controller.get_pipeline().p4_device_config == language.PROGRAM
 
 
-def test_a_file_adds_to_them_and_replaces_those_with_its_keys(new_switch):
+def test_a_file_adds_to_the_programs_own_entries_and_replaces_entries_with_the_same_keys(new_switch):
     switch, entries = new_switch(**KEYS), {"table_entries": [kind_row(1, 8), kind_row(7, 7)]}
     planned = changes_from_live(switch.rig.client, switch.name, document(switch.vni, entries=entries, **KEYS))
     assert "1 added, 1 changed; 3 in all" in [change.detail for change in planned]

@@ -130,7 +130,7 @@ def test_a_role_keeps_its_packet_ins_when_its_relay_is_killed(own_cluster, tmp_p
     assert marks_heard(switch.primary(), 5) == list(range(5))
 
 
-def test_a_role_that_has_left_is_owed_nothing(switch):
+def test_no_messages_are_kept_for_a_role_that_has_left(switch):
     controller = switch.primary()
     controller.write((INSERT, TO_CONTROLLER))
     for visitor in range(20):

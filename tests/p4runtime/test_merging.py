@@ -90,7 +90,7 @@ def test_an_undo_brings_no_row_back_that_was_deleted_after_the_edit(new_switch):
     assert met(switch, 1).route == 0
 
 
-def test_an_undo_brings_no_deleted_rule_back_for_a_file_having_given_it_alike(new_switch):
+def test_an_undo_restores_no_deleted_rule_just_because_an_earlier_file_also_had_it(new_switch):
     switch = new_switch(**PLAIN.keys())
     write(switch, insert=[rule(1, 7)])
     switch.deploy(**PLAIN.keys(rule(1, 7), keep_entries=True))

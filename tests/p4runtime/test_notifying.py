@@ -39,14 +39,14 @@ def test_a_message_is_held_back_until_its_list_is_acknowledged_or_too_old():
     assert sent(lists, config, 2, A, B) == {4: [A]}
 
 
-def test_a_row_is_idle_once_its_count_has_stood_for_its_time_out_and_again_after_each_further_one():
+def test_a_row_is_reported_idle_once_for_each_time_out_in_which_its_count_is_unchanged():
     row = WatchedRow(b"", TimedRow(b"", 0), cell=7, timeout_s=3)
     counts = {10: 0, 12: 5, 14: 5, 15: 5, 16: 5, 17: 5, 19: 5, 20: 2, 22: 2}
     idle_at = [now_s for now_s, count in counts.items() if note_counts([row], {7: count}, now_s, now_s + 0.5)]
     assert idle_at == [16, 19]
 
 
-def test_many_digests_hold_no_more_between_them_than_one():
+def test_all_of_a_programs_digests_share_one_limit_on_held_back_messages():
     lists, config = DigestLists(itertools.count(1)), p4.DigestConfig(SECOND_NS, ack_timeout_ns=SECOND_NS)
     lists.sharers = 1 << 15
     assert sent(lists, config, 0, A, B) == {1: [A, B]}

@@ -96,7 +96,7 @@ def test_packet_ins_that_the_leader_holds_when_a_stream_ends_are_counted(switch)
     assert received + sum(deployment.drops.values()) == deployment.delivered
 
 
-def test_a_tenant_reaches_only_its_own_and_only_while_its_token_lasts(rig, new_switch):
+def test_a_tenant_reaches_only_its_own_deployments_and_only_while_its_token_lasts(rig, new_switch):
     vni = rig.vni()
     token, stranger = rig.add_tenant("acme", vni), rig.add_tenant("other", rig.vni())
     switch = new_switch("acme.switch", vni)

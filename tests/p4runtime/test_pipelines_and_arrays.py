@@ -257,7 +257,7 @@ def test_an_edit_that_keeps_a_saved_versions_entries_keeps_its_counts(switch, is
 
 
 @pytest.mark.parametrize("undos", [[2], [1, 2]])
-def test_an_undo_to_a_saved_version_starts_afresh_as_that_would_have(switch, undos):
+def test_an_undo_to_a_saved_version_starts_afresh_as_that_version_would_have(switch, undos):
     client, controller = switch.rig.client, switch.primary()
     controller.write((INSERT, HOST), (MODIFY, cell(9)))
     switch.mark_of(frame(1))
@@ -318,7 +318,7 @@ def test_a_register_that_is_only_declared_is_read_as_its_edits_have_left_it(swit
     assert controller.read(cell(0)) == [cell(3)]
 
 
-def test_a_write_that_only_an_acknowledged_version_has_room_for_waits_until_that_serves(switch):
+def test_a_write_that_only_an_acknowledged_version_has_room_for_waits_until_the_version_serves(switch):
     client, controller = switch.rig.client, switch.primary()
     client.apply(switch.name, document(switch.vni, program=with_register(PROGRAM, bitwidth=64), p4info=None))
     assert controller.write((MODIFY, cell(1 << 60))) == ["OK"]

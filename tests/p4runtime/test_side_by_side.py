@@ -63,7 +63,7 @@ def test_one_read_sees_the_entries_of_one_moment(switch):
     assert all(each == kept for each in found[:-1]) and found[times:] == [kept, gone]
 
 
-def test_two_batches_that_set_a_row_and_a_cell_leave_those_of_one(switch):
+def test_two_racing_batches_that_set_a_row_and_a_cell_leave_both_values_from_the_same_batch(switch):
     """Only one of them sets a counter too, which takes it longer to reach its register."""
     controller = switch.primary()
     controller.write((INSERT, HOST))
@@ -82,7 +82,7 @@ def test_two_batches_that_set_a_row_and_a_cell_leave_those_of_one(switch):
             assert row.action.action.params[0].value == register.data.bitstring
 
 
-def test_a_primarys_write_that_reaches_a_new_leader_ahead_of_its_stream_waits_for_that(tmp_path):
+def test_a_primarys_write_that_reaches_a_new_leader_ahead_of_its_stream_waits_for_the_stream(tmp_path):
     with running_rig(tmp_path) as rig, ExitStack() as stack, ThreadPoolExecutor() as pool:
         switch = deployed(rig, stack)
         switch.primary()
@@ -95,7 +95,7 @@ def test_a_primarys_write_that_reaches_a_new_leader_ahead_of_its_stream_waits_fo
         assert writing.result() == ["OK"]
 
 
-def test_a_write_that_is_done_is_said_to_be_so_though_another_is_the_primary_by_now(switch):
+def test_a_finished_write_is_reported_as_done_though_another_controller_is_now_the_primary(switch):
     controller = switch.primary()
     assert with_key(controller, "k").write((INSERT, HOST)) == ["OK"]
     switch.controller().bid(11)
@@ -135,7 +135,7 @@ def test_a_repeated_commit_does_not_end_a_later_pause(switch, how):
             rig.client.resume(switch.name)
 
 
-def test_digests_that_are_being_gathered_outlast_anothers_bid(new_switch):
+def test_digests_that_are_being_gathered_outlast_another_controllers_bid(new_switch):
     config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 2}
     both = [{"digest": "stranger_t", "config": config}, {"digest": "alarm_t"}]
     switch = new_switch(entries={"digest_entries": both}, **externs.KEYS)
@@ -180,7 +180,7 @@ def test_a_primary_gets_every_packet_in_while_other_roles_come_and_go(switch):
         assert [controller.receive().packet.payload for _ in sent] == sent
 
 
-async def test_what_streams_share_goes_on_until_the_last_has_ended():
+async def test_a_task_that_streams_share_goes_on_until_the_last_stream_has_ended():
     controllers, runs, has_begun = Controllers(), [], asyncio.Event()
 
     async def work() -> None:
@@ -218,7 +218,7 @@ def test_rates_that_only_the_serving_version_has_can_be_taken_away(new_switch):
     assert row_colours(switch, 1, 1) == [externs.GREEN]
 
 
-def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_at_the_next(tmp_path):
+def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_under_the_next_leader(tmp_path):
     def batch(value: int) -> tuple:
         return (MODIFY, exact("hosts", 1, action("forward", value))), (MODIFY, cell(value))
 
@@ -240,7 +240,7 @@ def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_at_the_next(tmp_pat
         assert row.action.action.params[0].value == register.data.bitstring
 
 
-def test_the_rest_of_a_batch_that_was_cut_short_does_not_go_to_a_successor(switch):
+def test_the_rest_of_an_interrupted_batch_does_not_go_to_a_new_deployment_of_the_same_name(switch):
     rig, controller = switch.rig, switch.primary()
     controller.write((INSERT, HOST))
     batch = (MODIFY, exact("hosts", 1, action("forward", 1))), (MODIFY, cell(5))
@@ -262,7 +262,7 @@ def test_the_rest_of_a_batch_that_was_cut_short_does_not_go_to_a_successor(switc
     assert successor.read(cell(0)) == [cell(0)]
 
 
-def test_a_pipeline_that_was_first_sent_before_its_switch_was_made_is_not_set(switch):
+def test_a_repeated_set_pipeline_that_is_older_than_its_deployment_is_rejected(switch):
     late = with_key(switch.primary(), "late")
     late.options["metadata"] = [*late.options["metadata"], (calls.IDEMPOTENCY_AGE, "100000")]
     with pytest.raises(grpc.RpcError, match="no longer known"):

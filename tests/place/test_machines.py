@@ -78,7 +78,7 @@ def test_copies_that_leave_a_switch_keep_off_the_machine_of_those_that_stay(name
     assert all(len(machines) == 2 for machines in machines_of(SIX_PODS, moved))
 
 
-def test_the_standby_is_the_copy_that_is_furthest_from_the_owners_fate():
+def test_the_standby_is_the_copy_least_likely_to_fail_together_with_the_owner():
     chain = chain_of([segment("s", stateful=True)], RACKS, copies=3)
     placement = replace(placed(THREE_MACHINES, chain), routes=())
     routing = routed(THREE_MACHINES, chain, placement, hosts=(("pod0-leaf0", "plane0-spine0", "pod1-leaf0"),))

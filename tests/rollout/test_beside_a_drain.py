@@ -22,7 +22,7 @@ def test_no_edit_is_acknowledged_that_counts_on_copies_behind_a_drained_switch()
         cluster.until(lambda: is_live(cluster, "a"))
 
 
-def test_a_detour_for_maintenance_does_not_inherit_a_loan():
+def test_a_detour_for_maintenance_does_not_keep_borrowed_capacity():
     """Only the link from h to t leads round m, and `b` reserves that. `a` has borrowed from `b` elsewhere."""
     cluster = Scenario(fabric("hm3 me9 ht3 te9 hp9 hq9", "pq", a_rack="h", b_rack="t", c_rack="e"))
     build = cluster.build("a", "x", blocks=9, copies=1)

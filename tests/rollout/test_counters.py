@@ -72,7 +72,7 @@ def test_a_copy_that_had_stopped_counting_loses_nothing(situation):
 
 
 @pytest.mark.parametrize(("had_stopped", "losses"), [(True, 0), (False, 1)])
-def test_routes_that_were_called_off_and_come_just_before_a_reprogramming_are_no_loss(
+def test_cancelled_routes_that_arrive_just_before_a_reprogramming_cause_no_counter_loss(
     situation, had_stopped, losses
 ):
     state = situation.state

@@ -29,14 +29,14 @@ def expect_a_path_once_there_is_room(cluster: Scenario) -> None:
     cluster.settle()
 
 
-def test_their_deployments_edit_goes_live():
+def test_an_edit_goes_live_while_some_of_its_deployments_flows_wait_for_room():
     cluster = with_flows_that_wait_for_room()
     assert cluster.submit("a", "x", copies=1, blocks=9, entries="new") is None
     cluster.until(lambda: is_live(cluster, "a"))
     expect_a_path_once_there_is_room(cluster)
 
 
-def test_a_switch_that_its_other_flows_can_go_round_is_drained():
+def test_a_switch_that_other_flows_can_avoid_is_drained_while_some_flows_wait_for_room():
     cluster = with_flows_that_wait_for_room()
     switch = min(cluster.leader.state.current("a").routing.carrying.intersection("gk"))
     cluster.change(intent.request_maintenance, "n", (switch,), "operator", allow_drops=False)

@@ -41,7 +41,7 @@ def is_all_counted(cluster: Scenario) -> bool:
 
 
 @pytest.mark.parametrize("uplinks", [2, 8, 16])
-def test_a_leaf_that_has_lost_its_uplinks_is_routed_round_for_good(uplinks):
+def test_a_leaf_that_has_lost_its_uplinks_is_routed_round_permanently(uplinks):
     cluster = Scenario(small_clos(planes=uplinks))
     cluster.deploy("a", "x")
     leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])

@@ -45,7 +45,7 @@ def generations_until(cluster: Scenario, reached: Callable[[], object]) -> Count
     return Counter(each.deployment for number, each in laid.items() if number not in earlier)
 
 
-def test_others_detour_while_a_copy_moves_so_that_the_last_claim_routes_nobody():
+def test_other_deployments_detour_while_a_copy_moves_so_the_last_claim_needs_no_new_routes():
     cluster, shared = with_a_shared_switch()
     ask_for(cluster, shared)
     cluster.until(lambda: not crosses(cluster, "b", shared))

@@ -40,7 +40,7 @@ def fail_jobs(cluster: Scenario, error_for) -> None:
     cluster.leader._solve = lambda job: error_for(job) or solve(job)
 
 
-def test_a_drain_with_no_leave_to_drop_is_not_granted_behind_one_that_has():
+def test_a_drain_without_allow_drops_is_not_granted_on_account_of_another_drains_allow_drops():
     cluster = on_one_path()
     ask_for(cluster, "with drops", "a", allow_drops=True)
     cluster.until(lambda: progress_of(cluster, "with drops").state == "ready")

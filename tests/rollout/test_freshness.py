@@ -90,14 +90,14 @@ def test_a_silent_controller_withholds_counts_until_a_step_has_begun_with_its_no
     assert term.step() == [False]
 
 
-def test_a_leader_with_no_controller_answers_in_the_end_if_stale_counts_will_do():
+def test_a_leader_with_no_controller_answers_in_the_end_if_stale_counts_are_allowed():
     assert sum(Term().step(takes_s=60)) <= LONGEST_CATCH_UP_S
     term = settled()
     term.silent_since_s = term.now_s
     assert sum(term.step()[0] for _ in range(60)) == LONGEST_CATCH_UP_S
 
 
-def test_with_no_controller_it_never_answers_a_caller_who_expects_fresh_counts():
+def test_a_leader_with_no_controller_never_answers_a_caller_who_expects_fresh_counts():
     term = settled()
     term.silent_since_s = term.now_s
     term.step(takes_s=60)
@@ -138,7 +138,7 @@ def test_a_repair_that_starts_again_is_as_old_as_before():
     assert withheld == [False] * 4 + [True] * 2
 
 
-def test_only_after_an_absence_does_it_wait_for_a_repair_whose_losses_are_known():
+def test_only_a_new_leader_waits_for_a_repair_whose_losses_are_known():
     def is_behind_while_repairing(term: Term) -> bool:
         term.now_s += 1
         term.freshness.note_step(term.now_s - 1, term.now_s, damage(is_repairing=True))

@@ -72,7 +72,7 @@ def overloading(*links: tuple[str, str], mbps: float) -> Routing:
     return replace(NO_ROUTES, load=dict.fromkeys(links, mbps), warnings=warnings)
 
 
-def test_to_trade_one_overloaded_link_for_another_is_harm():
+def test_trading_one_overloaded_link_for_another_counts_as_harm():
     old = overloading(("a", "b"), mbps=5)
     assert harm(old, overloading(("c", "d"), mbps=5))
     assert harm(old, overloading(("a", "b"), mbps=6))
@@ -103,7 +103,7 @@ def test_a_drain_says_that_a_paused_edit_needs_its_switch():
     cluster.until(lambda: cluster.deployment("a").live_version == 2)
 
 
-def test_that_a_deployment_cannot_move_is_forgotten_when_the_drain_ends():
+def test_the_reason_why_a_deployment_cannot_move_is_forgotten_when_the_drain_ends():
     cluster = with_a_thin_detour(programmable="h")
     drain(cluster, ["h"])
     assert cluster.deployment("a").stuck
@@ -111,7 +111,7 @@ def test_that_a_deployment_cannot_move_is_forgotten_when_the_drain_ends():
     assert not cluster.deployment("a").stuck
 
 
-def test_withdrawing_the_leave_to_drop_ends_the_drops():
+def test_withdrawing_allow_drops_ends_the_drops():
     cluster = with_a_thin_detour(programmable="h")
     assert drain(cluster, ["e"], allow_drops=True).state == "ready"
     cluster.wait(1)
@@ -122,7 +122,7 @@ def test_withdrawing_the_leave_to_drop_ends_the_drops():
     assert packet_counts(cluster.leader.state)["a"]["no_path"] == dropped > 0
 
 
-def test_a_drain_whose_leave_to_drop_is_withdrawn_asks_for_a_switch_that_is_off():
+def test_a_drain_whose_allow_drops_is_withdrawn_asks_for_a_switch_that_is_off():
     cluster = with_a_thin_detour(programmable="h")
     drain(cluster, ["e"], allow_drops=True)
     cluster.wiring.kill("e")

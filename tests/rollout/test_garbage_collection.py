@@ -123,7 +123,7 @@ def test_nothing_is_emptied_beside_the_reloading_of_a_switch_that_has_restarted(
     assert holders(cluster) == before
 
 
-def test_a_racks_last_switch_is_not_emptied_once_the_leave_to_drop_has_ended():
+def test_a_racks_last_switch_is_not_emptied_once_allow_drops_has_ended():
     cluster = stale_cluster(model=replace(MODEL, reprogram_ms=1000))
     cluster.deploy("c", "x", blocks=8, racks=(-2, -4))
     uplinks = set(cluster.fabric.endpoints[sorted(cluster.fabric.endpoints)[-2]].switches)

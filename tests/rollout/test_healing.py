@@ -43,7 +43,7 @@ def test_a_rack_keeps_its_packets_for_the_routes_that_it_has_missed(segments, ne
     assert all(packet.delivered for packet in sent)
 
 
-def test_its_packets_to_itself_go_on_if_no_routes_come():
+def test_a_healed_racks_packets_to_itself_go_on_if_no_new_routes_come():
     cluster = healed_but_unheard("x", is_a_pod=True, next_segments="y")
     port = cluster.build("a", "x").chain.service.ports[0]
     cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 1))

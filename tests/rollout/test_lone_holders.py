@@ -65,7 +65,7 @@ def amid_anothers_rollout() -> Scenario:
     return cluster
 
 
-def test_a_register_has_a_standby_throughout_anothers_rollout():
+def test_a_register_has_a_standby_throughout_another_deployments_rollout():
     cluster = amid_anothers_rollout()
     never_alone_until(
         cluster, lambda: cluster.deployment("b").live_version and not has_a_cells_only_standby(cluster)
@@ -80,7 +80,7 @@ def test_a_register_outlasts_one_pause_while_another_deployment_is_rolled_out():
     assert not cluster.leader.state.current("a").routing.stranded
 
 
-def test_the_owners_crash_during_anothers_rollout_undoes_no_count():
+def test_the_owners_crash_during_another_deployments_rollout_undoes_no_count():
     cluster = amid_anothers_rollout()
     cluster.fail_node(holders(cluster)[0], "kill", 3)
     cluster.wait(5)

@@ -33,7 +33,7 @@ def kill_with_packets_inside(cluster: Scenario, segment: int) -> None:
 
 
 @pytest.mark.parametrize("segments", [(0,), (1,), (0, 1)])
-def test_the_dead_links_give_the_figure_that_the_books_give_later(cluster, segments):
+def test_losses_counted_at_the_dead_links_equal_the_final_count(cluster, segments):
     for segment in segments:
         kill_with_packets_inside(cluster, segment)
     run_without_planning(cluster, 10)
@@ -54,7 +54,7 @@ def without_news_of_one_end(situation: Situation) -> Situation:
     return replace(situation, observed=observed_with(situation, reports))
 
 
-def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_stays(cluster):
+def test_losses_are_unknown_until_every_live_end_has_reported_and_known_losses_stay_counted(cluster):
     kill_with_packets_inside(cluster, 0)
     run_without_planning(cluster, 10)
     partial = without_news_of_one_end(cluster.situation)
@@ -67,13 +67,13 @@ def test_nothing_is_known_until_every_live_end_has_reported_and_what_was_known_s
     assert PacketCounts().of(partial, partial.state)["a"]["switch_failure"] == lost > 0
 
 
-def test_a_dead_endpoint_leaves_the_losses_to_the_books(cluster):
+def test_losses_at_a_dead_endpoint_wait_for_the_final_count(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     run_without_planning(cluster, 10)
     assert Damage(cluster.situation).has_uncounted_losses()
 
 
-def test_nobody_waits_for_the_losses_of_a_deployment_that_is_wholly_out_of_reach(cluster):
+def test_reads_do_not_wait_for_the_losses_of_a_deployment_that_is_wholly_out_of_reach(cluster):
     for node in cluster.leader.state.current("a").routing.entries:
         cluster.wiring.kill(node)
     run_without_planning(cluster, 10)
@@ -90,7 +90,7 @@ def test_the_losses_of_a_repair_under_way_are_waited_for(cluster):
     assert Damage(cluster.situation, Damage(cluster.situation).hit).has_uncounted_losses()
 
 
-def test_nobody_waits_for_the_losses_of_a_deleted_deployment(cluster):
+def test_reads_do_not_wait_for_the_losses_of_a_deleted_deployment(cluster):
     cluster.wiring.kill(min(cluster.fabric.endpoints))
     run_without_planning(cluster, 10)
     assert Damage(cluster.situation).has_uncounted_losses()

@@ -81,7 +81,7 @@ def test_another_tenant_is_split_again_only_if_that_keeps_its_mtu(more_bytes):
         assert [move.compiled.build for move in outcome.moves] == [cluster.other_split]
 
 
-def test_a_drain_of_large_switches_has_another_tenant_moved_off_those_that_are_left():
+def test_a_drain_of_large_switches_moves_another_tenant_off_the_remaining_large_switches():
     cluster = FewLarge(also_large=OTHER_SPINES)
     cluster.deploy("b", "y", blocks=20)
     assert cluster.release("b").switches == OTHER_SPINES

@@ -46,7 +46,7 @@ def test_only_the_last_node_to_be_ready_or_to_close_wakes_the_planner(before, af
 
 
 @pytest.mark.parametrize("after", [Phase.SUPERSEDED, Phase.CLOSED])
-def test_the_last_rack_to_flip_wakes_the_planner_however_far_the_switches_are(after):
+def test_the_last_rack_to_flip_wakes_the_planner_whatever_phase_the_switches_are_in(after):
     rollout = Rollout(Phase.AWAKE)
     assert rollout.wakes(rollout.racks, Progress(after)) == only_the_last(len(rollout.racks))
 
@@ -63,7 +63,7 @@ def test_a_draining_switch_that_has_closed_wakes_the_planner_at_once():
     assert rollout.wakes(rollout.relays[:1], Progress(Phase.CLOSED)) == [True]
 
 
-def test_nobody_waits_for_a_node_that_is_out_of_reach():
+def test_waking_the_planner_does_not_wait_for_a_node_that_is_out_of_reach():
     rollout = Rollout(Phase.SUPERSEDED)
     rollout.observer.hear(rollout.relays[0], None, 0.0)
     assert all(rollout.wakes(rollout.racks, Progress(Phase.CLOSED)))

@@ -69,7 +69,7 @@ def test_half_processed_packets_outlast_a_flip_that_their_switch_has_missed():
 @pytest.mark.parametrize(
     "case", [sent_to_a_switch_with_no_way_on, half_processed_on_a_switch_that_misses_a_flip]
 )
-def test_any_of_them_that_are_lost_are_counted(case):
+def test_packets_that_are_lost_in_the_known_open_failures_are_counted(case):
     cluster, _ = case()
     counts = packet_counts(cluster.leader.state)["a"]
     lost = sum(not packet.delivered for packet in cluster.promises.packets)

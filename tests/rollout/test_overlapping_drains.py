@@ -5,7 +5,7 @@ from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
 
 
-def test_the_end_of_a_leave_to_drop_recalls_no_switch_that_was_granted_without_it():
+def test_the_end_of_allow_drops_recalls_no_switch_that_was_granted_without_it():
     cluster = Scenario()
     cluster.deploy("a", "xy")
     uplinks = sorted(cluster.fabric.neighbours[min(cluster.fabric.endpoints)])

@@ -22,7 +22,7 @@ def test_versions_go_live_although_edits_never_pause():
     cluster.expect_nothing_lost()
 
 
-def test_an_edit_that_follows_at_once_still_overtakes():
+def test_an_edit_that_follows_another_at_once_supersedes_it():
     cluster = with_one_second_waves()
     cluster.submit("a", "y")
     began_s = cluster.now_s

@@ -163,7 +163,7 @@ def test_a_detour_borrows_the_room_of_the_version_that_it_is_made_for():
     cluster.expect_nothing_lost()
 
 
-def test_a_flip_that_only_others_waves_obstruct_goes_before_the_next_and_is_not_placed_again():
+def test_a_flip_that_only_other_rollouts_waves_obstruct_goes_before_the_next_wave_unchanged():
     """Version 2 of a is on m, and has room only by way of t and u. Each takes 3 s to load, for b and c."""
     made = fabric("he9 ne9 mt9 tu9 ue9 me1", "hmntu", from_rack="hmn", to_rack="e")
     slow = {name: replace(made.switches[name], model=replace(MODEL, reprogram_ms=3000)) for name in "tu"}

@@ -58,7 +58,7 @@ def test_a_large_deployment_that_is_edited_all_the_time_starves_no_other():
     assert 2 <= names.count("a") < names.count("b")
 
 
-def test_a_second_look_waits_for_other_searches_but_an_overtaken_one_does_not():
+def test_a_repeated_search_waits_for_other_searches_but_an_overtaken_search_does_not():
     (state, now_s), searches = at_rest(a=3, b=9), Searches(0, DEFAULT_POLICY)
     first = search(searches, state, now_s)
     assert searches.next_due(state, now_s + 1, under_way={"a"}) is None

@@ -36,7 +36,7 @@ def skip(cluster: Scenario, seconds: int) -> None:
         cluster.tick(lambda: None)
 
 
-def test_an_edit_is_live_at_the_other_ports_and_then_at_all():
+def test_an_edit_is_live_at_the_reachable_ports_first_and_at_every_port_after_the_healing():
     cluster = edited_beside_a_silent_machine()
     assert (cluster.deployment("a").live_version, cluster.deployment("a").unreachable_ports) == (1, (3,))
     heal(cluster)
@@ -45,7 +45,7 @@ def test_an_edit_is_live_at_the_other_ports_and_then_at_all():
 
 
 @pytest.mark.parametrize("leaders", [1, 2])
-def test_the_operators_word_counts_after_a_minute_of_silence(leaders):
+def test_a_machine_that_is_said_to_be_off_is_given_up_only_after_a_minute_of_silence(leaders):
     cluster = edited_beside_a_silent_machine()
     say_that_it_is_off(cluster)
     skip(cluster, 30)
@@ -66,7 +66,7 @@ def test_a_switch_that_falls_silent_after_the_request_is_not_given_up():
     assert not cluster.leader.state.given_up()
 
 
-def test_the_word_ends_when_a_switch_answers():
+def test_a_machine_is_no_longer_held_to_be_off_once_one_of_its_switches_answers():
     cluster = edited_beside_a_silent_machine()
     say_that_it_is_off(cluster)
     heal(cluster)
@@ -208,7 +208,7 @@ def test_a_rack_that_returns_after_long_counts_its_oldest_packets_and_sends_the_
     assert inside(packet_counts(cluster.leader.state)["a"]) == 0
 
 
-def test_a_first_version_serves_the_ports_in_reach_before_the_operators_word_counts():
+def test_a_first_version_serves_the_ports_in_reach_before_the_silent_machine_is_given_up():
     cluster = with_a_machine_said_off(racks=(0, 1))
     cluster.wait(2)
     assert cluster.submit("b", "x", racks=(0, 1, 4)) is None

@@ -83,7 +83,7 @@ def test_a_repair_does_not_wait_for_the_routes_of_an_edit():
     cluster.until(lambda: cluster.deployment("b").live_version == 2)
 
 
-def test_an_edit_goes_live_while_anothers_routes_are_being_found():
+def test_an_edit_goes_live_while_another_deployments_routes_are_being_found():
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "x", racks=(0, 1))
     cluster.deploy("b", "x", racks=(-1, -2))
@@ -165,7 +165,7 @@ def test_an_edit_keeps_the_planner_busy_with_no_other_deployment():
     assert focus.changing(cluster.situation) == {"b"}
 
 
-def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has_lost_its_room():
+def test_a_single_placer_wastes_no_placement_on_account_of_a_version_that_has_lost_its_room():
     """Each host is further off than the last, so all want the same one."""
     links = "we99 wp99 wf99 fq99 fg99 gr99 gh99 hs99"
     policy = replace(DEFAULT_POLICY, placers=1, races_before_favour=1)
@@ -195,7 +195,7 @@ def test_a_single_placer_makes_no_placement_in_vain_for_the_sake_of_one_that_has
     assert all(isinstance(cluster.leader.answers.get(ticket), Receipt) for ticket in tickets)
 
 
-def test_a_favoured_placement_does_not_wait_behind_those_that_will_stand_back_for_it():
+def test_a_favoured_placement_does_not_wait_behind_placements_that_must_yield_to_it():
     cluster = Scenario(small_clos(pods=9), replace(DEFAULT_POLICY, placers=4, races_before_favour=1))
     placed = []
 
@@ -233,7 +233,7 @@ def test_a_rollout_that_waits_for_its_routes_is_left_out_of_the_steps_of_another
 
 
 @pytest.mark.parametrize(("later_by_s", "order"), [(0.5, "bacd"), (5, "bcda")])
-def test_an_edit_is_placed_before_first_versions_unless_those_have_long_waited(later_by_s, order):
+def test_an_edit_is_placed_before_first_versions_unless_they_have_waited_long(later_by_s, order):
     cluster = Scenario(small_clos(pods=3), replace(DEFAULT_POLICY, placers=1))
     cluster.deploy("a", "x", blocks=1)
     placed = []

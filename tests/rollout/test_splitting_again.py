@@ -62,7 +62,7 @@ def test_the_reason_that_no_other_split_will_do_outlasts_later_tries():
     assert "metadata_budget" in {reason.code for reason in cluster.deployment("a").stuck}
 
 
-def test_a_release_that_is_stuck_is_split_again_once_room_for_that_has_come_back():
+def test_a_stuck_release_is_split_again_once_there_is_room_for_another_split():
     cluster = with_halves_that_add(4)
     cluster.send_packets = lambda: None
     cluster.promises.stored["a"][1] = AnyOf(cluster.release("a").build, cluster.other_split)

@@ -123,7 +123,7 @@ def test_a_stop_that_begins_while_packets_are_buffered_for_a_paused_switch_lets_
     expect_counting_to_go_on(cluster)
 
 
-def test_the_routes_that_take_buffered_packets_on_let_no_new_packet_in():
+def test_the_routes_that_resume_buffered_packets_during_a_stop_let_no_new_packet_in():
     cluster, sent = with_packets_buffered_for("m", paused_s=4)
     ticket = ask_for_a_stop(cluster)
     idle(cluster, 0.5)

@@ -139,7 +139,7 @@ def test_a_drain_that_is_asked_for_during_a_stop_cuts_no_rack_off():
     assert version_met(world, "a") == 1
 
 
-def test_a_leave_to_drop_that_is_withdrawn_during_a_stop_cuts_no_rack_off():
+def test_withdrawing_allow_drops_during_a_stop_cuts_no_rack_off():
     world = Scenario()
     world.deploy("a", "xy")
     leaves = world.fabric.endpoints[min(world.fabric.endpoints)].switches
@@ -152,7 +152,7 @@ def test_a_leave_to_drop_that_is_withdrawn_during_a_stop_cuts_no_rack_off():
     assert not world.leader.state.current("a").routing.stranded
 
 
-def test_a_restore_does_not_forget_that_a_leave_to_drop_was_withdrawn():
+def test_a_restore_does_not_forget_that_allow_drops_was_withdrawn():
     world = Scenario()
     world.deploy("a", "xy")
     leaves = world.fabric.endpoints[min(world.fabric.endpoints)].switches
@@ -253,7 +253,7 @@ def test_a_restore_leaves_a_granted_drain_granted_and_a_blocked_one_blocked(drai
 
 
 @pytest.mark.parametrize("interruption", [restore, stop_and_restart])
-def test_a_drain_does_not_take_the_last_copy_while_that_has_yet_to_be_loaded_again(interruption):
+def test_a_drain_does_not_take_the_last_copy_before_that_copy_is_loaded_again(interruption):
     world, spines = with_room_on_two_spines()
     interruption(world)
     world.change(intent.request_maintenance, "m", spines, "operator", allow_drops=False)
@@ -292,7 +292,7 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
 
 
 @pytest.mark.parametrize("interruption", [stop, restore])
-def test_a_way_round_a_drain_keeps_its_room_although_it_also_goes_round_something_else(interruption):
+def test_a_detour_round_a_drain_keeps_its_room_although_it_also_avoids_something_else(interruption):
     links = "wh9 hm9 me9 ht3 ts3 se3 hu3 uv3 ve3"
     world = Scenario(fabric(links, "hv", from_rack="w", other_rack="v", to_rack="e"))
     build = world.build("a", "x", copies=1)
@@ -326,7 +326,7 @@ def test_a_restore_overloads_no_link_although_a_switch_on_the_reserved_detour_is
 
 
 @pytest.mark.parametrize("interruptions", [[stop], [restore], [stop, restore], [restore, restore]])
-def test_a_way_round_a_dead_switch_keeps_its_room_until_the_start(interruptions):
+def test_a_detour_round_a_dead_switch_keeps_its_room_until_the_start(interruptions):
     world = Scenario(fabric("wh9 hm9 me9 hu3 uv3 ve3", "hv", from_rack="w", other_rack="v", to_rack="e"))
     build = world.build("a", "x", copies=1)
     world.acknowledge("a", build, world.propose("a", build, frozenset("v")))
@@ -417,7 +417,7 @@ def test_a_stop_says_that_it_lacks_the_counts_of_a_silent_rack(which):
     assert f"the latest counts on {rack}" in str(world.answer(world.leader.ask(reconciler.Stop("operator"))))
 
 
-def test_a_backup_whose_racks_reported_at_different_moments_is_restored_with_even_books():
+def test_a_backup_whose_racks_reported_at_different_moments_is_restored_with_balanced_counts():
     world = Scenario()
     world.deploy("a", "x")
     saved = world.leader.state.draft()

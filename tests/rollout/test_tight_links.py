@@ -43,7 +43,7 @@ def live_without_a_spare() -> Scenario:
     raises=BrokenPromiseError,
     strict=True,
 )
-def test_a_spare_copy_that_a_failure_has_delayed_is_loaded_once_that_is_over():
+def test_a_spare_copy_that_a_failure_has_delayed_is_loaded_once_the_failure_is_over():
     live_without_a_spare().settle()
 
 

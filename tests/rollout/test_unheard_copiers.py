@@ -40,7 +40,7 @@ def world_with_a_copier(
 
 @pytest.mark.parametrize("seed", range(6))
 @pytest.mark.parametrize("is_heard", [True, False], ids=["its restart is heard", "it is out of reach too"])
-def test_its_unreported_copies_cancel_none_of_its_losses(seed, is_heard):
+def test_a_crashed_copiers_unreported_copies_do_not_offset_its_losses(seed, is_heard):
     world, _, copier = world_with_a_copier(seed)
     world.out_of_reach |= world.fabric.neighbours.keys()
     run(world, 6)
@@ -148,7 +148,7 @@ def test_a_copier_that_was_given_up_and_returns_shows_what_was_lost_meanwhile():
 
 
 @pytest.mark.parametrize("does_crash", [False, True], ids=["it returns", "it crashes"])
-def test_counts_are_old_while_a_copier_owes_those_of_routes_that_are_forgotten(does_crash):
+def test_counts_are_stale_while_a_copier_has_not_reported_on_a_removed_generation(does_crash):
     world, name, copier = world_with_a_copier(0, copies=2)
     old = world.leader.state.current(name).number
     world.out_of_reach.add(copier)

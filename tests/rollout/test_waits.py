@@ -149,7 +149,7 @@ def test_a_switch_that_is_waited_for_returns_before_it_is_reprogrammed_again():
 
 @pytest.mark.parametrize("reprogram_ms", [2000, 10_000])
 @pytest.mark.parametrize("segments", ["xy", "xY"])
-def test_a_drain_does_not_take_a_switch_that_waiting_packets_need_too(segments, reprogram_ms):
+def test_a_drain_does_not_take_a_switch_that_waiting_packets_also_need(segments, reprogram_ms):
     cluster = slow_cluster(segments, reprogram_ms)
     busy, doomed = last_uplinks(cluster)
     drained, also_doomed = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches

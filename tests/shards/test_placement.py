@@ -157,7 +157,7 @@ def test_after_any_writes_each_shard_has_what_a_fresh_start_would_give_it(table,
 
 @pytest.mark.parametrize("vpcs", [1, 16])
 @pytest.mark.parametrize("kind", ["exact", "lpm"])
-def test_packed_rows_are_divided_as_others_are(kind, vpcs):
+def test_packed_rows_are_divided_among_shards_like_unpacked_rows(kind, vpcs):
     table, random, cut = signature(kind), Random(0), TableShards(4, 14, is_steered=True)
     assert_divided_alike_if_packed(
         table, cut, {draw_key(table, random, vpcs): value(n, n) for n in range(30)}

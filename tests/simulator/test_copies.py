@@ -58,6 +58,6 @@ def test_the_checks_notice_a_leader_that_forgets_the_copies_which_a_failed_switc
         run_stormy_seeds()
 
 
-def test_a_copy_is_loaded_though_anothers_detour_is_tight():
+def test_a_copy_is_loaded_though_another_deployments_detour_is_tight():
     """Any change can shift this history, so that it passes proves nothing."""
     CopyingWorld.of(1300103).run()

@@ -6,5 +6,5 @@ from tests.simulator.lasting import LastingWorld
 
 
 @pytest.mark.parametrize("seed", [*range(16), 7000009])
-def test_the_cluster_gets_on_without_what_it_has_lost(seed):
+def test_every_promise_holds_under_failures_that_last(seed):
     LastingWorld.of(seed).run()

@@ -8,7 +8,7 @@ SEEDS_PER_TEST = 8
 
 
 @pytest.mark.parametrize("first", range(0, 128, SEEDS_PER_TEST))
-def test_every_promise_holds_and_every_change_ends_or_says_why_not(first):
+def test_every_promise_holds_and_every_change_ends_or_reports_its_obstacle(first):
     for seed in range(first, first + SEEDS_PER_TEST):
         try:
             RefittingWorld.of(seed).run()
@@ -24,5 +24,5 @@ def test_every_promise_holds_and_every_change_ends_or_says_why_not(first):
         pytest.param(1357, id="a switch is recalled for routes that are never laid, and claimed again"),
     ],
 )
-def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
+def test_every_promise_holds_on_regression_seeds(seed):
     RefittingWorld.of(seed).run()

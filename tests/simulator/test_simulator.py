@@ -28,7 +28,7 @@ def test_every_promise_holds_and_everything_comes_to_rest(kind, first):
         pytest.param(18684, id="reprogrammings leave a hand-over with no route"),
     ],
 )
-def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
+def test_every_promise_holds_on_regression_seeds(seed):
     World(seed).run()
 
 
@@ -60,7 +60,7 @@ def test_every_promise_holds_on_a_seed_that_once_broke_one(seed):
         pytest.param(402801, id="moves that are rehearsed side by side turn each other back"),
     ],
 )
-def test_everything_comes_to_rest_on_a_seed_where_it_once_did_not(seed):
+def test_everything_comes_to_rest_on_regression_seeds(seed):
     World.of(seed).run()
 
 

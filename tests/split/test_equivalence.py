@@ -142,5 +142,5 @@ def test_programs_whose_parsers_loop_survive_their_cuts(seed, edits):
         pytest.param("sparse", 27010551, id="a last segment that writes mcast_grp, and is no source"),
     ],
 )
-def test_what_the_long_fuzzer_once_found(source, seed):
+def test_regression_seeds_of_the_long_fuzzer_agree_with_the_interpreter(source, seed):
     assert compare(Run(source, seed), interpreter_only=True) == ("agrees in the interpreter", "")

@@ -42,7 +42,7 @@ def test_a_jumbo_frame_of_which_the_parser_consumes_over_2_kb_is_delivered(whole
     assert on_engines(whole, chain, packet) == interpret(whole, NO_ENTRIES, [(1, packet)]) != []
 
 
-def test_where_the_plain_split_does_not_fit_the_other_says_which_frames_it_takes():
+def test_if_the_plain_split_does_not_fit_the_compilers_split_states_its_frame_limit():
     budget_bytes = split_for(LOOPING).carried_bytes
     assert budget_bytes < split_for(LOOPING, mtu_bytes=9000).carried_bytes
     chain = split_for(LOOPING, mtu_bytes=9000, carried_budget_bytes=budget_bytes)
@@ -91,7 +91,7 @@ def test_the_plain_splits_notes_make_no_long_loop_time_out(rounds):
     assert on_engines(whole, chain, packet) == interpret(whole, NO_ENTRIES, [(1, packet)]) != []
 
 
-def test_a_loop_that_just_times_out_does_so_split_as_well():
+def test_a_parser_loop_that_just_times_out_also_times_out_once_it_is_split():
     whole, packet = looping_over_varbits(), frame(rest=bytes([1, 0]) * 5460 + bytes(9))
     chain = split_for(whole, mtu_bytes=16000)
     assert on_engines(whole, chain, packet) == interpret(whole, NO_ENTRIES, [(1, packet)])

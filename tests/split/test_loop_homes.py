@@ -12,7 +12,7 @@ from tests.support.programs.looping import looping_program
 from tests.support.programs.samples import header
 
 
-def test_a_header_that_a_round_extracts_twice_is_at_home_in_the_first():
+def test_a_header_that_a_round_extracts_twice_keeps_the_first_extraction_as_its_home():
     again = p4.Case((p4.Masked(1, 0xFF),), "option")
     state = p4.ParserState("option", (p4.Extract("option"),) * 2, (p4.Field("option", "kind"),), (again,))
     wire = wire_format(with_parser(state, headers=[header("option", kind=8, value=64)]))

@@ -132,7 +132,7 @@ def test_a_repeated_table_carries_nothing_and_counts_each_packet_once():
     assert carried_bytes(source, ALL_PASSES - {"repeat"}, repeated=["write"]) == 4
 
 
-def test_a_header_does_not_go_ahead_if_the_packet_may_lose_another():
+def test_an_added_header_is_not_put_in_the_frame_early_if_the_packet_may_lose_another_header():
     adding = (p4.SetValid("added"), Assign(Field("added", "value"), Param(0)))
     source = program(
         table("write", KIND, adding, then="read"), table("read", KIND, (p4.SetInvalid("inner"),), ())

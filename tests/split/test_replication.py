@@ -273,7 +273,7 @@ def test_a_clone_that_cannot_be_parsed_again_is_refused_and_not_misparsed():
 
 
 @pytest.mark.parametrize("stages", [2, 12])
-def test_a_version_that_is_deployed_with_such_clones_drops_and_counts_them(stages):
+def test_a_deployed_version_drops_and_counts_clones_that_cannot_be_parsed_again(stages):
     """An earlier compiler misparsed them, and its split would stay if this one were refused."""
     source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",))
 

@@ -54,7 +54,7 @@ def only_reason(program):
     ],
     ids=["uses nothing up", "in software", "a byte at a time", "rewinds its stack"],
 )
-def test_a_dear_loop_is_refused_by_the_name_of_its_dearest_state(steps):
+def test_an_expensive_loop_is_refused_by_the_name_of_its_most_expensive_state(steps):
     reason = only_reason(looping(*steps))
     assert (reason.code, reason.proven, reason.subjects) == ("packet_work", False, ("body", "head"))
     assert reason.needed > reason.available

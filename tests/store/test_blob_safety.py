@@ -43,7 +43,9 @@ async def test_a_damaged_blob_harms_only_its_readers(store, damage, victim):
 
 
 @pytest.mark.parametrize("damage", DAMAGE)
-async def test_putting_a_damaged_blob_again_heals_it_and_those_stored_as_differences_from_it(store, damage):
+async def test_putting_a_damaged_blob_again_repairs_it_and_the_blobs_stored_as_differences_from_it(
+    store, damage
+):
     blobs = revisions(2, 200_000)
     async with leading(store) as term:
         names = await term.put_blobs(blobs)

@@ -13,7 +13,7 @@ BEFORE = {"gone": b"old", "record0": b"old"}
 LARGE = {f"record{number}": noise(2 << 20, number) for number in range(3)}
 
 
-async def test_a_small_commit_overtakes_it_and_a_checkpoint_in_between_loses_nothing(store):
+async def test_a_small_commit_overtakes_a_staged_commit_and_a_checkpoint_in_between_loses_nothing(store):
     async with leading(store) as term:
         await term.commit(BEFORE)
         staging = asyncio.create_task(term.commit_in_stages({**LARGE, "gone": None}))
@@ -27,7 +27,7 @@ async def test_a_small_commit_overtakes_it_and_a_checkpoint_in_between_loses_not
 
 
 @pytest.mark.parametrize("is_made_again", [False, True])
-async def test_one_that_a_terms_end_cuts_short_leaves_nothing(store, is_made_again):
+async def test_a_staged_commit_that_the_end_of_a_term_interrupts_leaves_nothing(store, is_made_again):
     async with leading(store) as term:
         await term.commit(BEFORE)
         staging = asyncio.create_task(term.commit_in_stages({**LARGE, "gone": None}))

@@ -50,7 +50,7 @@ async def ledger_of(store):
         return await term.load()
 
 
-async def test_a_restore_that_died_with_the_lead_is_succeeded(store):
+async def test_an_orchestrator_takes_over_from_a_restore_that_died_while_it_led(store):
     abandoned = await bid(store, None, "restore", "", timing=SILENT)
     timing = Timing(poll_s=0.01, silence_s=0.2, silence_when_gone_s=0)
     term = await campaign(store, "a", "127.0.0.1:1", timing=timing, is_gone=is_dead_or_cut_off)
@@ -155,7 +155,7 @@ async def test_confirm_fails_as_soon_as_another_leads(store):
                 await old.confirm()
 
 
-async def test_nobody_waits_for_a_former_self_or_for_one_who_resigned(store):
+async def test_an_orchestrator_waits_neither_for_its_own_last_term_nor_for_a_leader_that_resigned(store):
     patient = Timing(silence_s=3600)
     async with leading(store, "a", patient) as former, leading(store, "a", patient):
         await former.lost()
@@ -203,7 +203,7 @@ async def test_a_cancelled_commit_still_lands_in_order(store):
     assert await ledger_of(store) == {"k": b"second", "first": b""}
 
 
-async def test_the_ledger_levels_off(store):
+async def test_the_stored_ledger_stops_growing(store):
     async with leading(store) as term:
         for n in range(60):
             await term.commit({"k": noise(100_000, n)})
@@ -425,7 +425,7 @@ async def test_a_restore_that_is_killed_at_any_write_leaves_the_old_content_or_t
     assert left.values == new
 
 
-async def test_a_store_changes_hands_only_with_its_content(store):
+async def test_a_store_passes_to_another_cluster_only_together_with_its_content(store):
     def cut_short(replaced):
         if next(calls):  # The first is the trial.
             raise InterruptedError

@@ -34,7 +34,7 @@ def open_tab(page, title):
     expect(page).to_have_title(re.compile(f"^{title}"))
 
 
-def test_a_token_is_typed_in_and_a_wrong_one_is_said_to_be(page, rig):
+def test_a_token_is_typed_in_and_a_wrong_token_is_reported(page, rig):
     page.goto(rig.leader)
     page.get_by_label("Token").fill("wrong")
     page.keyboard.press("Enter")

@@ -16,7 +16,7 @@ def test_every_file_comes_with_the_policy_and_needs_no_token(rig):
 
 
 @pytest.mark.parametrize("path", ["..%2Fassets.py", "%2e%2e/assets.py", "/etc/passwd", "lib", "%00"])
-def test_no_other_file_can_be_had(rig, path):
+def test_no_file_outside_the_page_is_served(rig, path):
     assert rig.http().get(f"/static/{path}").status_code == 404
 
 

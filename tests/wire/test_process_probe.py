@@ -39,7 +39,7 @@ async def test_a_process_of_which_any_thread_wants_a_core_is_told_from_one_that_
             process.kill()
 
 
-async def test_the_word_of_a_process_probe_that_has_gone_runs_out():
+async def test_the_answer_of_a_process_probe_expires_once_the_probe_is_gone():
     directory = directory_of(square(), one_machine=True)
     with closing(ProcessStates(directory)) as process_states:
         with process_probe_of(directory):

@@ -85,7 +85,7 @@ def test_a_drain_goes_ahead_once_the_deployment_is_deleted():
     cluster.until(lambda: progress_of(cluster, "m").state == "ready")
 
 
-def test_anothers_edit_goes_live_on_other_switches():
+def test_another_deployments_edit_goes_live_on_other_switches():
     """Its switches are already draining when the failure comes to be known."""
     cluster = with_a_write_that_fails(is_slow=True)
     assert cluster.submit("b", "w") is None
@@ -116,7 +116,7 @@ def a_spine_of(cluster: Failing) -> str:
 
 @pytest.mark.parametrize("has_a_new_leader", [False, True])
 @pytest.mark.parametrize("earlier_writes", [(), ("repeated",), ("repeated", "t0"), ("repeated", "t1")])
-def test_a_switch_that_only_forwards_its_packets_is_drained(earlier_writes, has_a_new_leader):
+def test_a_transit_switch_is_drained_while_a_write_is_failing(earlier_writes, has_a_new_leader):
     """The simulator holds each packet to the writes that had been answered when it entered."""
     cluster = with_a_write_that_fails(earlier_writes=earlier_writes)
     if has_a_new_leader:
@@ -135,7 +135,7 @@ def test_a_switch_that_runs_a_segment_is_drained_though_a_write_fails():
     cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=15)
 
 
-def test_its_routes_are_repaired_when_such_a_switch_dies():
+def test_routes_are_repaired_when_a_transit_switch_dies_while_a_write_is_failing():
     cluster = with_a_write_that_fails(earlier_writes=("repeated",))
     cluster.fail_node(spine := a_spine_of(cluster), "kill", 100)
     cluster.until(lambda: spine not in cluster.leader.state.current("a").routing.lasting, within_s=3)

@@ -28,7 +28,7 @@ def large_feed(number, random):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_a_feed_comes_out_whole_among_strays_of_its_own_and_of_an_earlier_one(seed):
+def test_a_feed_is_reassembled_whole_despite_stray_pieces_of_itself_and_of_an_earlier_feed(seed):
     random, assembly = Random(seed), Assembly()
     earlier, feed = large_feed(7, random), large_feed(8, random)
     outcome, wanted, strays = None, 0, 6

@@ -9,7 +9,7 @@ closed on the nodes in reach.
 **Fix.** A node is dead only if its supervisor's process probe says so, with the cluster's secret, in answer to a question asked
 after the last session ended. `live_version` waits while an endpoint may still give one of its VNIs to the last user.
 
-**Test.** `test_a_node_is_dead_only_by_the_word_of_its_supervisor` in `tests/control/domain/test_takeover.py`, and
+**Test.** `test_a_node_counts_as_dead_only_if_its_supervisor_says_that_it_is` in `tests/control/domain/test_takeover.py`, and
 `test_a_version_is_not_live_while_a_rack_may_give_its_vni_to_the_last_user` in `tests/rollout/test_partitions.py`.
 
 **Cost.** A machine that has lost its supervisor or its power is silent, and never known to be dead.

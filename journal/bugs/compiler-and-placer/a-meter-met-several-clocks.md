@@ -9,7 +9,7 @@ segment in turn, and each step forward refilled them.
 **Fix.** A meter reads the clock of the switch that runs it. The splitter is shown a random number in its place, which it neither moves nor
 carries, and each segment's parser then notes its own time of arrival (`p4/metering/clocks.py`).
 
-**Test.** `test_a_meter_goes_by_its_own_switchs_clock_whatever_those_before_it_say` in `tests/p4/test_meters.py`.
+**Test.** `test_a_meter_uses_its_own_switchs_clock_and_not_the_timestamp_of_an_earlier_segment` in `tests/p4/test_meters.py`.
 
 **Cost.** None on the wire, where the timestamp no longer crosses for a meter's sake. A meter in egress goes by the time of arrival at its
 switch too.

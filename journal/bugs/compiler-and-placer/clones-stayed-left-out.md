@@ -6,7 +6,7 @@
 
 **Fix.** That holds only for an unchanged source. A session that no table would hold is turned down with `FAILED_PRECONDITION`.
 
-**Test.** `test_what_an_earlier_source_did_without_is_tried_again`, `tests/p4runtime/test_replication.py`.
+**Test.** `test_clones_that_were_left_out_for_an_earlier_source_are_tried_again`, `tests/p4runtime/test_replication.py`.
 
 **Cost.** An edit of a program whose clones do not fit is split up to four times, as its first version was.
 

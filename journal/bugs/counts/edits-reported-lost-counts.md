@@ -7,6 +7,6 @@ data plane found it.
 
 **Fix.** Once a switch has been found empty, the leader takes no further segment of that pipeline for counting. One that was counting before is still booked.
 
-**Test.** `test_routes_that_were_called_off_and_come_just_before_a_reprogramming_are_no_loss`, in `tests/rollout/test_counters.py`.
+**Test.** `test_cancelled_routes_that_arrive_just_before_a_reprogramming_cause_no_counter_loss`, in `tests/rollout/test_counters.py`.
 
 **Cost.** None.

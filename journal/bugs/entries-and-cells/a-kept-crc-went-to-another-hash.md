@@ -13,6 +13,6 @@ Where that cannot be told they are left out, which gives a warning.
 A third tester found that p4c names its own actions by their line, so that a comment swapped two calls. Those names now count for nothing, and nor do the numbers of local variables that a call sets.
 A fourth found that p4c drops a local's own number too, so a call's text in the source now comes first. Calls that are alike in all of this, and are as many as before, go by their order.
 
-**Test.** `test_a_kept_crc_follows_its_hash_when_p4c_numbers_that_anew` in `tests/p4runtime`, and `tests/p4/test_renaming.py`.
+**Test.** `test_a_kept_crc_follows_its_hash_call_when_p4c_renumbers_the_call` in `tests/p4runtime`, and `tests/p4/test_renaming.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ NOT_FOUND, and took effect in ingress.
 **Fix.** An edit that changes which pipelines clone writes the sessions to both tables, in a branch. The log has each
 later write in both too, whichever the program has, so it fits all versions that clone at all.
 
-**Test.** `tests/p4runtime/test_keeping.py`, `test_a_session_reaches_each_pipeline_that_clones_as_edits_change_those`.
+**Test.** `tests/p4runtime/test_keeping.py`, `test_a_session_reaches_each_pipeline_that_clones_as_edits_change_which_pipelines_clone`.
 
 **Cost.** A session takes two rows in the log.
 

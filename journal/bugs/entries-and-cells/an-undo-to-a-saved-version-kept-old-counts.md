@@ -6,6 +6,6 @@
 
 **Fix.** A version records its clearing. An undo to one whose clearing a pause still holds back has that clearing.
 
-**Test.** `test_an_undo_to_a_saved_version_starts_afresh_as_that_would_have` in `tests/p4runtime/test_pipelines_and_arrays.py`.
+**Test.** `test_an_undo_to_a_saved_version_starts_afresh_as_that_version_would_have` in `tests/p4runtime/test_pipelines_and_arrays.py`.
 
 **Cost.** Versions have a `counter_epoch`.

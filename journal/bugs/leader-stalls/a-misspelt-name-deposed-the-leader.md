@@ -6,6 +6,6 @@
 
 **Fix.** Names are compared by their longest common subsequence, in one step for each character, and 32,768 characters at most.
 
-**Test.** `test_a_name_is_suggested_in_one_step_for_each_character_of_the_others` in `tests/p4/test_loading.py`.
+**Test.** `test_suggesting_a_name_takes_time_linear_in_the_length_of_the_known_names` in `tests/p4/test_loading.py`.
 
 **Cost.** Among over a thousand names, the nearest may be missed.

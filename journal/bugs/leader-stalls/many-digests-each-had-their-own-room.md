@@ -6,6 +6,6 @@
 
 **Fix.** A deployment's digests share the limit, for what is unacknowledged and for what is being gathered. Those that the version which serves lacks are forgotten.
 
-**Test.** `test_many_digests_hold_no_more_between_them_than_one` in `tests/p4runtime/test_notifying.py`.
+**Test.** `test_all_of_a_programs_digests_share_one_limit_on_held_back_messages` in `tests/p4runtime/test_notifying.py`.
 
 **Cost.** With many digests, an unacknowledged message may be sent again sooner, and a list before it is full.

@@ -8,6 +8,6 @@ core.
 
 **Fix.** It closes them first.
 
-**Test.** `test_a_loader_has_let_go_of_its_switchs_sockets_before_it_steps_back` in `tests/emulator/device/test_loader.py`.
+**Test.** `test_a_loader_closes_its_switchs_sockets_before_it_lowers_its_priority` in `tests/emulator/device/test_loader.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A cell is charged one bit at least.
 
-**Test.** `test_a_register_of_no_bits_takes_the_room_of_one` in `tests/fabric/test_cost.py`.
+**Test.** `test_a_register_of_zero_bits_takes_as_much_room_as_a_register_of_one_bit` in `tests/fabric/test_cost.py`.
 
 **Cost.** None.

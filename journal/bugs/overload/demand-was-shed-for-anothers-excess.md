@@ -7,7 +7,7 @@
 **Fix.** Excess gets its 100 ms again only once the node has caught up. Notices go by processor time, and all other deployments
 on the node have their excess limited.
 
-**Test.** `test_excess_gets_no_more_time_until_a_link_that_is_behind_has_been_caught_up_with` in
+**Test.** `test_excess_gets_no_more_time_until_a_links_backlog_is_cleared` in
 `tests/emulator/datapath/test_datapath.py`, and `tests/forwarding/test_deferring.py`.
 
 **Cost.** Excess is dropped sooner while a node catches up.

@@ -28,7 +28,7 @@ Now they are dropped, and counted, if they get stuck. Random faults in the simul
 - Within one set of routes [a hop that returns](a-change-of-hop-reordered-a-register.md) and [a backup](a-backup-passed-packets-on-their-way.md) both wait for the old way. They give up after 1.5 s with no answer,
   and after 15 s of queue. Packets that a standby still cannot run by then are passed, and not dropped. A backup does not wait for packets that a standby has buffered unrun, or that a deposed owner is passing to it.
 - The drop of overtaken packets is too wide. A buffer does not know by which link a packet came, so an entry that several sources share drops the others' packets too. To know it, each packet's
-  origin would need its link, in both packet loops. `test_a_lost_source_costs_another_none_of_its_stuck_packets` is expected to fail.
+  origin would need its link, in both packet loops. `test_losing_one_upstream_switch_drops_none_of_the_stuck_packets_that_came_by_another` is expected to fail.
 - A rack that is invited waits for nothing, so packets that its switches have kept for it come after later ones. They have met their registers in order. To wait would cost it
   2 s at each return with no leader, and keep no order then. The promise check found this, and `test_new_routes_do_not_pass_the_packets_that_wait_for_a_paused_rack` shows it.
 - Each wait ends after 2 s. Stuck packets outlast it if there is no leader, or their switch is out of its reach, or they wait for a switch that is being reprogrammed.

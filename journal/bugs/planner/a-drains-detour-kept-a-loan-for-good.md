@@ -8,6 +8,6 @@ borrower along with others, and all that are routed together may use what any of
 
 **Fix.** No loan is carried on while a switch is leaving for maintenance, or has left.
 
-**Test.** `test_a_detour_for_maintenance_does_not_inherit_a_loan` in `tests/rollout/test_beside_a_drain.py`.
+**Test.** `test_a_detour_for_maintenance_does_not_keep_borrowed_capacity` in `tests/rollout/test_beside_a_drain.py`.
 
 **Cost.** Such a drain may be `blocked` for want of room, where it was granted at the other's cost.

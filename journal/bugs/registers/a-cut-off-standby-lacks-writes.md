@@ -27,5 +27,5 @@ So both run, and one side's packets miss the other's writes. To stop either brea
 
 **Why the report can be wrong.** While the owner is silent, nobody knows whether it has later writes. So `register_losses` says that writes *may* have been lost, when the standby takes over.
 
-**Test.** `test_no_write_is_lost_if_the_standby_is_made_the_owner_while_that_goes_on_alone` in `tests/forwarding/test_standbys.py` is expected to fail.
+**Test.** `test_no_write_is_lost_if_the_standby_is_made_the_owner_while_the_old_owner_runs_alone` in `tests/forwarding/test_standbys.py` is expected to fail.
 `tests/simulator/test_registers.py` checks that nothing else costs a write.

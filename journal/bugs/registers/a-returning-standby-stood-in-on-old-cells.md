@@ -7,6 +7,6 @@ otherwise, since the owner had been in touch with another standby.
 
 **Fix.** Such a standby needs a stamp of the generation just before. Otherwise it buffers its packets, until it has its owner's cells or a leader lays new routes.
 
-**Test.** `test_a_standby_does_not_stand_in_on_the_cells_of_an_earlier_stint` in `tests/forwarding/test_standbys.py`.
+**Test.** `test_a_standby_does_not_take_over_with_cells_from_an_earlier_time_as_standby` in `tests/forwarding/test_standbys.py`.
 
 **Cost.** If an owner dies in the second of two flips, before it has begun in the first, its flows wait for a leader.

@@ -18,7 +18,7 @@ then took 0.2 s after a kill or a drain, and 1.1 s after a pause. None was lost.
 | An owner that was alone stays so until the new standby's first receipt | The standby would confirm a copy that lacks the writes of packets which have left, and could stand in on it. The leader stops storing a register once it has a standby, so a crash would take all that time's writes, and not a second's. And it does nothing for a drain, where the owner was never alone. |
 | The old standby gives receipts until the new one has caught up | It is right for a drain, but takes routes with three holders. |
 
-**Test.** `test_a_snapshot_of_a_well_filled_register_is_about_as_large_as_that` in `tests/emulator/engine/test_state.py`.
+**Test.** `test_a_snapshot_of_a_well_filled_register_is_about_as_large_as_the_register` in `tests/emulator/engine/test_state.py`.
 `test_flows_go_on_while_a_new_standby_is_sent_the_cells` in `tests/forwarding/test_standbys.py` is expected to fail.
 
 **Found by.** A review of the fix for writes that were lost in a cut.

@@ -6,6 +6,6 @@
 
 **Fix.** It gives the receipt's count.
 
-**Test.** `test_a_repeated_undo_says_so_too_once_its_version_is_no_longer_kept` in `tests/control/test_submitting.py`.
+**Test.** `test_a_repeated_undo_gets_its_first_answer_after_its_source_version_has_expired` in `tests/control/test_submitting.py`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ however old it was.
 
 **Fix.** An unfinished receipt of a predecessor ends the call with `NOT_FOUND`, and pipelines go by their age as writes do.
 
-**Test.** `test_the_rest_of_a_batch_that_was_cut_short_does_not_go_to_a_successor` and
-`test_a_pipeline_that_was_first_sent_before_its_switch_was_made_is_not_set` in `tests/p4runtime/test_side_by_side.py`.
+**Test.** `test_the_rest_of_an_interrupted_batch_does_not_go_to_a_new_deployment_of_the_same_name` and
+`test_a_repeated_set_pipeline_that_is_older_than_its_deployment_is_rejected` in `tests/p4runtime/test_side_by_side.py`.
 
 **Cost.** A repeated pipeline that is over 30 s old may be `UNAVAILABLE` though it was never set.

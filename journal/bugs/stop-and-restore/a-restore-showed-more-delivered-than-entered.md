@@ -8,6 +8,6 @@
 **Fix.** Where counts come from the backup, `entered` is raised to what has come out. It may still be above that, by what was inside when
 the backup was made.
 
-**Test.** `test_a_backup_whose_racks_reported_at_different_moments_is_restored_with_even_books` in `tests/rollout/test_stops.py`.
+**Test.** `test_a_backup_whose_racks_reported_at_different_moments_is_restored_with_balanced_counts` in `tests/rollout/test_stops.py`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ moves left it as a lead.
 
 **Fix.** It claims the store after its commit.
 
-**Test.** `test_a_store_changes_hands_only_with_its_content` in `tests/store/test_term.py`.
+**Test.** `test_a_store_passes_to_another_cluster_only_together_with_its_content` in `tests/store/test_term.py`.
 
 **Cost.** A move takes one more epoch.

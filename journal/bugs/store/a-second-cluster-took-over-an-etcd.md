@@ -8,7 +8,7 @@ one's registers were emptied.
 **Fix.** The head of a store that someone else runs has the cluster's id. An orchestrator that finds another id exits without a bid. A
 restore sets the id, which moves a store to a new folder.
 
-**Test.** `test_an_etcd_of_ones_own_serves_one_cluster_until_it_is_restored_to_another` in `tests/cluster/test_backups.py`.
+**Test.** `test_an_external_etcd_serves_one_cluster_until_it_is_restored_to_another` in `tests/cluster/test_backups.py`.
 
 **Cost.** The head has `cluster`. A new folder no longer takes over such a store just by starting.
 

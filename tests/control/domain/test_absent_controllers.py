@@ -19,7 +19,7 @@ def assignments():
     return Assignments(FABRIC, "abcdef", lambda *_: None, absent="ef")
 
 
-def test_the_first_controller_to_join_does_not_get_all_their_nodes(assignments):
+def test_the_first_controller_to_join_does_not_get_all_the_absent_controllers_nodes(assignments):
     for controller in "abcd":
         assignments.join(controller, 0)
     assert shares(assignments).keys() == set("abcd")

@@ -65,7 +65,7 @@ def pending_routes_wait(scene):
 
 
 @pytest.mark.parametrize(("pps", "waits"), [(MOST_BYTECODE_PPS, True), (1000, False)])
-def test_a_new_version_with_much_demand_awaits_it_and_a_repair_never_does(pps, waits):
+def test_a_new_version_with_much_demand_waits_for_machine_code_and_a_repair_does_not(pps, waits):
     scene = Scenario()
     assert scene.submit("a", "x", pps=pps) is None
     assert pending_routes_wait(scene) == waits
@@ -74,7 +74,7 @@ def test_a_new_version_with_much_demand_awaits_it_and_a_repair_never_does(pps, w
     assert not pending_routes_wait(scene)
 
 
-def test_a_copy_that_a_drain_has_just_loaded_awaits_it_too():
+def test_a_copy_that_a_drain_has_just_loaded_waits_for_machine_code():
     scene = Scenario()
     scene.deploy("a", "x", pps=MOST_BYTECODE_PPS, copies=1)
     [[host]] = scene.leader.state.current("a").hosts
@@ -83,7 +83,7 @@ def test_a_copy_that_a_drain_has_just_loaded_awaits_it_too():
     assert pending_routes_wait(scene)
 
 
-def test_a_failure_ends_a_drains_wait_for_it():
+def test_a_failure_ends_a_drains_wait_for_machine_code():
     scene = Scenario()
     scene.deploy("a", "x", pps=MOST_BYTECODE_PPS, copies=1)
     [[host]] = scene.leader.state.current("a").hosts

@@ -192,7 +192,7 @@ async def test_nodes_end_at_their_latest_config_however_controllers_fail(rig, le
         assert all(a.revision <= b.revision for a, b in itertools.pairwise(leader.history[node]))
 
 
-async def test_a_node_is_dead_only_by_the_word_of_its_supervisor(rig, leader):
+async def test_a_node_counts_as_dead_only_if_its_supervisor_says_that_it_is(rig, leader):
     with process_probe_of(rig.directory) as pids:
         rig.kill("s0")  # Its connections are refused, as by a firewall, and the probe still sees a process.
         await until(lambda: leader["s0"] is None)

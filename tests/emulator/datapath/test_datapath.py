@@ -340,7 +340,7 @@ def slow_runner():
     return segment.bind(segment.load_bank(p4.Entries()))
 
 
-def test_excess_gets_no_more_time_until_a_link_that_is_behind_has_been_caught_up_with(new_bench):
+def test_excess_gets_no_more_time_until_a_links_backlog_is_cleared(new_bench):
     bench = new_bench()
     bench.far_ends[IN].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
     bench.loop.set_rule(TAG, Rule(frozenset({IN}), {}, slow_runner()))
@@ -418,7 +418,7 @@ def outcome_of(new_datapath, stream, piece_sizes):
 
 
 @pytest.mark.parametrize("seed", range(60))
-def test_both_make_the_same_of_any_stream_however_it_is_cut(seed):
+def test_both_datapaths_parse_any_stream_alike_however_it_is_fragmented(seed):
     random = Random(seed)
     stream, sizes = draw_stream(random), iter(lambda: random.choice([1, 3, 50, 400]), None)
     whole = outcome_of(python_datapath, stream, iter([len(stream)]))

@@ -162,7 +162,7 @@ def test_a_standby_applies_each_export_and_sends_its_receipt(bench, seed):
 
 
 @pytest.mark.parametrize("seed", range(6))
-def test_a_standby_applies_nothing_of_any_writes_but_the_usual_next(bench, seed):
+def test_a_standby_applies_nothing_of_an_export_that_is_not_the_expected_next_one(bench, seed):
     standbys, owners = draw_copies(seed, bench.loop, count=2), draw_copies(seed, NativeLoop(48), count=2)
     offload(bench, standbys, is_running=False)
     write_at_random(owners, seed)
@@ -191,7 +191,7 @@ def test_a_standby_applies_nothing_of_any_writes_but_the_usual_next(bench, seed)
     assert len(bench.frames_on(IN)) == 1
 
 
-def test_only_the_receipt_for_its_own_stamp_ends_a_lot(bench):
+def test_only_a_receipt_with_its_own_stamp_releases_a_lot_of_packets(bench):
     offload(
         bench,
         copies := draw_copies(0, bench.loop),
@@ -329,7 +329,7 @@ def test_an_export_that_a_break_has_lost_is_sent_again_by_the_witness():
         assert len(scene.delivered) == 3
 
 
-def test_packets_that_python_lets_out_do_not_pass_those_that_the_datapath_has_let_out():
+def test_packets_that_python_releases_do_not_overtake_packets_that_the_datapath_has_released():
     with steady_scene(pacing=ALWAYS_TICKING._replace(most_ticks=999), laziness=1) as scene:
         for _ in range(2):
             send_with_the_standby_paused(scene)

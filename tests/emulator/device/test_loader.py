@@ -71,7 +71,7 @@ def _descriptors_then() -> list[str]:
     return _open_when_it_stepped_back
 
 
-def test_a_loader_has_let_go_of_its_switchs_sockets_before_it_steps_back(loader, monkeypatch):
+def test_a_loader_closes_its_switchs_sockets_before_it_lowers_its_priority(loader, monkeypatch):
     with socket.socket() as link:
         path = f"/proc/self/fd/{link.fileno()}"
 

@@ -123,7 +123,7 @@ def edgy_frame(random):
 
 @pytest.mark.parametrize("batch", range(4 * EFFORT))
 @pytest.mark.usefixtures("every_engine")
-def test_strange_programs_mean_the_same(batch):
+def test_the_engine_agrees_with_the_interpreter_on_strange_programs(batch):
     for seed in range(40 * batch, 40 * batch + 40):
         program, random = strange_program(seed), Random(seed)
         packets = [(random.choice(PORTS), edgy_frame(random)) for _ in range(24)]
@@ -134,14 +134,14 @@ def test_strange_programs_mean_the_same(batch):
 
 @pytest.mark.parametrize("seed", range(3 * EFFORT))
 @pytest.mark.usefixtures("every_engine")
-def test_every_construct_means_the_same(seed):
+def test_the_engine_agrees_with_the_interpreter_on_every_construct(seed):
     program = samples.everything()
     assert check_agreement(program, *draw(program, seed))
 
 
 @pytest.mark.parametrize("seed", range(3 * EFFORT))
 @pytest.mark.usefixtures("every_engine")
-def test_copies_and_passes_mean_the_same(seed):
+def test_the_engine_agrees_with_the_interpreter_on_copies_and_passes(seed):
     program = p4.load_program(replicating.everything())
     entries, packets = draw(program, seed, groups=True)
     sent = check_agreement(program, entries, packets)
@@ -181,14 +181,14 @@ def check_whole_and_split(program, seed):
 
 
 @pytest.mark.usefixtures("every_engine")
-def test_the_segments_of_a_split_program_mean_the_same():
+def test_the_engine_agrees_with_the_interpreter_on_the_segments_of_a_split_program():
     check_whole_and_split(samples.everything(), 0)
 
 
 @pytest.mark.timeout(3600)  # It takes a minute, and many times that under the sanitizers.
 @pytest.mark.skipif(not CORPUS, reason="needs the corpus of real programs, as a workload at $TASUKI_CORPUS")
 @pytest.mark.parametrize("seed", range(EFFORT))
-def test_real_programs_and_their_segments_mean_the_same(seed):
+def test_the_engine_agrees_with_the_interpreter_on_real_programs_and_their_segments(seed):
     paths = [path for path in Path(CORPUS).glob("programs/*.json") if ".entries" not in path.name]
     assert paths
     for path in sorted(paths):

@@ -145,7 +145,7 @@ def test_the_native_loop_does_what_the_python_one_does(seed):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_both_divide_and_readdress_a_batch_alike(seed):
+def test_both_loops_divide_and_readdress_a_batch_alike(seed):
     random = Random(seed)
     places = [(random.getrandbits(15), random.randrange(3)) for _ in range(random.choice([1, 4, 900]))]
     records = b"".join(record(7 | random.choice(EXCESSES), draw_frame(random)) for _ in range(2000))
@@ -185,7 +185,7 @@ def send_plainly(sock, header, records):
 @pytest.mark.parametrize("send", [send_datagrams, send_plainly])
 @pytest.mark.parametrize("native_receiver", [True, False])
 @pytest.mark.parametrize("sizes", [[50] * 70 + [51, 0, 0, 50, 50], [9000] * 9, [60_000, 1]])
-def test_trains_are_ordinary_datagrams_to_anyone(send, native_receiver, sizes):
+def test_a_receiver_sees_a_train_as_ordinary_datagrams(send, native_receiver, sizes):
     packets = [Random(number).randbytes(size) for number, size in enumerate(sizes)]
     receiver = listening_socket("127.0.0.1", 0) if native_receiver else plain_socket()
     with receiver, connected_socket(f"127.0.0.1:{receiver.getsockname()[1]}") as sender:

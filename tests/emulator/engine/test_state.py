@@ -98,7 +98,7 @@ def test_a_snapshot_replaces_whatever_was_there():
 
 
 @pytest.mark.parametrize("width_bits", [1, 3, 8, 9, 20, 32])
-def test_a_snapshot_of_a_well_filled_register_is_about_as_large_as_that(width_bits):
+def test_a_snapshot_of_a_well_filled_register_is_about_as_large_as_the_register(width_bits):
     """Its flows wait while it crosses the links."""
     random, size = Random(width_bits), 40_000
     owner, stale = Cells(width_bits, size), Cells(width_bits, size)

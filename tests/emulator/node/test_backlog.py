@@ -95,7 +95,7 @@ def test_a_stalls_backlog_that_comes_faster_than_the_port_sends_costs_no_packet(
     assert (deepest_s > 3 * DEEP_QUEUE_S, shed) == (True, 0)
 
 
-def test_only_those_who_fill_a_links_memory_are_stopped():
+def test_only_the_deployments_that_fill_a_links_memory_are_stopped():
     outbox = queue_of(FULL_BYTES / CAPACITY.bytes_per_s + 1)
     outbox.put("small", TENTH_OF_A_SECOND)
     assert [complaint[:2] for complaint in Backlog().look(outbox, CAPACITY, 0)] == [("large", Severity.FULL)]

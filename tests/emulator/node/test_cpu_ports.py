@@ -34,7 +34,7 @@ def test_packet_ins_after_a_burst_are_admitted_at_the_rate():
     assert (rate.admit(MOST_IN_A_BURST, 0), rate.admit(30, 20.5 / MOST_PPS)) == (MOST_IN_A_BURST, 20)
 
 
-def test_packet_outs_that_are_sent_again_are_passed_over():
+def test_packet_outs_that_are_sent_again_are_ignored():
     ports, entered = CpuPorts(lambda *_: None, lambda: None), []
     ports.enter_once("app", "one", {0: b"a", 1: b"b"}, entered.extend)
     ports.enter_once("app", "one", {1: b"b", 3: b"c"}, entered.extend)

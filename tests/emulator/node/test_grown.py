@@ -184,7 +184,7 @@ def test_a_frame_is_found_as_often_as_it_was_sent():
     assert [memory.take(fingerprint(b"twice")) for _ in range(3)] == [b"twice", b"twice", None]
 
 
-def test_only_so_many_frames_are_remembered():
+def test_the_number_of_remembered_frames_is_bounded():
     frames = [number.to_bytes(4) * 25 for number in range(MOST_REMEMBERED_FRAMES + 1)]
     memory = remembering(frames)
     assert [memory.take(fingerprint(frame)) for frame in frames[:2]] == [None, frames[1]]

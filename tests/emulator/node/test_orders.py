@@ -48,7 +48,7 @@ async def test_a_repeated_register_write_is_passed_over_by_a_new_owner_too(start
     assert rig.nodes["d"].cells(COUNT.id)[0] == value + 1
 
 
-async def test_a_name_may_be_used_again_once_the_leader_has_forgotten_it(start_rig):
+async def test_an_orders_name_may_be_used_again_once_the_leader_has_forgotten_the_order(start_rig):
     rig = await written_and_counted(start_rig, 5)
     await write(rig.nodes["b"], 1, 5, at_s=ORDERS_LAST_S)
     assert rig.nodes["b"].cells(COUNT.id)[0] == 5

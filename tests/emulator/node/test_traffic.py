@@ -161,7 +161,7 @@ async def test_a_starved_switch_keeps_its_other_links_when_a_neighbour_is_reprog
 
 
 @pytest.mark.parametrize("one_machine", [True, False])
-async def test_a_fenced_switch_finds_word_of_that_at_the_end_of_its_session(start_rig, one_machine):
+async def test_a_fenced_switch_is_told_so_in_the_last_bytes_of_its_session(start_rig, one_machine):
     rig = await start_rig(fence_s=1, one_machine=one_machine)
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))
     session = rig.nodes["b"]._links.by_neighbour["a"].session

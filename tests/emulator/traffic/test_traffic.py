@@ -119,7 +119,7 @@ def test_any_changed_byte_before_the_mark_is_seen(bench):
         bench.checker.faults.clear()
 
 
-def test_a_packet_with_no_mark_is_nobodys(bench):
+def test_a_packet_with_no_mark_belongs_to_no_tenant(bench):
     bench.check([b"", b"short", b"\xff" * 99])
     assert bench.checker.faults == {(NOBODY, "mangled"): 3}
 
@@ -215,7 +215,7 @@ def test_the_native_sender_makes_the_packets_that_its_twin_makes(bench):
     assert ours.tobytes() == theirs.tobytes()
 
 
-def test_the_native_checker_doubts_the_packets_that_its_twin_doubts(bench):
+def test_the_native_checker_flags_the_same_packets_as_its_twin(bench):
     checker, random = bench.checker, Random(2)
     checker.stopwatch[0] = (now_us() - 10**6) % (1 << 32), 10**9, 0
     ours, theirs = (
