@@ -6,7 +6,7 @@ class TasukiError(Exception):
 
 
 class InputError(TasukiError):
-    """Whoever sent this must correct it. Nothing has changed."""
+    """The input is wrong, and its sender must correct it. Nothing has changed."""
 
 
 class UnsupportedError(InputError):
@@ -38,11 +38,11 @@ class IncompatibleError(ConflictError):
 
 
 class QuotaError(TasukiError):
-    """A tenant has all that the operator allows it."""
+    """A tenant has reached a quota that the operator set."""
 
 
 class UnavailableError(TasukiError):
-    """Nobody is at fault and the outcome is unknown: try again."""
+    """A temporary failure, after which the outcome is unknown. The caller should try again."""
 
 
 class TooLateError(UnavailableError):

@@ -17,7 +17,7 @@ _MOST_BYTES_DECODED = 2 << 20
 
 
 def as_utf8(data: bytes) -> bytes:
-    """Return text in UTF-8, without a byte order mark. Windows writes one, and often UTF-16."""
+    """Return text in UTF-8, without a byte order mark. Windows tools write the mark, and often UTF-16."""
     encoding = json.detect_encoding(data)
     return data if encoding == "utf-8" else data.decode(encoding, errors="replace").encode()
 
@@ -59,7 +59,10 @@ def reject_repeated_keys(text: bytes, what: str) -> None:
 
 
 def _surely_repeats_no_key(text: bytes) -> bool:
-    """A parser drops a repeated key, and with it a colon. Only an escape could make up for that one."""
+    """Check quickly that no key repeats, by counting colons before and after a round trip.
+
+    A parser drops a repeated key, and with it a colon. Only an escaped colon could make up the count.
+    """
     if len(text) > _MOST_BYTES_DECODED or b"\\u003" in text:
         return False
     try:

@@ -15,7 +15,7 @@ LEVEL_VARIABLE = "TASUKI_LOG_LEVEL"
 
 
 def configure_logging(process: str) -> None:
-    """Name this process in every line, those of libraries that use `logging` included."""
+    """Set up logging, with this process's name in every line, also from libraries that use `logging`."""
     level = logging.getLevelNamesMapping().get(os.environ.get(LEVEL_VARIABLE, "").upper(), logging.INFO)
     annotate: list[Processor] = [
         lambda _logger, _method, line: {"process": process, **line},

@@ -14,7 +14,7 @@ from typing import Any, NamedTuple, TypeVar
 Result = TypeVar("Result")
 
 _JOBS_REMEMBERED = 3
-"""A result is dropped once so many jobs that took its step have not wanted it."""
+"""A result is dropped once this many jobs have run its step without using it."""
 _LEAST_BYTES = 4096
 
 
@@ -55,7 +55,9 @@ def recall(
     *,
     size_bytes: int | Callable[[Result], int],
 ) -> Result:
-    """Return what `work` gives. That must depend only on `subject` and `inputs`, and never be changed.
+    """Return the memoised result of `work`.
+
+    It must depend only on `subject` and `inputs`, and never be mutated.
 
     `size_bytes` estimates the memory that keeping the inputs and the result takes.
     """
@@ -72,7 +74,7 @@ def recall(
 
 @contextmanager
 def without_memo() -> Iterator[None]:
-    """For work that would only displace what is worth keeping."""
+    """Turn the memo off, for work whose results would only displace more useful ones."""
     token = _in_use.set(None)
     try:
         yield
@@ -81,7 +83,7 @@ def without_memo() -> Iterator[None]:
 
 
 class Memos:
-    """One process's memos. Past `most_bytes`, those that were used longest ago are dropped."""
+    """One process's memos. Beyond `most_bytes`, the least recently used memos are dropped."""
 
     def __init__(self, most_bytes: int) -> None:
         self._most_bytes = most_bytes
@@ -93,7 +95,7 @@ class Memos:
 
     @contextmanager
     def of(self, owner: Hashable) -> Iterator[None]:
-        """Run one job with a deployment's memo. One that takes over a quarter of the room is not kept."""
+        """Run one job with a deployment's memo. A memo that takes over a quarter of the room is not kept."""
         memo = self._by_owner.pop(owner, None) or _Memo()
         token = _in_use.set(memo)
         try:

@@ -30,14 +30,14 @@ class Preprocessing:
     include_dirs: tuple[Path, ...] = ()
 
     def overriding(self, other: "Preprocessing") -> "Preprocessing":
-        """Return both together. These definitions win, and these folders are searched first."""
+        """Merge with `other`. This object's definitions win, and its folders are searched first."""
         by_name = {define.partition("=")[0]: define for define in (*other.defines, *self.defines)}
         return Preprocessing(tuple(by_name.values()), (*self.include_dirs, *other.include_dirs))
 
     def arguments(self, source: Path) -> list[str]:
         """Folders are given relative to the source, so that the JSON is the same in every checkout.
 
-        p4c pastes these into a shell command as they are, so each is quoted.
+        p4c pastes the arguments into a shell command as they are, so each is quoted.
         """
         for define in self.defines:
             if not _DEFINE.fullmatch(define):

@@ -11,5 +11,5 @@ def printable(words: str) -> str:
 
 
 def printable_json(document: str) -> str:
-    """Escape the control characters that JSON lets a string have as they are. It still means the same."""
+    """Escape the control characters that JSON allows unescaped in strings. The meaning is unchanged."""
     return document.translate(_ESCAPED)

@@ -15,7 +15,7 @@ import os
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
-# One core in so many is kept from the nodes, up to a number that a control plane can use.
+# One core in this many is kept from the nodes, up to the most that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
 
 _kept_cores: set[int] = set()
@@ -47,7 +47,7 @@ def become_host() -> None:
 
 
 def cores_for_nodes(cores: set[int]) -> set[int]:
-    """Returns all but the first few. Everything else may run on any core, so none of them is wasted."""
+    """Returns all cores but the first few. Other processes may run on any core, so no core is wasted."""
     kept = min(round(len(cores) / _CORES_FOR_EACH_KEPT), _MOST_KEPT_CORES)
     return set(sorted(cores)[kept:])
 
@@ -63,8 +63,9 @@ def become_loader() -> None:
 
 
 def become_compiler() -> None:
-    """For a loader that compiles. It may use the cores that nodes stay off, too.
+    """Lets a loader that compiles also use the cores that nodes stay off.
 
-    It falls no further behind. Edits wait for it with copies out of service, and bytecode keeps cores full.
+    Its priority is not lowered further: edits wait for it with copies out of service, and bytecode keeps
+    cores busy.
     """
     os.sched_setaffinity(0, os.sched_getaffinity(0) | _kept_cores)

@@ -25,7 +25,7 @@ INCOMPATIBLE_EXIT_CODE = 78
 
 @dataclass(frozen=True, slots=True)
 class Software:
-    """One version of Tasuki. It speaks each protocol from its oldest on, and reads no later schema."""
+    """One version of Tasuki. It speaks every protocol since its oldest, and reads no later schema."""
 
     version: str
     protocol: int

@@ -11,9 +11,9 @@ import struct
 
 _ATTEMPT_EVERY_S = 0.25
 _MOST_ATTEMPTS = 20
-# The third byte of the kernel's `tcp_info` counts how often the oldest segment has been sent in vain.
+# The third byte of the kernel's `tcp_info` counts how often the oldest segment has been retransmitted.
 _RETRANSMITS = struct.Struct("2xB")
-# They take 1.4 s at least.
+# This many retransmissions take at least 1.4 s.
 _MOST_RETRANSMITS = 3
 
 
@@ -62,6 +62,6 @@ def is_unacknowledged(connection: socket.socket) -> bool:
     try:
         info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RETRANSMITS.size)
     except OSError:
-        return False  # It is local, or has been closed.
+        return False  # The socket is a Unix socket, or has been closed.
     retransmits: int = _RETRANSMITS.unpack(info)[0]
     return retransmits >= _MOST_RETRANSMITS

@@ -11,5 +11,5 @@
 The tests run the small cases. `python -m tests.model --help` runs any other.
 
 Not modelled: relays and routes, packets that wait before a register, changes of cells (each message has them
-whole), cells in the store, and copies and further passes of a packet. The simulator has all those.
+whole), cells in the store, and copies and further passes of a packet. The simulator covers all of them.
 """

@@ -40,7 +40,10 @@ def search(model: Model) -> Outcome:
 
 
 def walk(model: Model, seeds: range, length: int = 60) -> Outcome:
-    """Takes one random walk for each seed. Each has its own taste, in which some kinds of step are rare."""
+    """Takes one random walk for each seed.
+
+    Each walk has its own weights, which make some kinds of step rare.
+    """
     states = 0
     for seed in seeds:
         rng, state, trace = random.Random(seed), model.start, []

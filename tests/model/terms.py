@@ -1,7 +1,7 @@
 """The rules of terms: who may run a register's segment, what may leave its gate, and how it changes hands.
 
 Whatever a timer decides in a real node may happen here at any time. A packet leaves as soon as a receipt for
-it has been sent, and the leader's word reaches a node as soon as it is true. Neither is ever taken back.
+it has been sent, and the leader's decision reaches a node as soon as it is true. Neither is ever taken back.
 """
 
 import enum
@@ -416,7 +416,10 @@ class Terms:
         state.arbiters[segment] = state.arbiters[segment]._replace(has_left=True)
 
     def restart(self, state: State, node: str) -> None:
-        """It loses its memory, and takes no part in the generations so far. The leader writes it off."""
+        """Restarts a node, which loses its memory and takes no part in earlier generations.
+
+        The leader writes it off.
+        """
         state.restarts -= 1
         is_gone = self._planted is not Fault.RESTARTED_NODE_TAKES_PART
         state.copies.update({place: Copy() for place in state.copies if place[0] == node})
@@ -429,7 +432,7 @@ class Terms:
                 state.arbiters[segment] = Arbiter(is_gone=is_gone)
 
     def give_up(self, state: State, node: str) -> None:
-        """The operator says that a node is off. It runs on."""
+        """The operator says that a node is off, although it keeps running."""
         state.give_ups -= 1
         state.written_off |= {(segment, name) for segment, name, _ in self.taking_part(state) if name == node}
 

@@ -83,7 +83,7 @@ class Scenario(World):
         return answer if isinstance(answer, Refusal) else None
 
     def answer(self, ticket: int) -> object:
-        """No time passes, and no node hears of anything, unless the answer has to wait for that."""
+        """Returns a ticket's answer. Simulated time passes only if the answer has to wait."""
         self.leader.work()
         self.until(lambda: ticket in self.leader.answers)
         return self.leader.answers[ticket]

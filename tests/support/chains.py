@@ -205,7 +205,10 @@ def _cells(state: p4.State) -> dict[tuple[str, int], int]:
 def on_simple_switch(
     program: p4.Program, split: Split, entries: p4.Entries, packets: Packets, ports: Collection[int]
 ) -> Packets:
-    """What leaves the last segment. Stale values stay in invalid headers, since segments must not mind."""
+    """Returns what leaves the last segment.
+
+    Stale values stay in invalid headers, which segments must tolerate.
+    """
     for segment, bank in loaded(program, split, entries):
         packets = run_program(segment, bank, packets, {0, *ports}, clear_headers=False)
     return packets

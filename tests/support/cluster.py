@@ -102,7 +102,7 @@ class Rig:
         return socket.create_connection((address.host, address.port), timeout=60)
 
     def vni(self) -> int:
-        """The first of ten that nobody has."""
+        """Returns the first of ten unused VNIs."""
         self.next_vni += 10
         return self.next_vni
 

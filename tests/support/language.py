@@ -1,4 +1,4 @@
-"""A program with what the language says and simple_switch does otherwise."""
+"""A program that uses the P4 features on which simple_switch departs from the language."""
 
 import json
 from pathlib import Path

@@ -75,7 +75,8 @@ def _replication_commands(entries: Entries) -> list[str]:
     """Each session gets a group of its own, as under P4Runtime. simple_switch cannot truncate a clone."""
     entities = {entity_in(name, row): None for name in FAN_OUT_TABLES for row in entries.of(name).rows}
     taken = {each.multicast_group_id for each in entities if isinstance(each, MulticastGroup)}
-    # They are far from the numbers that drawn packets ask for, which may name a group that is not there.
+    # The free groups are far from the numbers that drawn packets ask for, which may name a group that is not
+    # there.
     free_groups, nodes, commands = (n for n in count(40_000) if n not in taken), count(), []
     for entity in entities:
         group = entity.multicast_group_id if isinstance(entity, MulticastGroup) else next(free_groups)
@@ -94,7 +95,7 @@ def _with_entries_of(source: bytes, written: bytes, entries: Entries) -> bytes:
     ours = {t["name"]: t for pipeline in json.loads(written)["pipelines"] for t in pipeline["tables"]}
     ids = {action["name"]: action["id"] for action in document["actions"]}
     for table in (t for pipeline in document["pipelines"] for t in pipeline["tables"]):
-        table.setdefault("support_timeout", False)  # Its controller needs the key.
+        table.setdefault("support_timeout", False)  # simple_switch's controller needs this key.
     for table in (
         t for pipeline in document["pipelines"] for t in pipeline["tables"] if t["name"] in entries.tables
     ):
@@ -193,7 +194,7 @@ def _with_cleared_headers(document: dict) -> dict:
 
 
 def run_until_quiet(folder: Path, interfaces: list[str], commands: Sequence[str] = ()) -> None:
-    """It does not exit at the end of its input. It is done when its workers are up and all stay asleep."""
+    """Runs simple_switch, which does not exit by itself, until its workers are up and all stay asleep."""
     if commands and not _cli().exists():
         pytest.skip("needs simple_switch_CLI beside simple_switch")
     wait_s = _CONTROLLER_S if commands else 0

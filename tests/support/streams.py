@@ -27,7 +27,10 @@ _VXLAN_BYTES = 8
 
 
 def counting_program() -> p4.Program:
-    """It is too deep for one switch. Each packet leaves with the number of those that have passed."""
+    """A program that is too deep for one switch.
+
+    Each packet leaves with the number of packets that have passed.
+    """
     plain = cluster.program()
     finish = samples.step(
         "finish",

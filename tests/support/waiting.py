@@ -1,4 +1,4 @@
-"""Waits for what other processes or tasks bring about. The patience is only there to end a hung test."""
+"""Waits for what other processes or tasks bring about. The time-out is only there to end a hung test."""
 
 import asyncio
 import time

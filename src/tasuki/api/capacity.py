@@ -37,11 +37,11 @@ class Loss(Document):
     name: str
     switches: int
     ports_cut_off: tuple[str, ...]
-    """Those with a port on a rack that goes with it."""
+    """The deployments with a port on a rack that would fail too."""
     stopped: tuple[str, ...]
-    """Those with other flows that would have no backup."""
+    """The deployments with other flows that would have no backup route."""
     without_room: tuple[str, ...]
-    """Those with a copy that no other switch would have room for, unless others moved."""
+    """The deployments with a copy that no other switch has room for, unless other copies move."""
 
 
 class Capacity(Document):
@@ -49,7 +49,7 @@ class Capacity(Document):
 
     switches: int
     idle_switches: int
-    """Both count only switches that have stages."""
+    """`switches` and `idle_switches` count only switches that have stages."""
     resources: dict[Resource, ResourceCapacity]
     domains: tuple[DomainCapacity, ...]
     tenants: tuple[TenantCapacity, ...]

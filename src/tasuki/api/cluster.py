@@ -23,7 +23,7 @@ Role = Literal["store", "orchestrator", "controller", "switch", "endpoint"]
 
 
 class Failure(Document):
-    """A part that does not answer. `since_s` is when this leader first saw that."""
+    """A part that does not answer. `since_s` is when this leader first saw it fail."""
 
     role: Role
     name: str
@@ -47,9 +47,9 @@ class Cluster(Document):
     failures: tuple[Failure, ...] = ()
     """Every part that is down, but for drained switches."""
     machines_down: tuple[Machine, ...] = ()
-    """Those that are silent or off."""
+    """The machines that are silent or off."""
     fabric_change: FabricChange | None = None
-    """One that is under way."""
+    """The change of the fabric that is under way, if any."""
     upgrading: tuple[str, ...] = ()
     """The machines that still have processes of an earlier version to replace."""
 
@@ -68,7 +68,7 @@ class Event(Document):
 
 
 class Drops(Document):
-    """Packets dropped for one reason. Those of no deployment, such as an unknown VNI's, have no name."""
+    """Packets dropped for one reason. Drops of no deployment, such as an unknown VNI's, have no name."""
 
     deployment: str | None
     tenant: str | None
@@ -77,7 +77,7 @@ class Drops(Document):
     counts_age_s: float | None = None
     stale_counts_s: float | None = None
     count_gaps: int = 0
-    """These three are as in its deployment's status."""
+    """`counts_age_s`, `stale_counts_s` and `count_gaps` are as in the deployment's status."""
 
 
 class Refusal(Document):
@@ -93,7 +93,7 @@ class VniRange(Input):
 
 
 class TenantRequest(Input):
-    """A tenant's rights. One that exists keeps those that are left out, and a new one gets the defaults."""
+    """A tenant's rights. Rights that are left out keep their values, or get the defaults in a new tenant."""
 
     vnis: list[VniRange] = Field(default_factory=list, min_length=1, max_length=64)
     """A new tenant must be given some."""
@@ -101,7 +101,10 @@ class TenantRequest(Input):
     """Where its ports may be. Null allows all."""
     most_deployments: int = Field(default=16, ge=0, le=10_000)
     most_port_pairs: int = Field(default=2048, ge=0, le=1 << 31)
-    """A deployment of n ports has n times n. The default allows one of 45 ports, or 16 of 11."""
+    """A deployment of n ports has n times n pairs.
+
+    The default allows one deployment of 45 ports, or 16 of 11 ports.
+    """
     link_share: float = Field(default=0.25, ge=0, le=1)
     """The share of any one link that its `demand` may reserve."""
     room_share: float = Field(default=0.4, ge=0, le=1)
@@ -109,7 +112,10 @@ class TenantRequest(Input):
     senders: list[Cidr] | None = Field(default=None, max_length=32)
     """The networks whose hosts may send on its VNIs. Null allows whoever can reach an endpoint."""
     receivers: list[Cidr] | None = Field(default=None, max_length=32)
-    """The networks that its `deliver_to` may name. Null allows those of the cluster: loopback, by default."""
+    """The networks that its `deliver_to` may name.
+
+    Null allows the cluster's networks, by default loopback.
+    """
 
 
 class Tenant(Document):
@@ -127,7 +133,7 @@ class Tenant(Document):
 
 class NewTenant(Tenant):
     token: str
-    """Shown this once. Only its hash is kept."""
+    """Shown only this once. Only its hash is stored."""
 
 
 class Caller(Document):

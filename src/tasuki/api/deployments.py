@@ -26,7 +26,7 @@ class Demand(Input):
     pps: float = Field(ge=0, le=1e12)
     packet_bytes: int = Field(ge=1, lt=1 << 31)
     fan_out: float = Field(default=1, ge=1, le=1e6)
-    """How many packets each of these becomes, by multicast or cloning."""
+    """How many packets each packet becomes, by multicast or cloning."""
 
 
 class DeploymentRequest(Input):
@@ -45,17 +45,23 @@ class DeploymentRequest(Input):
     added_params: dict[str, dict[str, int | str]] = Field(default_factory=dict)
     """By action and parameter, the value that rows get which were written before it had that parameter."""
     tests: list[dict[str, Any]] | dict[str, Any] | None = None
-    """Packets and what must become of them, or a vectors file. One that fails gets the version refused."""
+    """Packets and their expected outcomes, or a vectors file. If a test fails, the version is refused."""
     ports: list[Port] = Field(min_length=1)
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
     copies: int = Field(default=2, ge=1)
     max_passes: int | None = Field(default=None, ge=1, le=16)
-    """Of one packet through the program. It is 2 for one that resubmits, recirculates or clones in egress."""
+    """The most passes of one packet through the program.
+
+    The default is 2 for a program that resubmits, recirculates or clones in egress.
+    """
     cpu_port: int | None = Field(default=None, ge=0, lt=511)
     """The port number by which the program reaches its controller."""
     p4info: str | dict[str, Any] | None = None
-    """As p4c wrote it: its text or JSON, or `base64:` and its binary. Without one, it is derived."""
+    """The P4Info as p4c wrote it: text, JSON, or `base64:` and the binary form.
+
+    If it is left out, it is derived.
+    """
     cookie: int | None = Field(default=None, ge=0, lt=1 << 64)
     """What P4Runtime gives as the pipeline's cookie."""
 
@@ -70,9 +76,9 @@ class Acknowledgement(Document):
     restored_rows: int = 0
     """How many rows an undo brings back."""
     warnings: tuple[Reason, ...] = ()
-    """One for each register, counter or meter that loses cells or bits with this version, or is gone.
+    """A warning for each register, counter or meter that loses cells or bits in this version, or is gone.
 
-    One more, `single_failure`, names any machine, domain or switch whose failure would stop its flows.
+    Another warning, `single_failure`, names any machine, domain or switch whose failure would stop its flows.
     """
 
     @computed_field  # type: ignore[prop-decorator]
@@ -93,11 +99,14 @@ class Deployment(Document):
     live_version: int | None
     """No packet that enters from now on gets an older version."""
     reachable_version: int | None = None
-    """The same, for packets that enter at any port but the `unreachable_ports`."""
+    """The live version for packets that enter at any port except the `unreachable_ports`."""
     unreachable_ports: tuple[int, ...] = ()
-    """Their racks are cut off, and may go on with an older version or older entries."""
+    """The ports whose racks are cut off, and may go on with an older version or older entries."""
     serving: bool = True
-    """It has routes. It has none before its first version, nor from a stop or a restore until it is back."""
+    """Whether the deployment has routes.
+
+    It has none before its first version, nor from a stop or a restore until it is back.
+    """
     waiting_for: str | None
     acknowledged_s: float
     metadata_bytes: int
@@ -117,17 +126,20 @@ class Deployment(Document):
     """By reason, the digests that some role's primary did not get. Lost packet-ins are among the `drops`."""
     queued_packet_ins: int = 0
     queued_digests: int = 0
-    """These two wait on the nodes for a controller at present."""
+    """`queued_packet_ins` and `queued_digests` count what now waits on the nodes for a controller."""
     counts_age_s: float | None = None
-    """The counts may lack what has happened in this time, and nothing earlier. Null if that is unknown."""
+    """The age of the counts: they may lack events of this many past seconds. Null if the age is unknown."""
     stale_counts_s: float | None = None
-    """The same age, but only if it is over the promised 5 s. It is set too if the age is unknown."""
+    """The age of the counts, but only if it is over the promised 5 s.
+
+    It is also set if the age is unknown.
+    """
     count_gaps: int = 0
-    """How often a crash or a restore has made the counts inexact for good. Nobody knows by how much."""
+    """How often a crash or a restore has left the counts permanently inexact, by an unknown amount."""
     register_losses: int
     """How often a failure may have cost register writes."""
     stranded: tuple[Reason, ...]
-    """One for each pair of ports that has no path at present."""
+    """A reason for each pair of ports that has no path at present."""
     warnings: tuple[Reason, ...]
 
     def ports_without(self, version: int) -> tuple[int, ...]:
@@ -201,11 +213,14 @@ class PlannedMove(Document):
     """None if the caller may not see it."""
     split_again: bool
     switches: tuple[str, ...]
-    """Those that would be reprogrammed for it."""
+    """The switches that would be reprogrammed for the move."""
 
 
 class PlansRequest(Input):
-    """Each is planned as if those before it that fit were live. Each needs its `name`."""
+    """Deployments to plan in order, each with its `name`.
+
+    Each is planned as if the earlier ones that fit were live.
+    """
 
     deployments: list[DeploymentRequest] = Field(min_length=1, max_length=1000)
 
@@ -221,9 +236,9 @@ class Plan(Document):
     after: Footprint | None = None
     switches_to_drain: tuple[str, ...] = ()
     detoured: tuple[str, ...] = ()
-    """The deployments whose traffic would detour, of those that the caller may see."""
+    """The deployments whose traffic would detour. Only deployments that the caller may see are listed."""
     moves: tuple[PlannedMove, ...] = ()
-    """These would be made one after another, before the version is acknowledged."""
+    """The moves that would be made, one after another, before the version is acknowledged."""
     waves: int = 0
     discarded: dict[str, int] = Field(default_factory=dict)
     """How many written rows it would not keep, by table, action profile or value set."""
@@ -234,7 +249,7 @@ class Plan(Document):
     grown_values: tuple[GrownValue, ...] = ()
     """If it would add more bytes than now, the values that are new or wider on its widest cut."""
     replay: Replay | None = None
-    """What it would do to the deployment's own packets, if a replay was asked for and a version serves."""
+    """The effect on the deployment's own packets, if a replay was asked for and a version serves."""
 
     @computed_field  # type: ignore[prop-decorator]
     @property

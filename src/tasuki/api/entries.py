@@ -14,7 +14,7 @@ class WriteRequest(Input):
     """Rows to change, all or nothing. A row is known by its table, match and priority."""
 
     delete: list[Row] = Field(default_factory=list)
-    """These need no action. To delete a default action gives the table the program's own again."""
+    """Rows to delete, which need no action. Deleting a default action restores the program's own."""
     insert: list[Row] = Field(default_factory=list)
     modify: list[Row] = Field(default_factory=list)
 
@@ -39,7 +39,10 @@ class Entries(Document):
 
 
 class RowChunk(Document):
-    """Some rows of a file. `name` is the XXH3-128 of their text, in hexadecimal. That begins with `head`."""
+    """Some rows of a file.
+
+    `name` is the XXH3-128 of their text in hexadecimal, and `head` starts the text.
+    """
 
     name: str
     size_bytes: int
@@ -60,7 +63,7 @@ class TableKey(Document):
 
 
 class TableSummary(Document):
-    """What an entry of a table looks like, and how many it holds."""
+    """What an entry of a table looks like, and how many entries the table holds."""
 
     name: str
     keys: tuple[TableKey, ...]

@@ -87,7 +87,7 @@ class Switch(Document):
     """Since the switch last started."""
     resources: dict[Resource, Use]
     deployments: tuple[str, ...]
-    """Those with a segment here, in the version that serves or the one that is to."""
+    """The deployments with a segment on this switch, in the serving version or the next."""
     blocked: tuple[Reason, ...]
     """Why it cannot be drained, if it is wanted."""
 
@@ -97,7 +97,7 @@ class SwitchDetail(Switch):
 
 
 class BrokenLink(Document):
-    """It broke between two live nodes, and new routes keep off it for a while."""
+    """A link that broke between two live nodes. New routes avoid it for a while."""
 
     a: str
     b: str
@@ -113,14 +113,14 @@ class LinkLoad(Document):
 
 
 class FabricStatus(Document):
-    """What changes about the fabric, short enough to ask for every second. What is as usual is left out."""
+    """The fabric's changing state, short enough to poll every second. Anything normal is left out."""
 
     nodes: int
     links: int
     revision: int = 0
     """When this changes, the topology is worth asking for again."""
     drained_links: tuple[LinkEnds, ...] = ()
-    """No new route crosses these."""
+    """The links that no new route crosses."""
     states: dict[str, SwitchState]
     """Of the switches that are not in service, and the endpoints that are down."""
     blocked: tuple[str, ...]
@@ -135,7 +135,7 @@ class FabricStatus(Document):
 class MaintenanceRequest(Input):
     switches: list[str] = Field(default_factory=list)
     links: list[LinkEnds] = Field(default_factory=list)
-    """A request is refused if a deployment cannot do without these, even if drops are allowed."""
+    """Links to drain. The request is refused if a deployment needs them, even if drops are allowed."""
     # Gains a drain that ends where it would be blocked, with no figure measured. It is off because the flows
     # that need the switch are then dropped. Turn it on for a rack's only switch, or one that must go now,
     # after a dry run has shown who loses. See journal/bugs/planner/a-drain-without-leave-kept-dropping.md.
@@ -160,22 +160,22 @@ class Maintenance(Document):
     blocked: tuple[BlockedSwitch, ...]
     links: tuple[LinkEnds, ...] = ()
     drained_links: tuple[LinkEnds, ...] = ()
-    """These may be unplugged. They are all of `links`, or none."""
+    """The links that may be unplugged: either all of `links`, or none."""
     links_blocked: tuple[Reason, ...] = ()
 
 
 class MaintenancePlan(Document):
-    """What a maintenance would come to. All but the first two keys name deployments."""
+    """What a maintenance would do. All keys but the first two name deployments."""
 
     drained: tuple[str, ...]
     blocked: tuple[BlockedSwitch, ...]
     moved: tuple[str, ...]
-    """Those whose copies would first be rebuilt on other switches."""
+    """The deployments whose copies would first be rebuilt on other switches."""
     detoured: tuple[str, ...]
     stuck: dict[str, tuple[Reason, ...]]
-    """Those for whose copies there is no room elsewhere, and why."""
+    """The deployments for whose copies there is no room elsewhere, and why."""
     stranded: dict[str, tuple[Reason, ...]]
-    """Those that would have pairs of ports with no path."""
+    """The deployments that would have pairs of ports with no path."""
 
 
 class CaptureRequest(Input):

@@ -8,7 +8,7 @@ from tasuki.api.base import Document, Input, Reason
 from tasuki.api.fabric import LinkEnds
 
 REMOVED_MACHINE = "has been removed from the cluster."
-"""Ends the refusal of a report from such a machine, whose supervisor then stops."""
+"""The end of the error for a removed machine's report. A supervisor stops when it gets this error."""
 
 
 class ModelChange(Document):
@@ -32,7 +32,7 @@ class FabricPlan(Document):
     added_switches: tuple[str, ...]
     retired_switches: tuple[str, ...]
     remodelled: tuple[ModelChange, ...]
-    """Each is drained and restarted."""
+    """The switches whose model changes. Each is drained and restarted."""
     added_racks: tuple[str, ...]
     retired_racks: tuple[str, ...]
     added_links: tuple[LinkEnds, ...]
@@ -43,7 +43,7 @@ class FabricPlan(Document):
     warnings: tuple[Reason, ...]
     """Flaws that their new placements would have, such as a lack of backups."""
     reasons: tuple[Reason, ...]
-    """Why it would be refused. None, if it would not."""
+    """Why the change would be refused. Empty if it would be accepted."""
 
 
 class FabricChange(Document):
@@ -54,7 +54,7 @@ class FabricChange(Document):
     author: str | None = None
     waiting_for: str | None = None
     blocked: tuple[Reason, ...] = ()
-    """Why that will not come by itself. It is tried again and again, and can be undone."""
+    """Why the change cannot go on by itself. It keeps being retried, and can be undone."""
 
 
 class _Report(Document):
@@ -82,37 +82,41 @@ class Machine(Document):
     """If the operator has said that it is off, how long it is until that counts."""
     nodes: tuple[str, ...] = ()
     control: tuple[str, ...] = ()
-    """Its switches and racks, and its processes of the control plane."""
+    """The machine's control-plane processes. Its switches and racks are in `nodes`."""
     nodes_down: int = 0
     layout: str = "1"
     """Names the machines that its cluster file has. All machines should have the same."""
     version: str
-    """Of its supervisor. During an upgrade, the `outdated` processes run an earlier one."""
+    """The supervisor's version. During an upgrade, the `outdated` processes run an earlier version."""
     outdated: tuple[str, ...]
     is_upgrading: bool
     secrets: tuple[str, ...] = ()
-    """The label of the secrets that it shows, and during a rotation that of those which it also accepts."""
+    """The label of the secrets that it presents, and in a rotation of the secrets that it also accepts."""
     waiting_for: str | None
-    """What its restarts wait for. Null if there are none."""
+    """What its restarts wait for. Null if no restart is pending."""
     blocked: tuple[Reason, ...]
 
 
 class MoveRequest(Input):
     nodes: list[str]
     to: str | None = None
-    """By default each domain goes to the machine with fewest nodes, of those that have none of these."""
+    """The machine to move to.
+
+    By default each domain goes to the machine with the fewest nodes, among the machines that run none of
+    `nodes`.
+    """
     allow_drops: bool = False  # For its gain and its price, see `_AllowDrops` in cli/remote/machines.py.
     """Also move racks that have ports, and switches that some flows cannot do without."""
 
 
 class Move(Document):
-    """How far a move of nodes between machines has come. There is none once `waiting_for` is null."""
+    """How far a move of nodes between machines has come. No move is under way if `waiting_for` is null."""
 
     targets: dict[str, str]
     """The nodes that have yet to answer on their new machines."""
     waiting_for: str | None = None
     blocked: tuple[Reason, ...] = ()
-    """Why that will not come by itself. It is tried again and again, and can be cancelled."""
+    """Why the move cannot go on by itself. It keeps being retried, and can be cancelled."""
     staying: tuple[Reason, ...] = ()
     """Only in the answer to the request: why some racks are left out."""
 
@@ -131,14 +135,14 @@ class MachineReport(_Report):
 
     software: Software
     edition: int = Field(default=0, ge=0, lt=1 << 63)
-    """That of the last orders whose fabric it runs."""
+    """The edition of the last orders whose fabric the machine runs."""
     outdated: dict[str, str] = Field(default_factory=dict)
     """The boot of each process that runs an earlier Tasuki, or an earlier model of switch."""
     is_upgrading: bool = False
     secrets: list[Annotated[str, Field(max_length=100)]] = Field(default_factory=list, max_length=2)
     layout: str = Field(default="1", max_length=100)
     homes: list[Home] = Field(default_factory=list)
-    """Those of the nodes that it is to add, with the addresses that it has chosen."""
+    """The homes of the nodes that the machine is to add, with the addresses that it has chosen."""
 
 
 class MachineOrders(Document):
@@ -150,6 +154,6 @@ class MachineOrders(Document):
     restart: dict[str, str]
     """The boots that are to end now, by process."""
     secrets: dict[str, tuple[str, ...]] = Field(default_factory=dict)
-    """What each machine has last reported, so that a rotation can go on."""
+    """The labels of the secrets that each machine last reported, so that a rotation can go on."""
     is_busy: bool
     """More orders are likely soon."""

@@ -20,7 +20,7 @@ def _read_value(written: object) -> object:
 
 
 Value = Annotated[int, BeforeValidator(_read_value), PlainSerializer(_write_value, when_used="json")]
-"""A field's or a cell's value. One past 128 bits is written as "0x…", since JSON parsers limit numbers."""
+"""A field's or a cell's value. Beyond 128 bits it is written as "0x…", since JSON parsers limit numbers."""
 
 
 class CarriedValue(Document):
@@ -28,7 +28,7 @@ class CarriedValue(Document):
 
     name: str
     bits: int
-    """Some of these may ride in the packet's own headers, and cost nothing."""
+    """The value's bits. Some of them may ride in the packet's own headers, and cost nothing."""
     writers: tuple[str, ...]
     readers: tuple[str, ...]
 
@@ -55,11 +55,11 @@ class Segment(Document):
     glue_tables: int = 0
     header_bits: int = 0
     metadata_bits: int = 0
-    """These three cost nothing on an emulated switch, and would on hardware."""
+    """Glue tables, header bits and metadata bits are free on an emulated switch, but not on hardware."""
 
 
 class Saving(Document):
-    """A value to stop carrying. Each saving counts on those before it, and on the cuts staying put."""
+    """A value to stop carrying. Each saving assumes the savings before it, and that no cut moves."""
 
     value: CarriedValue
     cuts: tuple[int, ...]
@@ -79,13 +79,16 @@ class Explanation(Document):
     segments: tuple[Segment, ...]
     savings: tuple[Saving, ...]
     tables: tuple[str, ...] = ()
-    """All that the source declares. A table can be in several segments, or in none if it has no effect."""
+    """All tables that the source declares.
+
+    A table can be in several segments, or in none if it has no effect.
+    """
 
 
 class GraphTable(Document):
-    """A table of the source. One that is cheaper to repeat than to carry is in several segments.
+    """A table of the source. It is in several segments if repeating it is cheaper than carrying its result.
 
-    Glue that the compiler has dissolved is in none.
+    Glue that the compiler has dissolved is in no segment.
     """
 
     name: str
@@ -188,7 +191,11 @@ class TraceStep(Document):
     """A condition's outcome."""
     lookup: Lookup | None = None
     switch: str | None = None
-    """None where no one switch does it: each parses, and conditions and moves are worked out where needed."""
+    """The switch that takes the step.
+
+    Null if no single switch does: every switch parses, and conditions and moves are evaluated where they are
+    needed.
+    """
 
 
 class Hop(Document):
@@ -216,9 +223,12 @@ class Trace(Document):
     dropped_by: str | None = None
     """Where `drop` is "program": the statement, its line, and what led to it."""
     changed_fields: dict[str, Value] = Field(default_factory=dict)
-    """The fields with which it leaves that differ from those with which it entered, but for checksums."""
+    """The fields that differ between the packet that enters and the packet that leaves, except checksums."""
     serves: bool = True
-    """False for a file, or a version that waits. That has no routes, so no `hops`, and `generation` is 0."""
+    """False for a file, or a version that waits.
+
+    Such a trace has no routes, so no `hops`, and `generation` is 0.
+    """
 
 
 class DropSampleRequest(Input):
@@ -237,7 +247,10 @@ class DropSample(Document):
     packets: int
     """How many of the sampled packets were just like it."""
     dropped_by: str | None = None
-    """As in a trace. Null if the packet would pass now, since a register, a meter or an entry has changed."""
+    """What dropped the packet, as in a trace.
+
+    Null if it would pass now, because a register, a meter or an entry has changed.
+    """
 
 
 class DropSamples(Document):

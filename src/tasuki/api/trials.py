@@ -32,7 +32,10 @@ class ReplayCause(Document):
 
     packets: int
     is_estimate: bool
-    """Only some of these were traced. They stand for others that change in the same way."""
+    """True if only some of these packets were traced.
+
+    They represent the rest, which change in the same way.
+    """
     source: str
     """The "file:line" in the new version, where p4c has noted that."""
     now: str
@@ -49,17 +52,17 @@ class Replay(Document):
     duration_s: float
     packets: int
     changed: int
-    """Exactly so many would leave by other ports or with other bytes, or be dropped by only one version."""
+    """Exactly how many packets would leave by other ports, with other bytes, or in one version only."""
     causes: tuple[ReplayCause, ...]
     """The commonest first. They add up to less than `changed` if packets change in very many ways."""
     too_big: int = 0
-    """So many exceed the new version's tenant MTU, whether or not they count as `changed`."""
+    """How many packets exceed the new version's tenant MTU, whether or not they count as `changed`."""
 
 
 class Verdicts(Document):
     """Counts read from a deployment's nodes at one moment. Only the difference of two readings has meaning.
 
-    Two can be compared if they have the same `version`, `generation` and `nodes`.
+    Two readings can be compared if they have the same `version`, `generation` and `nodes`.
     """
 
     version: int | None
@@ -67,6 +70,6 @@ class Verdicts(Document):
     generation: int
     nodes: tuple[str, ...]
     packets: int
-    """Those that entered, and the copies made of them."""
+    """The packets that entered, and the copies made of them."""
     dropped: int
     """By the program's own doing: as `program`, `no_such_port` or `too_many_passes`."""

@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from tasuki.fabric import Fabric
 
 LINK_MBPS = 1000
-"""Of a link for which nobody gives a capacity."""
+"""The capacity of a link for which none is given."""
 PANEL = "Run a cluster"
 
 app = typer.Typer()

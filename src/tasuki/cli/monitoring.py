@@ -30,7 +30,7 @@ def prometheus(folder: Annotated[Path, typer.Argument(help="The folder to write.
     job = {
         "job_name": "tasuki",
         "scheme": urlsplit(cluster.api[0]).scheme,
-        # Those that do not lead then answer for themselves, so the fabric's series come from one alone.
+        # Followers then answer for themselves, so the fabric's series come only from the leader.
         "params": {"local": ["true"]},
         "authorization": {"credentials_file": "token"},
         "static_configs": [{"targets": [urlsplit(url).netloc for url in cluster.api]}],

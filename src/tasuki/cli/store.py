@@ -77,7 +77,8 @@ def backup(
     if lost and (file.exists() or not salvage):
         remedy = f"{_REMEDY} With --salvage, the rest is saved to a file that does not exist yet."
         raise _damaged(f"The store is damaged, so {file} was not written.", lost, remedy)
-    with suppress(FileNotFoundError, InputError, DamagedError):  # Then there is no good backup to spare.
+    # Then there is no good backup that could be overwritten.
+    with suppress(FileNotFoundError, InputError, DamagedError):
         if recovery.is_behind(copy, store.read_backup(file)):
             raise ConflictError(
                 f"{file} may hold changes that this store has not been through, so it was not replaced. "

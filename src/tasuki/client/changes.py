@@ -101,7 +101,7 @@ def changes(
 
     If the new one `keeps_entries`, only its new tables take its rows, and its settings add to the old ones.
     Otherwise its rows are compared with those of the `last_file`, if a controller has made versions since.
-    Unless it `has_all_rows`, some that both have were left out.
+    Unless `has_all_rows`, some rows that both documents have were left out.
     """
     files = last_file or old, new
     programs = [p4.load_program(_taking_rows(each, files), each.get("entries")) for each in files]
@@ -192,7 +192,7 @@ def _of_externs(old: p4.Externs, new: p4.Externs) -> Iterator[Change]:
 
 
 def _named_tables(program: p4.Program) -> dict[str, p4.Table]:
-    """Return the tables with a key. p4c makes up the names of the others, and renumbers them freely."""
+    """Return the tables with a key. p4c makes up the names of keyless tables, and renumbers them freely."""
     return {name: table for name, table in program.tables().items() if table.keys}
 
 

@@ -38,7 +38,9 @@ class _ClusterFile(pydantic.BaseModel):
 
 
 class Client:
-    """`urls` are all that may be given the token. For https, `authority` is whom to trust.
+    """A client of the HTTP API.
+
+    The token is sent only to `urls`. For https, `authority` is the certificate authority to trust.
 
     By plain http on this machine, the token goes only to our own user, to root, or to one of `users`.
     """
@@ -84,8 +86,8 @@ class Client:
     ) -> api.Acknowledgement:
         """`body` is an `api.DeploymentRequest` as JSON, such as `read_deployment` gives.
 
-        Of a large one, only the rows that the latest version lacks are sent, unless it has an
-        `idempotency_key`. `on_progress` hears how many bytes are sent, and of how many.
+        Of a large deployment, only the rows that the latest version lacks are sent, unless it has an
+        `idempotency_key`. `on_progress` is called with the bytes sent so far, and the total.
         """
         key, query = idempotency_key or uuid.uuid4().hex, {"base_version": base_version, "message": message}
         whole = Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
@@ -127,7 +129,7 @@ class Client:
     ) -> bytes:
         """Return a version as it was submitted, with its program and entries inline.
 
-        Its `file` is the same, unless a controller made it. Then that is the last one that was applied.
+        With `file`, a version that a controller made is replaced by the last file that was applied.
         """
         path = _path("deployments", name, "versions", str(version))
         options = {"with_kept_settings": with_kept_settings, "file": file}
@@ -149,7 +151,10 @@ class Client:
         )
 
     def plan(self, name: str, body: bytes, *, replay_s: float | None = None) -> api.Plan:
-        """With `replay_s`, it samples the deployment's packets for at most so long, and replays them."""
+        """Plan a deployment.
+
+        With `replay_s`, also sample its packets for at most that long, and replay them.
+        """
         query = {} if replay_s is None else {"replay": "true", "replay_s": str(replay_s)}
         path = _path("deployments", name, "plan")
         return self._send_deployment(api.Plan, name, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
@@ -166,7 +171,7 @@ class Client:
         return self._ask(api.Trace, Request("POST", path, SOLVE_TIMEOUT_S, body, query))
 
     def plan_together(self, bodies: Mapping[str, bytes]) -> list[api.Plan]:
-        """Plan each deployment, by its name, as if those before it that fit were live."""
+        """Plan each deployment, by its name, as if the earlier ones that fit were live."""
         keys = {name: msgspec.json.decode(body, type=dict[str, msgspec.Raw]) for name, body in bodies.items()}
         content = msgspec.json.encode({"deployments": [{**own, "name": name} for name, own in keys.items()]})
         timeout_s = len(bodies) * SOLVE_TIMEOUT_S
@@ -181,7 +186,9 @@ class Client:
         on_progress: Callable[[api.Deployment], object] = lambda _: None,
         where_reachable: bool = False,
     ) -> api.Deployment:
-        """Until this version, or a later one, is live and serves. After a stop that takes a while too.
+        """Wait until this version, or a later one, is live and serves.
+
+        After a stop this also waits for the start.
 
         With `where_reachable`, it does not wait for the `unreachable_ports` of the deployment.
         """
@@ -210,7 +217,7 @@ class Client:
         return deployment
 
     def deployment(self, name: str) -> api.Deployment:
-        """Its counts may be old, as its `stale_counts_s` then says."""
+        """Return a deployment's status. Its counts may be stale, in which case `stale_counts_s` is set."""
         return self._ask(api.Deployment, _allowing_stale_counts("deployments", name))
 
     def deployments(self) -> list[api.Deployment]:
@@ -261,7 +268,7 @@ class Client:
         return registers
 
     def trace(self, name: str, packet: api.TraceRequest, *, version: int | None = None) -> api.Trace:
-        """Trace the version that serves, or else one that waits to."""
+        """Trace a packet through the serving version, or through a `version` that waits to serve."""
         content, path = (
             packet.model_dump_json(exclude_unset=True).encode(),
             _path("deployments", name, "trace"),
@@ -287,7 +294,7 @@ class Client:
         delete: Sequence[api.Row] = (),
         idempotency_key: str | None = None,
     ) -> api.Written:
-        """Change rows, given as in `table_entries`, all or nothing. It returns once packets meet them."""
+        """Change rows, given as in `table_entries`, all or nothing. It returns once the change is live."""
         body = msgspec.json.encode({"delete": delete, "insert": insert, "modify": modify})
         path, key = _path("deployments", name, "entries"), idempotency_key or uuid.uuid4().hex
         return self._ask(api.Written, Request("POST", path, SOLVE_TIMEOUT_S, body, {}, key))
@@ -351,7 +358,7 @@ class Client:
         return self._ask(api.FabricPlan, Request("POST", _path("fabric", "plan"), SOLVE_TIMEOUT_S, body))
 
     def apply_fabric(self, body: bytes) -> api.FabricPlan:
-        """It returns once the change is durable, which is before it is done."""
+        """Begin a change of the fabric. It returns once the change is durable, before it is done."""
         return self._ask(api.FabricPlan, Request("PUT", _path("fabric"), SOLVE_TIMEOUT_S, body))
 
     def fabric_change(self) -> api.FabricChange:
@@ -401,7 +408,7 @@ class Client:
     def wait_until_moved(
         self, *, timeout_s: float = 1800.0, on_progress: Callable[[api.Move], object] = lambda _: None
     ) -> api.Move:
-        """Until every node answers on its new machine, or all that are left are blocked."""
+        """Wait until every node answers on its new machine, or all remaining nodes are blocked."""
         deadline_s = time.monotonic() + timeout_s
         while (move := self.move()).waiting_for and not move.blocked:
             if time.monotonic() > deadline_s:
@@ -458,7 +465,10 @@ class Client:
         return self._transport.send(Request("GET", "/metrics", READ_TIMEOUT_S)).decode()
 
     def stop_cluster(self) -> None:
-        """End all traffic, and save every counter and register. Raises ConflictError for any that was not."""
+        """End all traffic, and save every counter and register.
+
+        Raises ConflictError if any could not be saved.
+        """
         self._transport.send(Request("POST", _path("cluster", "stop"), _STOP_TIMEOUT_S))
 
     def start_cluster(self) -> None:
@@ -471,7 +481,7 @@ class Client:
         return self._tell(api.NewTenant, "PUT", wanted, "tenants", name)
 
     def change_tenant(self, name: str, wanted: api.TenantRequest) -> api.Tenant:
-        """Change the rights that `wanted` was given. The others, and the token, stay as they are."""
+        """Change the rights that `wanted` was given. The other rights, and the token, stay as they are."""
         return self._tell(api.Tenant, "PATCH", wanted, "tenants", name)
 
     def rotate_token(self, tenant: str) -> api.NewTenant:

@@ -65,14 +65,15 @@ class Guard:
             self._before = Tally(0.0, deployment.entered + deployment.replicated, dropped)
 
     def watch(self, version: int, for_s: float) -> Watch:
-        """Return early once so many packets have been dropped that chance cannot explain the rise."""
+        """Watch a version. Return early once its drops have risen by more than chance can explain."""
         after, is_overtaken = self._follow(version, for_s, stops_early=True)
         return Watch(self._before, after, self._excess(after) > 0, is_overtaken)
 
     def undo(self, version: api.Version) -> api.Acknowledgement | None:
         """Go back to the version before. Return None, and change nothing, if it is no longer the latest."""
         latest = self._client.deployment(self._name)
-        if latest.acknowledged_s != version.acknowledged_s:  # Its name may even be another deployment's.
+        # The name may even belong to another deployment by now.
+        if latest.acknowledged_s != version.acknowledged_s:
             return None
         try:
             return self._client.restore(self._name, version.number - 1, base_version=version.number)

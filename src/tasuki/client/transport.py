@@ -57,7 +57,7 @@ class Request:
     may_repeat: bool = True
     is_streamed: bool = False
     on_progress: Callable[[int, int], object] | None = None
-    """It hears how many bytes of a long body are sent, and of how many."""
+    """Called with the bytes of a long body that have been sent, and the total."""
 
     def content(self) -> bytes | Iterator[bytes] | None:
         if self.on_progress and self.body and len(self.body) > _PIECE_BYTES:
@@ -66,7 +66,7 @@ class Request:
 
 
 class _SupersededError(Exception):
-    """Another orchestrator leads than the one whose answer is awaited."""
+    """The orchestrator whose answer is awaited is no longer the leader."""
 
     def __init__(self, leader: httpx.URL) -> None:
         super().__init__()
@@ -189,7 +189,10 @@ class Transport:
         return answer.result()
 
     def _look_for_a_successor(self, answer: Future[Any], awaited: httpx.URL, others: list[httpx.URL]) -> None:
-        """Ask the others until the awaited one says that it leads. No silent machine delays any question."""
+        """Ask other orchestrators who leads, until the awaited one confirms that it does.
+
+        Each is asked in its own thread, so a silent machine delays no question.
+        """
         asked = {awaited: _in_a_thread(partial(self._leads, awaited))}
         while not wait([answer], RETRY_AFTER_S).done:
             for origin in (awaited, *others):
@@ -224,7 +227,7 @@ def _in_pieces(body: bytes, on_progress: Callable[[int, int], object]) -> Iterat
 
 
 def _in_a_thread(work: Callable[[], Outcome]) -> Future[Outcome]:
-    """Begin the work in a thread that nobody need wait for."""
+    """Begin the work in a thread that need not be joined."""
     outcome: Future[Outcome] = Future()
 
     def run() -> None:

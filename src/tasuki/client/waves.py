@@ -15,7 +15,7 @@ _POLL_S = 0.2
 
 
 class Waves:
-    """`waiting` are the switches that have yet to go. Those that are `blocked` cannot go even alone."""
+    """`waiting` are the switches that have yet to go. Switches that are `blocked` cannot go even alone."""
 
     def __init__(self, client: Client, name: str, switches: Sequence[api.Switch], most_at_once: int) -> None:
         self._client, self._name, self._most_at_once = client, name, most_at_once

@@ -38,7 +38,8 @@ def dying_if_hung(
     faulthandler.register(signal.SIGALRM, chain=True)
     count_ticks(round(HUNG_AFTER_CPU_S / _TICK_CPU_S))
     signal.setitimer(signal.ITIMER_VIRTUAL, _TICK_CPU_S, _TICK_CPU_S)
-    # A second timer has the loop show that it turns. It counts system time too, so it is never the slower.
+    # A second timer makes the event loop show progress. It counts system time too, so it never ticks more
+    # slowly than the first.
     asyncio.get_running_loop().add_signal_handler(signal.SIGPROF, show_progress)
     signal.setitimer(signal.ITIMER_PROF, _TICK_CPU_S, _TICK_CPU_S)
     try:

@@ -19,8 +19,8 @@ from tasuki.wire.process_probe import LEAVE_SIGNAL
 
 # While a thread works, the packet loop waits this long for the interpreter after each system call.
 _THREAD_SWITCH_INTERVAL_S = 0.0002
-# A lost gRPC connection is garbage that only a full collection finds, and by default the first of those
-# comes after 85,000 more objects. Python still spaces them out as what is alive grows.
+# A lost gRPC connection is garbage that only a full collection finds, and by default the first full
+# collection comes after 85,000 more objects. Python still spaces them out as the heap grows.
 _COLLECTION_THRESHOLDS = (300, 0, 0)
 # A node that leaves waits this long for a controller to read its last counts. Its supervisor waits 3 s.
 _LAST_REPORT_S = 2.0
@@ -35,10 +35,12 @@ def run_switch(
     exact_timing: bool = False,
     boot: str | None = None,
 ) -> None:
-    """Starts empty, and runs until it is killed, hangs or is told to leave. Silence for `fence_s` is death.
+    """Runs a switch, which starts empty, until it is killed, hangs or is told to leave.
 
-    With `exact_timing` no batches are gathered, and links keep next to no unused capacity.
-    Whoever starts it may name its `boot`, and so tell it from the node's other lives.
+    A neighbour that is silent for `fence_s` is taken for dead.
+
+    With `exact_timing` no batches are gathered, and links keep next to no unused capacity. The caller may
+    name the `boot`, to tell this process from the node's earlier and later ones.
     """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
@@ -56,7 +58,7 @@ def run_endpoint(
     exact_timing: bool = False,
     boot: str | None = None,
 ) -> None:
-    """As `run_switch`."""
+    """Runs an endpoint. The options are those of `run_switch`."""
     if name not in fabric.endpoints:
         raise NotFoundError(f"The fabric has no endpoint named {name}.")
     uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot))

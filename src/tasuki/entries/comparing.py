@@ -26,7 +26,7 @@ Differences = dict[bytes, Row | None]
 
 
 def file_rows(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
-    """Return those of a file's rows that a version has a place for. The file may be for another program."""
+    """Return the rows of a file that a version can hold. The file may be for another program."""
     if not file.schema.can_hold(space) or file.schema.is_writable(space) != schema.is_writable(space):
         return {}
     rows = yield from rows_in(file.base, file.schema, space)

@@ -31,7 +31,7 @@ _NOUNS = {Kind.ROW: "entry", Kind.DEFAULT: "default action", Kind.MEMBER: "membe
 
 
 class Contents:
-    """Items by space and key. It keeps track of which of them take their calls from which others."""
+    """Items by space and key. It also tracks which items take their calls from which members and groups."""
 
     def __init__(self, spaces: Mapping[Space, Mapping[bytes, bytes]] | None = None) -> None:
         """The first items have no sources."""
@@ -39,7 +39,7 @@ class Contents:
         self.size_bytes = 0
         self._users: dict[_Address, dict[_Address, None]] = {}
         self._with_sources: set[Space] = set()
-        # For each direct meter's rates that have been written to: its number of cells, and those of no row.
+        # For each direct meter's rates that have been written to: its number of cells, and its free cells.
         self._free_cells: dict[Space, tuple[int, set[int | None]]] = {}
         # For each space whose groups have been asked about: the calls of all their lists.
         self._listed_calls: dict[Space, int] = {}
@@ -54,7 +54,7 @@ class Contents:
         self.size_bytes += size_bytes_of(held)
 
     def is_plain(self, space: Space) -> bool:
-        """Say whether a space has rows of which none has sources, and nothing is kept about them."""
+        """Say whether a space holds rows that have no sources, and that no index tracks."""
         is_followed = space in self._listed_calls or space in self._free_cells or space in self._with_sources
         return space.kind is Kind.ROW and not is_followed
 
@@ -73,7 +73,10 @@ class Contents:
                 view.note_change(space, key, old, value)
 
     def insert_all(self, space: Space, keys: list[bytes], values: list[bytes], size_bytes: int) -> bool:
-        """Add items of so many bytes to a plain space. If any key is held or repeated, change nothing."""
+        """Add items of `size_bytes` in all to a plain space.
+
+        If any key is held or repeated, change nothing.
+        """
         held = self.spaces[space]
         count_before = len(held)
         deque(map(held.setdefault, keys, values), maxlen=0)
@@ -116,7 +119,7 @@ class Contents:
                 self._with_sources.add(space)
         for view in self.fixed_views:
             view.note_change(space, key, old, value)
-        if space.kind is Kind.GROUP:  # These take too long to be counted all at once.
+        if space.kind is Kind.GROUP:  # Groups take too long to be counted all at once.
             self._listed_calls.setdefault(space, 0)
         if space in self._listed_calls:
             self._listed_calls[space] += items.own_calls_in(space.kind, value) if value else 0
@@ -167,7 +170,7 @@ class Contents:
 
 
 class TimedRow(msgspec.Struct, frozen=True, gc=False):
-    """A row with an idle time-out, and the revision that last modified it, perhaps to what it was."""
+    """A row with an idle time-out, and the revision that last modified it, perhaps with no change."""
 
     value: bytes
     revision: int
@@ -233,7 +236,7 @@ class View:
         return self.columns(space).entities(self.schema)
 
     def columns(self, space: Space, most: int | None = None) -> Columns:
-        """Copy the first so many of the items that `all_in` gives."""
+        """Copy the first `most` of the items that `all_in` gives."""
         held, table = self.items_in(space), self.schema.tables.get(space.name)
         if space.kind is Kind.ROW and table and table.has_priorities:
             keys = sorted(held, key=held.__getitem__)[:most]  # A value begins with its order.
@@ -244,7 +247,10 @@ class View:
         return Columns(space, keys, values, dict(self._rates_for(space)))
 
     def timed_keys_written_after(self, table: str, revision: int) -> tuple[list[bytes], int]:
-        """List the rows with time-outs that later revisions wrote, oldest first. Also give the last one."""
+        """List the rows with time-outs that later revisions wrote, oldest first.
+
+        Also give the last revision.
+        """
         timed = self._timed.get(Space(Kind.ROW, table))
         return timed.keys_after(revision) if timed else ([], revision)
 
@@ -309,7 +315,7 @@ class View:
 
 
 class FixedView(View):
-    """Finds and lists the entities that there were when it was made. It keeps only what has changed since."""
+    """A snapshot of the entities as they were when it was made. It stores only what has changed since."""
 
     def __init__(self, schema: Schema, contents: Contents) -> None:
         super().__init__(schema, contents)
@@ -346,7 +352,7 @@ class Transaction:
     def __init__(self, contents: Contents) -> None:
         self.contents = contents
         self.steps: list[tuple[Space, bytes, bytes | None, bytes | None]] = []
-        """Each has a space, a key, the value before and the value after."""
+        """Each step has a space, a key, the value before and the value after."""
         self.stale: list[_Address] = []
         """Groups and rows whose sources have changed. An update is done once `refresh_next` has taken all."""
         self._last_steps: dict[_Address, int] = {}
@@ -359,7 +365,7 @@ class Transaction:
     ) -> None:
         self.contents.put_all(space, keys, values, olds)
         self.steps += zip(repeat(space), keys, olds, values or repeat(None))
-        self._last_steps.clear()  # No later step may be folded into one before these.
+        self._last_steps.clear()  # No later step may be folded into a step from before this point.
 
     def insert_all(self, space: Space, keys: list[bytes], values: list[bytes], size_bytes: int) -> bool:
         if is_done := self.contents.insert_all(space, keys, values, size_bytes):
@@ -368,7 +374,10 @@ class Transaction:
         return is_done
 
     def roll_back(self, kept_steps: int = 0) -> Iterator[None]:
-        """Take steps back. It yields after each `Step`, and may be begun again if it is left there."""
+        """Roll steps back.
+
+        It yields after each `Step`, and may be started again if it is interrupted there.
+        """
         step = items.Step(_TAKEN_BACK_IN_A_STEP)
         self.stale.clear()
         if not kept_steps:
@@ -382,7 +391,7 @@ class Transaction:
     def fold(self, since: int) -> list[tuple[Space, bytes]]:
         """Keep only the last of several values in a row that an item was given, and return the others.
 
-        The steps from `since` on can then be taken back only with all the others.
+        The steps from `since` on can then be taken back only together with all earlier steps.
         """
         later, overwritten = self.steps[since:], []
         del self.steps[since:]
@@ -456,7 +465,7 @@ class Transaction:
         return self.set(space, key, items.order_in(value), items.body_in(value))
 
     def set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:
-        """Set an item, with the calls of its sources. Those that take their calls from it become stale."""
+        """Set an item, with the calls of its sources. Items that take their calls from it become stale."""
         if items.sources_in(body):
             resolved = self.contents.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):
@@ -478,7 +487,7 @@ def _cell_in(value: bytes) -> int | None:
 
 
 def _with_rates(entity: Entity, rates: Mapping[bytes, bytes], schema: Schema) -> Entity:
-    """Add its `meter_config` to a row. That is kept in the table of rates, where a switch needs it."""
+    """Add its `meter_config` to a row. The config is kept in the table of rates, where a switch needs it."""
     if not rates or not isinstance(entity, TableEntry):
         return entity
     key_changes = schema.tables[entity.table].key_changes

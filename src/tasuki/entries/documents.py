@@ -110,7 +110,7 @@ def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: S
 
 
 def dump_row(entity: TableEntry | DefaultAction, schema: Schema) -> dict[str, Any]:
-    """Write a row or a default action. One that names a member or a group is given with their actions."""
+    """Write a row or a default action. A row that names a member or a group is given with their actions."""
     table = schema.tables[entity.table]
     if isinstance(entity, TableEntry):
         row = p4.dump_entry(p4.Entry(entity.match, entity.calls, entity.priority), table)

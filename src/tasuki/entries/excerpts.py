@@ -26,7 +26,10 @@ class _Hit(NamedTuple):
 
 
 class Excerpt(View):
-    """It has every small table whole. Whatever was worked out while `unanswered` grew may be wrong."""
+    """An excerpt of entries, with every small table whole.
+
+    Any result computed while `unanswered` grew may be wrong.
+    """
 
     def __init__(self, whole: View) -> None:
         self.large_tables = {

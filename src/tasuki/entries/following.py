@@ -47,7 +47,7 @@ class Follower:
         return spellings[-1] if spellings[-1] in held else spellings[0]
 
     def spellings(self, space: Space, key: bytes) -> list[bytes]:
-        """Return the key that a row gets, and then, if it differs, the one that a file's unchanged row has.
+        """Return a row's converted key, and then its key in an unchanged file if that differs.
 
         A file that is left as it was does not lengthen its masks, nor give its rows priorities.
         """

@@ -39,7 +39,7 @@ def _words(bits: int) -> int:
 
 
 def most_calls(table: p4.TableSignature) -> int:
-    """Return how many members one of a table's groups may have. Only very wide actions lower that."""
+    """Return how many members one of a table's groups may have. Only very wide actions lower the limit."""
     names = [len(action) + sum(len(each.name) for each in given) for action, given in table.actions.items()]
     fitting = min(LARGEST_GROUP_BYTES // call_bytes(table), _LARGEST_NAMES_BYTES // max([1, *names]))
     return max(1, min(MOST_CALLS, fitting))

@@ -43,7 +43,7 @@ PackedCall = tuple[str, tuple[_Number, ...]]
 
 
 class Kind(enum.IntEnum):
-    """These numbers are stored."""
+    """The kinds of item. Their numbers are stored, and must not change."""
 
     ROW = 0
     DEFAULT = 1
@@ -75,7 +75,10 @@ class Source(NamedTuple):
 
 
 class Body(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What an item holds. With `sources`, its `calls` are a copy of theirs, so a switch needs no lookup."""
+    """What an item holds.
+
+    With `sources`, its `calls` are a copy of the sources' calls, so a switch needs no lookup.
+    """
 
     sources: tuple[Source, ...]
     calls: tuple[PackedCall, ...]
@@ -93,7 +96,7 @@ class ShallowBody(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Gives a key a value, or with None deletes it. `is_new` says that the key had none before."""
+    """Gives a key a value, or with None deletes it. `is_new` says that the key had no value before."""
 
     key: bytes
     value: bytes | None
@@ -101,7 +104,10 @@ class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Step:
-    """Says when long work on items should pause. One that holds a group may cost as much as thousands."""
+    """Says when long work on items should pause.
+
+    An item that holds a group may cost as much as thousands of others.
+    """
 
     MOST_BYTES = 64 << 10
 
@@ -130,7 +136,7 @@ _decode_id = msgspec.msgpack.Decoder(int).decode
 # An encoded body begins with how many parts it has, and then with how many sources.
 _PARTS_WITH_TIMEOUT, _NO_SOURCES = encode(Body((), ()))[:2]
 _COUNT_BYTES = {0xDC: 2, 0xDD: 4}
-"""After these heads of a MessagePack array comes its length. Any other head is `_NO_SOURCES` plus that."""
+"""The MessagePack array markers that a length follows. Any other marker is `_NO_SOURCES` plus the length."""
 
 _NOT_NEW, _CHANGE_HEAD = encode(False), encode(Change(b"", None))[:1]
 _AFTER_A_CHANGE_THAT_IS_NOT_NEW = re.compile(re.escape(_NOT_NEW + _CHANGE_HEAD) + rb"[\xc4-\xc6]")
@@ -153,7 +159,10 @@ def count_and_start(encoded: bytes, at: int = 0) -> tuple[int, int]:
 
 
 def encode_body(body: Body | ShallowBody) -> bytes:
-    """One with no idle time-out leaves that part out, so that rows with one are found without decoding."""
+    """Encode a body.
+
+    An idle time-out of 0 is left out, so that rows with a time-out are found without decoding.
+    """
     return encode(body if body.idle_timeout_ns else (body.sources, body.calls, body.metadata))
 
 
@@ -180,7 +189,7 @@ def calls_in(value: bytes) -> tuple[Call, ...]:
 
 
 def sources_in(body: bytes) -> tuple[Source, ...]:
-    """Return a body's sources. Most have none, and those are not decoded."""
+    """Return a body's sources. Most bodies have none, and are not decoded."""
     return () if body[1] == _NO_SOURCES else decode_shallow(body).sources
 
 

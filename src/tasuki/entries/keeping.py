@@ -13,7 +13,7 @@ from tasuki.p4.metering.rates import in_earlier_cells
 
 
 def starting_entries(kept: Catalog, given: p4.Entries) -> p4.Entries:
-    """Return a base as the compiler takes it. Those `given` fill only what that knows nothing of."""
+    """Return a base in the compiler's form. The `given` entries fill only tables that the base lacks."""
     tables = {name: held for name, held in given.tables.items() if name not in kept.schema.tables}
     for name, table in kept.schema.tables.items():
         held, rows = kept.base.get(Space(Kind.ROW, name), {}), given.of(name).rows
@@ -39,7 +39,8 @@ def with_earlier_buckets(given: p4.Entries, program: p4.Program, rates: Mapping[
     """Have each row that a version brings keep its direct meter's buckets, if the present entries have it."""
     tables, declared = dict(given.tables), program.tables()
     for name in rates.keys() & tables.keys():
-        if all(p4.cell_in(row.calls[0]) is not None for row in tables[name].rows):  # It is still direct.
+        # The meter is still a direct meter.
+        if all(p4.cell_in(row.calls[0]) is not None for row in tables[name].rows):
             cells = {
                 items.numbers_in(key)[-1]: p4.cell_in(items.calls_in(v)[0]) for key, v in rates[name].items()
             }

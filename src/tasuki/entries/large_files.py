@@ -30,9 +30,9 @@ _decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
 
 
 class TextChunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """So many rows, whose text begins with `head`. `tables` has most of the names that they give tables.
+    """`count` rows, whose text begins with `head`. `tables` has most of the names that they give tables.
 
-    One that is read from a stored document lacks its text until `with_texts`.
+    A chunk that is read from a stored document lacks its text until `with_texts`.
     """
 
     name: str
@@ -60,7 +60,7 @@ class TextChunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class ChunkedRows(msgspec.Struct, frozen=True):
-    """What stands for `table_entries`. `gaps` are the texts before each chunk, and that after the last.
+    """What stands for `table_entries`. `gaps` are the texts before each chunk, and after the last.
 
     `texts` is the digest of the blob that has the chunks' texts.
     """
@@ -149,7 +149,7 @@ def chunks_in(stored: bytes) -> list[TextChunk]:
 
 
 def take_chunks_out(entries: msgspec.Raw | bytes) -> tuple[bytes, ChunkedRows | None]:
-    """Return stored `entries` with only so much of any chunks as `p4.read_settings` needs, and the chunks."""
+    """Split stored `entries` into the part that `p4.read_settings` needs, and the chunks."""
     keys = _decode_keys(entries) if bytes(memoryview(entries)[:1]) == b"{" else {}
     if bytes(memoryview(keys.get("table_entries", b""))[:1]) != b"{":
         return bytes(entries), None
@@ -159,7 +159,10 @@ def take_chunks_out(entries: msgspec.Raw | bytes) -> tuple[bytes, ChunkedRows | 
 
 
 def _around_rows(body: bytes) -> tuple[memoryview, memoryview, memoryview]:
-    """Cut a document before and after its `table_entries`. Whoever reads an unsound one reports its fault."""
+    """Cut a document before and after its `table_entries`.
+
+    An invalid document is left for its reader to report.
+    """
     whole = memoryview(body)
     try:
         rows = memoryview(msgspec.json.decode(body, type=_Deployment).entries.table_entries)
@@ -187,7 +190,7 @@ def _chunked(
                 )
             chunks.append(known[name])
         elif chunks and len(text) < _LEAST_CHUNK_BYTES and chunks[-1].size_bytes < 2 * _USUAL_CHUNK_BYTES:
-            # Otherwise a file that grows by a row at a time would get a chunk for each.
+            # Otherwise a file that grows by a row at a time would get a chunk for each row.
             chunks[-1] = TextChunk.of(chunks[-1].text() + gap + text, chunks[-1].count + count)
             continue
         else:

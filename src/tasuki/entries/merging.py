@@ -59,18 +59,21 @@ from tasuki.p4.key_conversion import CannotFollowError
 MOST_MISFITS_NAMED = 10
 
 Successors = dict[bytes, bytes | None]
-"""By its present key, the key that each row has after an edit, or None if it ends. No two have the same."""
+"""Maps each row's present key to its key after an edit, or to None if the row ends.
+
+No two rows get the same key.
+"""
 
 
 class Mode(enum.Enum):
     MERGE = enum.auto()
-    """The writes stay, but for those to a row that the file has changed."""
+    """The writes stay, except writes to a row that the file has changed."""
     KEEP = enum.auto()
-    """The present entries stay, whatever the file says. It fills only what is new."""
+    """The present entries stay, whatever the file says. The file fills only what is new."""
     REPLACE = enum.auto()
     """No write stays."""
     UNDO = enum.auto()
-    """Each write stays if it can, and those that the undone edits set aside come back."""
+    """Each write stays if it can, and the writes that the undone edits set aside come back."""
 
 
 class SetAside(msgspec.Struct, frozen=True):
@@ -88,7 +91,7 @@ class SetAside(msgspec.Struct, frozen=True):
 class Edit:
     """`given` is what the new version's document brings, and `file` what the next edit will compare with.
 
-    Those differ for a version that a controller made, which has no file and inherits the last one.
+    The two differ for a version that a controller made, which has no file and inherits the last file.
     `undone` has what each of the edits that an undo takes back had set aside, the latest first.
     """
 
@@ -103,7 +106,7 @@ class Edit:
 class Merged:
     """With `misfits`, the edit is to be refused. `discarded` counts rows by their table or profile.
 
-    `successors` are those of each table whose `key_changes` the edit changes.
+    `successors` are given for each table whose `key_changes` the edit changes.
     """
 
     catalog: Catalog
@@ -112,7 +115,7 @@ class Merged:
     patched: dict[Space, set[bytes]] = field(default_factory=dict)
     """Large tables that start from the new file, and keep their log but for these keys."""
     large_spaces: set[Space] = field(default_factory=set)
-    """Those whose `result` is quicker to copy than to work out again from the base and the log."""
+    """The spaces whose `result` is quicker to copy than to work out again from the base and the log."""
     rewritten: dict[Space, list[Change]] = field(default_factory=dict)
     discarded: Counter[str] = field(default_factory=Counter)
     restored_rows: int = 0
@@ -150,7 +153,7 @@ class _Merge:
         self._merged = Merged(Catalog(self._schema, self._base), SetAside(self._origin, {}))
         self._result = self._merged.result
         self._const_rows: dict[Space, Rows] = {}
-        """The program's own, in tables whose other rows can be written. They win over any write."""
+        """The program's const rows, in tables whose other rows can be written. They win over any write."""
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def run(self) -> Steps[Merged]:
@@ -457,7 +460,7 @@ class _Merge:
                 del rows[key]
 
     def _bring_back(self, space: Space, rows: Rows, file: Rows, decided: set[bytes]) -> Steps[None]:
-        """Put on top those writes of the undone edits that fit, unless a later one has touched their row."""
+        """Reapply the undone edits' writes that fit, unless a later write has touched their row."""
         capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
         for set_aside in self._edit.undone:
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
@@ -533,7 +536,8 @@ class _Merge:
 
     def _lay_out(self, space: Space, rows: Rows, present: Rows, successors: Successors) -> Steps[None]:
         """Turn a space's new rows into a base, and the changes that a new log begins with."""
-        if rates_table(self._schema, space):  # A row keeps its buckets' cell, whoever gives its rates.
+        # A row keeps its buckets' cell, whether its rates come from the file or a write.
+        if rates_table(self._schema, space):
             cells = {new_key: present[key].cell for key, new_key in successors.items()}
             for key, row in rows.items():
                 if self._step.is_full_after(None):
@@ -554,7 +558,7 @@ class _Merge:
                 self._merged.rewritten[each] = changes
 
     def _ranks(self, space: Space, rows: Rows, present: Rows, before: Rows, file: Rows) -> Steps[Rows]:
-        """Return the rows whose order holds: the present ones, unless the file changes it or adds to them."""
+        """Return the rows that define the order: the present rows, unless the file reorders or adds rows."""
         if not has_ranks(self._schema, space) or space not in self._old_spaces:
             return file
         now, earlier = Rows(), Rows()
@@ -569,7 +573,7 @@ class _Merge:
         return now if adds_none and list(earlier) == list(file) else file
 
     def _put_in_order(self, rows: Rows, ranks: Rows) -> Steps[None]:
-        """Rank the rows of `ranks` as it does, then others that files gave, and then the inserted ones."""
+        """Order the rows: first as in `ranks`, then other rows from files, then inserted rows."""
         strays = []
         for key, row in rows.items():
             if self._step.is_full_after(None):

@@ -19,14 +19,14 @@ from tasuki.entries import items
 from tasuki.p4.entries import IndexedRows
 
 FEWEST_PACKED_ROWS = 4096
-"""A table with so many rows counts as large."""
+"""A table with this many rows counts as large."""
 
 _COMPARED_IN_A_STEP = 2000
 _decode_columns = msgspec.msgpack.Decoder(tuple[list[bytes], list[bytes]]).decode
 
 
 class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """So many items, whose keys and values take `size_bytes` once they are opened."""
+    """`count` items, whose keys and values take `size_bytes` once they are opened."""
 
     count: int
     size_bytes: int
@@ -118,7 +118,7 @@ class PackedRows(IndexedRows):
 
 
 def is_worth_packing(table: p4.TableSignature, count: int) -> bool:
-    """Say whether a table with so many rows is to be handled by key and by chunk, and not row by row."""
+    """Say whether a table with `count` rows is to be handled by key and by chunk, and not row by row."""
     is_special = (
         table.has_priorities or table.has_selector or table.has_const_entries or p4.is_added(table.name)
     )

@@ -23,7 +23,7 @@ from tasuki.p4.limits import MAX_MATCH_WORDS
 MOST_UPDATES = 100_000
 """Of one write."""
 MOST_ROWS_IN_A_RUN = 2000
-"""So many are decided in about 2 ms."""
+"""This many rows are decided in about 2 ms."""
 MATCH_KINDS = ("exact", "lpm", "ternary", "range", "optional")
 """In the order of _reading.c."""
 

@@ -19,7 +19,10 @@ from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE
 MOST_METADATA_BYTES = 1 << 16
 TOO_MANY_KEYS = f"The rows of a write may have {MAX_MATCH_WORDS} words of keys, counting those left out."
 MOST_NAMES_BYTES = 32 << 20
-"""Of a schema's actions and their parameters. It repeats them for each table, where a program does not."""
+"""The most bytes of names of a schema's actions and parameters.
+
+A schema repeats them for each table, unlike a program.
+"""
 _NAME_OVERHEAD_BYTES = 64
 _LARGEST_ID = (1 << 32) - 1
 
@@ -27,7 +30,7 @@ _LARGEST_ID = (1 << 32) - 1
 class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """An update that is sound in itself, as an item. `body` is None where the item is to go.
 
-    One that `sets_only_rates` has none either, and leaves the item alone.
+    An update that `sets_only_rates` has no body either, and leaves the item alone.
     """
 
     verb: Verb
@@ -68,7 +71,7 @@ class Schema:
         )
 
     def with_unused_tables(self, left_out: Iterable[str] = ()) -> "Schema":
-        """Make room for any group and session, but none for clones that the program has `left_out`."""
+        """Add tables for any group and session, except for clones that the program has `left_out`."""
         unused = p4.unused_tables({*self.tables, *left_out})
         return replace(self, tables={**self.tables, **unused}, unused=tuple(unused))
 
@@ -104,7 +107,7 @@ class Schema:
 
     @cached_property
     def session_spaces(self) -> tuple[Space, ...]:
-        """One for each pipeline that clones, or else the unused one."""
+        """The spaces of sessions: one for each pipeline that clones, or else the unused table's."""
         return tuple(space for space in SESSION_SPACES if space.name in self.tables)
 
     def without_sessions(self) -> "Schema":
@@ -117,7 +120,7 @@ class Schema:
         return frozenset(table.rates_table for table in self.tables.values() if table.rates_table)
 
     def can_hold(self, space: Space) -> bool:
-        """Say whether it has a space at all. One table of sessions stands for both."""
+        """Say whether the schema has a space at all. One table of sessions stands for both."""
         if space in SESSION_SPACES:
             return bool(self.session_spaces)
         return space.name in (self.tables if space.kind in (Kind.ROW, Kind.DEFAULT) else self.profiles)

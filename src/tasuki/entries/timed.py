@@ -6,11 +6,17 @@ from itertools import chain, takewhile
 from tasuki.entries.items import Change, has_idle_timeout
 
 _MOST_RECENT_KEYS = 1 << 19
-"""Those of over two seconds. A watcher that falls further behind finds the rest when it next searches."""
+"""Enough keys for over two seconds of writes.
+
+A watcher that falls further behind finds the rest when it next searches.
+"""
 
 
 class TimedWrites:
-    """One table's. An insert needs no note by its key, since its revision is part of the row's value."""
+    """The recent writes to one table.
+
+    An insert needs no entry by key, since its revision is part of the row's value.
+    """
 
     def __init__(self) -> None:
         self._modified_at: dict[bytes, int] = {}

@@ -28,7 +28,10 @@ class TableEntry:
 
 @dataclass(frozen=True, slots=True)
 class DefaultAction:
-    """It can only be modified. With no `call` it goes back to the program's own."""
+    """A table's default action, which can only be modified.
+
+    With no `call` it reverts to the program's own.
+    """
 
     table: str
     call: Call | None = None
@@ -65,7 +68,7 @@ class Verb(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class Update:
-    """One that `sets_only_rates` modifies a row's `meter_config`, and leaves the rest of the row as it is."""
+    """An update. With `sets_only_rates` it modifies only a row's `meter_config`."""
 
     verb: Verb
     entity: Entity

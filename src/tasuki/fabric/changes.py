@@ -62,10 +62,10 @@ def as_installed(old: Fabric, new: Fabric, *, is_remodelled: bool) -> Fabric:
 
 
 def as_planned(old: Fabric, new: Fabric) -> Fabric:
-    """Return what the planner may count on during a change. All that fits it runs on either hardware.
+    """Return the fabric to plan on during a change. Whatever fits it runs on the old and the new hardware.
 
-    It has every part of both fabrics, since traffic and registers still have to leave the retired ones.
-    Links that go between two nodes that stay are drained. Those of a retired switch empty along with it.
+    It has every part of both fabrics, since traffic and registers still have to leave the retired ones. A
+    removed link between two remaining nodes is drained. A retired switch's links empty along with the switch.
     """
     changes, models = difference(old, new), {}
     for name in changes.remodelled:
@@ -90,7 +90,7 @@ def with_old_models(old: Fabric, new: Fabric) -> Fabric:
 
 
 def _union(old: Fabric, new: Fabric, models: Mapping[str, SwitchModel], mbps: Mapping[Ends, float]) -> Fabric:
-    """Join two fabrics. All is as in the new one, but for these models and speeds."""
+    """Join two fabrics. Everything is as in `new`, except for the given `models` and speeds."""
     switches: dict[str, Switch] = {}
     for name, model in _old_models(old, new).items():
         switches[name] = replace(old.switches[name], model=model)

@@ -117,7 +117,7 @@ def control_flow(program: p4.Program) -> tuple[list[p4.Node], list[list[int]]]:
 
 
 def earlier_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
-    """For each node, those that can run before it in one packet."""
+    """For each node, the nodes that can run before it in one packet."""
     earlier = [0] * (len(successors) + 1)
     for i, following in enumerate(successors):
         for successor in following:
@@ -126,7 +126,7 @@ def earlier_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
 
 
 def deciding_nodes(successors: Sequence[Sequence[int]]) -> list[int]:
-    """For each node, those that decide whether it runs, however far out."""
+    """For each node, the nodes that decide whether it runs, at any depth of nesting."""
     end = len(successors)
     always_after = [0] * end + [1 << end]
     deciders = [0] * (end + 1)

@@ -189,7 +189,7 @@ def check_endpoints(service: Service, fabric: Fabric) -> None:
 
 
 def read_service(document: Mapping[str, Any]) -> Service:
-    """Reads a deployment's keys, passing over its name and those about its program and entries."""
+    """Reads a deployment's service, ignoring its name and the keys about its program and entries."""
     read = _convert(document, _Service, "deployment", passed_over=_PASSED_OVER)
     _reject_repeats((port.port for port in read.ports), "deployment.ports: port")
     _reject_repeats((port.vni for port in read.ports), "deployment.ports: VNI")

@@ -8,7 +8,10 @@ from tasuki.records import Record
 
 
 class StageUse(NamedTuple):
-    """What is taken in one stage. A switch's use is a tuple of these, which may stop short."""
+    """What is taken in one stage.
+
+    A switch's use is a tuple of these, which may omit trailing empty stages.
+    """
 
     tables: int = 0
     sram_blocks: int = 0

@@ -59,8 +59,8 @@ def pack(
 ) -> Layout | None:
     """A layout in the room that `used` leaves, if one is found. The same arguments give the same layout.
 
-    By default this takes a few milliseconds at most, and may miss a tight fit. With `thorough` it goes
-    on to an exact solver, and misses only what that cannot settle in some seconds.
+    By default this takes a few milliseconds at most, and may miss a tight fit. With `thorough` it goes on to
+    an exact solver, and misses only fits that the solver cannot find in a few seconds.
     """
     free = free_room(model, used)
     if not could_fit(needs, model, free):
@@ -75,7 +75,7 @@ def pack(
 def pack_together(
     segments: Sequence[Needs], model: SwitchModel, used: tuple[StageUse, ...], *, thorough: bool
 ) -> list[Layout] | None:
-    """Return a layout for each segment. One by one, the first might take the stages that the last needs."""
+    """Pack several segments at once, since one by one the first might take stages that the last needs."""
     tables: list[TableNeed] = []
     arrays: list[ArrayNeed] = []
     for number, needs in enumerate(segments):

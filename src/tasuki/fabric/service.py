@@ -31,7 +31,7 @@ class Demand:
     """How many packets each becomes. Room for them all is reserved along the whole route."""
 
     def mbps(self, added_bytes: int) -> float:
-        """Return the load of its packets and their copies, with so many bytes added to each."""
+        """Return the load of its packets and their copies, with `added_bytes` added to each."""
         return self.pps * self.fan_out * (self.packet_bytes + added_bytes) * 8e-6
 
 
@@ -55,9 +55,9 @@ class Service:
         return next((port for port in self.ports if port.is_cpu), None)
 
     def passes(self, *, can_ask_for_more: bool, parses_clones_again: bool = False) -> int:
-        """Return how often a packet may go through a program, given whether that can send it back.
+        """Return the most passes of a packet, given whether the program can ask for another pass.
 
-        Where clones are parsed again, each of its passes but the first is followed by one for those.
+        Where clones are parsed again, each pass but the first is followed by a pass for its clones.
         """
         own = (self.max_passes or _USUAL_PASSES) if can_ask_for_more else 1
         return 2 * own - 1 if parses_clones_again else own

@@ -67,9 +67,9 @@ class Endpoint:
 
 @dataclass(frozen=True, slots=True)
 class Cabling:
-    """All that one node knows of the fabric. `endpoints` are those among itself and its neighbours.
+    """All that one node knows of the fabric. `endpoints` says which of it and its neighbours are endpoints.
 
-    `mbps` has each neighbour, with the speed of the link to it. An uplink has none.
+    `mbps` has each neighbour, with the speed of the link to it. An uplink has no speed.
     """
 
     metadata_budget_bytes: int
@@ -165,7 +165,7 @@ class Fabric:
 
     @cached_property
     def cut_switches(self) -> frozenset[str]:
-        """The switches without which the others would fall apart."""
+        """The switches whose loss would disconnect the other switches: the graph's articulation points."""
         import rustworkx  # Switch processes load this module too, and have no use for the library.
 
         graph: rustworkx.PyGraph[str, None] = rustworkx.PyGraph()

@@ -28,7 +28,7 @@ class _Loader(yaml.SafeLoader):
     what = ""
 
     def compose_mapping_node(self, anchor: Any) -> yaml.MappingNode:
-        """This comes before `<<` merges other keys in, which a mapping's own may override."""
+        """Reject repeated keys. This runs before `<<` merges in other keys, which a mapping may override."""
         node = super().compose_mapping_node(anchor)
         lines: dict[str, int] = {}
         for key, _ in node.value:

@@ -21,10 +21,10 @@ from tasuki.p4.limits import LARGE_ROWS_BYTES
 from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
 
 COMPILER_KEYS = ("defines", "include_dirs")
-"""These tell p4c how to compile a file's program, and so are never sent."""
+"""The keys that tell p4c how to compile a file's program. They are never sent to the server."""
 
 _CONTROL_CHARACTER = re.compile(rb"[\x00-\x08]")
-"""No text has one. In a binary P4Info, the tag of every id is one."""
+"""No text has such a character, but in a binary P4Info the tag of every id is one."""
 
 
 def read_file(path: Path) -> bytes:
@@ -160,7 +160,7 @@ def plain_request(body: bytes) -> bytes:
     changed: dict[str, object] = {}
     if not is_plain(entries) and isinstance(given := parse_json(entries, "`entries`"), str | dict):
         if isinstance(given, str) and not re.search(r"\s", given):
-            return body  # It is the name of a file.
+            return body  # The value is the name of a file.
         changed["entries"] = read_entries(given, program)
     if "p4info" in keys and p4info.startswith(b"{"):
         changed["p4info"] = p4info.decode(errors="replace")

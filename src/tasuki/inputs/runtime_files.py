@@ -21,7 +21,10 @@ _NOTE_PREFIXES = ("_", "#", "//")
 _LIKENESS_OF_A_MISSPELLING = 0.8
 _LONGEST_COMPARED_KEY = 40
 _FLAGS = {0: False, 1: True, "true": True, "True": True}
-"""The loader takes any text as true, "false" too. Whoever wrote that meant something else."""
+"""The tutorials' loader takes any text as true, even "false".
+
+That is surely not meant, so it is rejected here.
+"""
 
 
 def is_plain(entries: bytes | Mapping[str, Any]) -> bool:

@@ -74,7 +74,7 @@ def run_job(job: Job) -> Done:
         result = Refusal((Reason("unsupported", str(error)),))
     except TasukiError:
         raise
-    except Exception as error:  # A fault of ours on one program must not cost the others their plan.
+    except Exception as error:  # A bug that one program triggers must not cost the other programs their plan.
         result = Refusal((Reason("internal_error", f"The splitter failed with {error!r}."),))
     return Done(job, result, time.monotonic() - started_s)
 

@@ -31,7 +31,7 @@ class PlannedDeployment:
 
 @dataclass(frozen=True, slots=True)
 class Plan:
-    """The deployments that were placed, and by name why the others were not."""
+    """The deployments that were placed, and the refusals of the rest by name."""
 
     deployments: tuple[PlannedDeployment, ...]
     refused: Mapping[str, Refusal]

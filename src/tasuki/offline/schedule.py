@@ -72,7 +72,10 @@ def place_workload(
     cores: int | None = None,
     seed: int = 0,
 ) -> Plan:
-    """Splits and places every deployment. It passes the time limit only for those that still lack a place."""
+    """Splits and places every deployment.
+
+    It exceeds the time limit only for deployments that still lack a place.
+    """
     deadline_s = time.monotonic() + time_limit_s
     with Workers(cores or available_cores()) as workers:
         return _Schedule(workload, workers, solver, seed, deadline_s).run()
@@ -119,7 +122,7 @@ class _Schedule:
         return [tenant for tenant in self._tenants.values() if not tenant.is_settled]
 
     def _awaiting_last_chance(self) -> list[Tenant]:
-        """Lists those that are refused although they have a split, and for no reason that is proven."""
+        """Lists the deployments that have a split, and are refused for no proven reason."""
         waiting = []
         for name, tenant in self._tenants.items():
             has_split = tenant.is_refused and tenant.unplaced
@@ -191,7 +194,7 @@ class _Schedule:
     def _place_first(self) -> bool:
         """Places the next deployment that has no place, and says whether there was one.
 
-        It goes in name order, except that nobody waits for a deployment that must be split again.
+        It goes in name order, except that a deployment that must be split again is skipped.
         """
         for tenant in self._unsettled():
             if tenant.awaits_first_split:
@@ -252,7 +255,7 @@ class _Schedule:
         other_splits: Mapping[str, Sequence[Compiled]],
         most_ms: float = math.inf,
     ) -> RoomMade | NoRoom:
-        """Places a split by moving others, who may change to one of their `other_splits`."""
+        """Places a split by moving other deployments, which may change to one of their `other_splits`."""
         chains = {name: [other.chain for other in splits] for name, splits in other_splits.items()}
         found = make_room(
             self._network,
@@ -338,7 +341,7 @@ class _Schedule:
         return found
 
     def _would_fill_the_fabric(self, chain: Chain) -> bool:
-        """The programs that have no split yet are taken to be like the others."""
+        """Says whether the workload would fill the fabric. Programs with no split yet count as average."""
         chains = [chain, *(tenant.best.chain for tenant in self._tenants.values() if tenant.best)]
         switches = self._network.census.switches
         return idle_share_is_low(switches - hosts_wanted(chains, len(self._tenants)), switches)

@@ -66,7 +66,10 @@ class Tenant:
             self.candidate, self.unsplit = done.result, None
 
     def urgency(self) -> float:
-        """Estimates what another slice may gain, for the time already spent. At zero it is not worth one."""
+        """Estimates what another slice may gain, for the time already spent.
+
+        Zero means that another slice is not worthwhile.
+        """
         if self.best is None:
             hopeless = self.unsplit is None or self.unsplit.is_final
             return 0.0 if hopeless or self.fruitless + self.running >= _RETRIES else math.inf
@@ -85,7 +88,10 @@ class Tenant:
             self.unplaced.append(compiled)
 
     def turn_to(self, limits: Limits | None) -> None:
-        """Starts afresh under other limits. With none, or after too many, it is refused."""
+        """Starts afresh under other limits.
+
+        With no limits, or after too many attempts, the deployment is refused.
+        """
         if limits is None or len(self.attempts) >= _MOST_ATTEMPTS:
             self.is_refused = True
         else:

@@ -34,7 +34,10 @@ class Workload:
     deployments: tuple[Deployment, ...]
 
     def without(self, down: frozenset[str]) -> "Workload":
-        """Returns the workload as if these switches had never been there. A rack may be left with none."""
+        """Returns the workload as if these switches had never been there.
+
+        A rack may be left with no switch.
+        """
         fabric = self.fabric
         if unknown := sorted(down - fabric.switches.keys()):
             raise InputError(f"The fabric has no switch {unknown[0]!r} to take down.")

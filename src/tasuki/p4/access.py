@@ -45,7 +45,7 @@ Code = Statement | Action | Node
 
 
 def footprints(code: Code) -> list[Footprint]:
-    """For a table, those of all its actions."""
+    """Return the footprints of some code. A table has one for each of its actions."""
     if isinstance(code, Table):
         return [action.footprint for action in code.actions]
     if isinstance(code, Conditional):
@@ -54,7 +54,7 @@ def footprints(code: Code) -> list[Footprint]:
 
 
 def statements_in(code: Code) -> list[Statement]:
-    """Flattened, and for a table those of all its actions."""
+    """List the flattened statements of some code. For a table, all its actions are included."""
     return [statement for footprint in footprints(code) for statement in footprint.statements]
 
 
@@ -93,7 +93,7 @@ def arrays(code: Code) -> set[str]:
 
 
 def counts_packets(code: Code) -> bool:
-    """Say whether it uses one of the program's own counters."""
+    """Say whether the code uses one of the program's own counters."""
     if isinstance(code, Table) and code.direct_counter is not None and not is_added(code.direct_counter):
         return True
     return any(isinstance(each, Count) for footprint in footprints(code) for each in footprint.others)
@@ -147,13 +147,13 @@ def implicit_writes(code: Code, program: Program) -> set[Field]:
 
 
 def calculation_reads(calculation: Calculation, program: Program) -> set[Field]:
-    """Its fields, and the validity bits that decide whether they are left out."""
+    """Return a calculation's fields, and the validity bits that decide whether they are left out."""
     fields = {part for part in calculation.inputs if isinstance(part, Field)}
     return fields | _validity_of(fields, program)
 
 
 def read_after_queueing(program: Program) -> set[Field]:
-    """Those that egress reads, or the update of a checksum."""
+    """Return the fields that egress or the update of a checksum reads."""
     found: set[Field] = set()
     for node in program.egress.nodes.values():
         found |= reads(node, program) | implicit_reads(node, program)

@@ -54,7 +54,10 @@ class DigestConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class DigestEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """It turns a digest on. With a null `config` the digest is only named, for a controller to do so."""
+    """An entry that turns a digest on.
+
+    A null `config` only names the digest, so that a controller can turn it on.
+    """
 
     digest: str
     config: DigestConfig | None = DigestConfig()

@@ -67,7 +67,7 @@ def unknown(kind: str, name: object, known: Iterable[object]) -> InputError:
 
 
 def _most_alike(name: str, candidates: Sequence[str]) -> str | None:
-    """Find the one that has most of its characters in common with `name`, in order.
+    """Find the candidate that has the most characters in common with `name`, in order.
 
     The leader runs this on a tenant's names, for which difflib can take cubic time. So the longest common
     subsequence is found with a bit for each character of `name`, in one step for each of a candidate's.
@@ -95,7 +95,7 @@ def find(among: Mapping[Any, T], name: object, kind: str) -> T:
 
 
 def names_ending_in(wanted: str, names: Collection[str]) -> list[str]:
-    """Return `wanted` if it is one of the names, or else those that end in it after a dot."""
+    """Return `wanted` if it is one of the names, or else the names that end in it after a dot."""
     return [wanted] if wanted in names else [name for name in names if name.endswith(f".{wanted}")]
 
 

@@ -94,7 +94,7 @@ CRCS = {**CUSTOM_CRCS, "crc16": _CRC_16, "crc32": _CRC_32, "crcCCITT": Crc(16, 0
 
 HASHES: dict[str, Callable[[bytes], int]] = {
     **CRCS,
-    "crc32": binascii.crc32,  # The same, and much faster.
+    "crc32": binascii.crc32,  # Equal to the generic CRC, and much faster.
     "csum16": _internet_checksum,
     "cksum16": _internet_checksum,
     "xor16": lambda data: functools.reduce(operator.xor, _words(data, 2), 0),

@@ -33,7 +33,7 @@ def fault_in_match(match: Match, key: KeySignature) -> str | None:
 
 
 def spellings_of(row: RowKey, old: Keys, new: Keys) -> list[RowKey]:
-    """Return the key that a row gets, and then, if it differs, the one that a file's unchanged row has.
+    """Return a row's converted key, and then its key in an unchanged file if that differs.
 
     Another row may get the same key.
     """

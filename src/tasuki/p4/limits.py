@@ -7,7 +7,7 @@ with figures.
 MAX_DOCUMENT_BYTES = 64 << 20
 MAX_DEPLOYMENT_BYTES = 1 << 30  # as it is sent, with its entries
 MAX_ROWS = 10_000_000  # of an entries file
-LARGE_ROWS_BYTES = 2 << 20  # a file with so many is stored in chunks
+LARGE_ROWS_BYTES = 2 << 20  # a file with this many bytes of rows is stored in chunks
 MAX_NAME_LENGTH = 1024
 MAX_FIELD_BITS = 1 << 14
 MAX_FIELDS = 1 << 16
@@ -33,6 +33,6 @@ def words(bits: int) -> int:
 
 
 MAX_DIGESTS = 32
-"""Of those that are turned on. Each takes a buffer on the switches that send it."""
+"""The most digests that may be turned on. Each takes a buffer on the switches that send it."""
 MAX_DIGEST_WORDS = 256
 MAX_PRESET_CELLS = 1 << 18

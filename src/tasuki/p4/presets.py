@@ -12,7 +12,7 @@ from tasuki.p4.program import Program, is_added
 
 
 class RegisterEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """With no `index` it is for every cell that has no entry of its own."""
+    """A register's preset. With no `index` it is for every cell that has no entry of its own."""
 
     register: str
     value: Value

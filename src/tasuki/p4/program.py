@@ -79,7 +79,7 @@ INTRINSICS = (
     MCAST_GRP, PRIORITY, ARRIVAL_TIME, EGRESS_TIME, PARSER_ERROR, CHECKSUM_ERROR, COUNTED_BYTES, *_QUEUE
 )  # fmt: skip
 
-# simple_switch numbers those that a program leaves out in this order, after the program's own.
+# simple_switch numbers the errors that a program leaves out in this order, after the program's own.
 CORE_ERRORS = (
     "NoError", "PacketTooShort", "NoMatch", "StackOutOfBounds", "HeaderTooShort", "ParserTimeout",
     "ParserInvalidArgument",
@@ -98,7 +98,7 @@ ArrayKind = typing.Literal["register", "counter", "meter"]
 
 
 class Queue(typing.NamedTuple):
-    """What a packet finds ahead of it on its way out: so many packets, which take so long to leave."""
+    """The queue that a packet finds at its output port: a number of packets, and their time to leave."""
 
     depth: int = 0
     delay_us: int = 0
@@ -118,7 +118,10 @@ _ONE_BIT = FieldType(1)
 
 @dataclass(frozen=True, slots=True)
 class Header:
-    """`fields` is the layout, in wire order and without the validity bit. Only metadata may be ragged."""
+    """`fields` is the layout, in wire order and without the validity bit.
+
+    Only metadata need not be whole bytes.
+    """
 
     name: str
     fields: Mapping[str, FieldType]
@@ -217,7 +220,7 @@ class ParserState:
 
     @property
     def counted_steps(self) -> int:
-        """What a visit adds towards ParserTimeout. The splitter's notes must not bring that nearer."""
+        """The steps that a visit adds towards ParserTimeout. Steps that the splitter added do not count."""
         notes = sum(isinstance(step, Assign) and step.target.header == NOTED_LENGTHS for step in self.steps)
         return 1 + len(self.steps) - notes
 
@@ -229,7 +232,7 @@ class Parser:
 
     @property
     def opening_states(self) -> list[ParserState]:
-        """Those that the splitter has put ahead of the source's. No state leads back to them."""
+        """The states that the splitter has put ahead of the source's. No state leads back to them."""
         opening: list[ParserState] = []
         name = self.start
         for own in (OPENING_STATE, NOTED_LENGTHS):
@@ -250,14 +253,17 @@ class Parser:
 
 
 class Parameter(Record, frozen=True):
-    """An entry's argument is unsigned, as on simple_switch. One that the program gives may be negative."""
+    """An entry's argument is unsigned, as on simple_switch.
+
+    An argument that the program gives may be negative.
+    """
 
     name: str
     bits: int
 
 
 class Action(Record, frozen=True, dict=True):
-    """Its name is unique within a table only."""
+    """An action, whose name is unique only within its table."""
 
     name: str
     parameters: tuple[Parameter, ...] = ()
@@ -304,7 +310,7 @@ class DirectMeter:
 class Table(Record, frozen=True):
     """`next` names the following node, where None is the pipeline's end, or says how to choose it.
 
-    One whose entries may have idle time-outs always has a direct counter, which shows their hits.
+    A table whose entries may have idle time-outs always has a direct counter, which shows their hits.
     """
 
     name: str
@@ -320,7 +326,7 @@ class Table(Record, frozen=True):
     direct_meter: DirectMeter | None = None
     has_idle_timeouts: bool = False
     initial_entries: tuple[Entry, ...] = ()  # rows to start from, which `load_entries` adds to a file's
-    const_rows: frozenset[int] = frozenset()  # the `row_id` of each of those that cannot be changed
+    const_rows: frozenset[int] = frozenset()  # the `row_id` of each initial entry that cannot be changed
     key_changes: str = ""  # how edits have changed its keys, for `rekeying.py`
     source: str = ""  # the file and line, where p4c has noted them
 
@@ -458,7 +464,10 @@ class Program:
         return max(self.errors.values(), default=-1) + 1 + missing.index(name)
 
     def queue_fields(self) -> list[Field]:
-        """Those that the switch sets, the time of enqueuing first. It sets none if any but qid is missing."""
+        """The queue fields that the switch sets, the time of enqueuing first.
+
+        It sets none of them if any except qid is missing.
+        """
         fields = [self.intrinsic(name) for name in _QUEUE]
         return [field for field in fields if field] if all(fields[:-1]) else []
 

@@ -28,8 +28,8 @@ from tasuki.p4.signatures import TableSignature, signature_of
 class KeyChange:
     """One edit of a table's keys.
 
-    A row may have two spellings on either side (see `spellings_of`), and only one can have its state.
-    That is the first, unless that side's `as_written` list has the `row_id` of the second.
+    A row may have two spellings on either side (see `spellings_of`), and only one can have its state. The
+    first spelling has it, unless that side's `as_written` list has the `row_id` of the second.
     """
 
     old: Keys

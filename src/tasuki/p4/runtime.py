@@ -54,7 +54,10 @@ class WrittenRow(msgspec.Struct, forbid_unknown_fields=True, gc=False):
 
 
 class EntriesFile(SettingsFile, msgspec.Struct, forbid_unknown_fields=True):
-    """The tutorials' files also say which program they are for. Here the deployment says that."""
+    """An entries file.
+
+    The tutorials' keys that name the program are ignored, since the deployment names it.
+    """
 
     table_entries: list[WrittenRow] = []
     multicast_group_entries: list[MulticastGroup] = []
@@ -151,7 +154,7 @@ def _replication_rows(file: EntriesFile, program: Program) -> Iterator[WrittenRo
 
 
 def dump_entries(entries: Entries, program: Program) -> bytes:
-    """Equal entries give equal bytes. Those of tables that `program` does not have are left out."""
+    """Equal entries give equal bytes. Entries of tables that `program` does not have are left out."""
     tables = program.tables()
     texts = []
     for name, held in sorted(entries.restrict(tables).tables.items()):
@@ -233,7 +236,7 @@ def _read_table(
     for number, row in rows:
         with Place("entry", number):
             if row.default_action and not (row.action_name or row.actions or row.action_params):
-                default = None  # As in P4Runtime, that brings back the program's own.
+                default = None  # As in P4Runtime, this restores the program's own default action.
                 continue
             if row.default_action:
                 default = reader.default(row)
@@ -242,7 +245,7 @@ def _read_table(
                 continue
             entry = Entry(reader.match(row), reader.calls(row), reader.priority(row), row.idle_timeout_ns)
             reader.check_resources(row)
-            # With priorities the earlier of two equals wins, so the later one is merely idle.
+            # With priorities, the earlier of two equal rows wins, so the later row is merely unused.
             if entries.setdefault((entry.match, entry.priority), entry) is not entry and not priorities:
                 raise InputError("an earlier entry has the same match")
             if row.meter_config:

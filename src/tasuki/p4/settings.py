@@ -76,7 +76,7 @@ class Settings:
     crcs: Mapping[str, CrcEntry] = field(default_factory=dict)
 
     def encode(self) -> bytes:
-        """Equal settings give equal bytes, and none give no bytes."""
+        """Encode the settings. Equal settings give equal bytes, and empty settings give no bytes."""
         return b"" if self == Settings() else msgspec.json.encode(self, order="sorted")
 
     def overridden_by(self, later: "Settings") -> "Settings":

@@ -35,7 +35,7 @@ class TableSignature(Record, frozen=True):
     has_const_default: bool
     has_idle_timeouts: bool = False
     rates_table: str | None = None
-    """Where the rates of its direct meter are, if that can be given any."""
+    """The table that holds its direct meter's rates, if that meter can have rates."""
     const_rows: tuple[int, ...] = ()
     """The `row_id` of each row that is const, in a table whose other rows are not."""
     key_changes: str = ""
@@ -60,7 +60,7 @@ class TableSignature(Record, frozen=True):
         return sum(words(key.bits) for key in self.keys)
 
     def memory_bytes(self, rows: int) -> int:
-        """Estimate what so many rows take as Python's objects, both as they were written and as loaded."""
+        """Estimate what this many rows take as Python's objects, both as they were written and as loaded."""
         argument_words = max(
             [sum([words(each.bits) for each in action]) for action in self.actions.values()], default=0
         )

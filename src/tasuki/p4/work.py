@@ -63,7 +63,7 @@ _LOOKUP = 16
 _MOST_STATES_TIMES_EDGES = 20_000
 """Past this, a loop is not searched for its dearest cycle, and gets a coarser bound."""
 
-# What a switch has no instruction for runs in software: rare hashes, and some arithmetic on wide values.
+# An operation with no instruction runs in software: rare hashes, and some arithmetic on wide values.
 _SOFTWARE_CALL = 400
 _SOFTWARE_HASH_PER_BYTE = 48
 _HARDWARE_HASHES = ("crc", "csum16", "cksum16", "xor", "identity")
@@ -100,7 +100,7 @@ def worst_case(program: Program) -> list[Work]:
 
 
 def dearest_by(program: Program, *, states: Mapping[str, int], nodes: Mapping[str, int]) -> int:
-    """Return the cost of the dearest way through the parser and both pipelines, at these prices."""
+    """Return the cost of the most expensive path through the parser and both pipelines, at these prices."""
     places = _parser_work(program, states, FRAME_BYTES)
     for pipeline in (program.ingress, program.egress):
         places += _pipeline_work(pipeline, lambda node: Work(nodes[node.name], node.name))
@@ -120,7 +120,10 @@ def _pipeline_work(pipeline: Pipeline, price: Callable[[Node], Work]) -> list[Wo
 
 
 def _parser_work(program: Program, costs: Mapping[str, int], frame_bytes: int) -> list[Work]:
-    """Each loop is taken as one place, under the name of its first state. That leaves an acyclic graph."""
+    """Bound the parser's work.
+
+    Each loop becomes one node, named after its first state, so the graph is acyclic.
+    """
     states = program.parser.states
     graph = {}
     for name, state in states.items():
@@ -163,7 +166,7 @@ def _loop_work(
     most_visits = {state.name: visits for state in loop if (visits := supply.most_visits(state))}
     others = costs.keys() - most_visits.keys()
     if _is_acyclic({name: others.intersection(graph[name]) for name in others}):
-        # Between two visits to states that use something up, each of the others runs once at most.
+        # Between two visits to states that use something up, each other state runs once at most.
         rounds = sum(most_visits.values())
         bounded = sum(costs[name] * visits for name, visits in most_visits.items())
         bounded += (rounds + 1) * sum(costs[name] for name in others)
@@ -233,7 +236,7 @@ def _strong_components(graph: _Graph, start: str) -> list[list[str]]:
 
 
 def _postorder(graph: _Graph, start: str, seen: set[str]) -> list[str]:
-    """What `start` reaches outside `seen`, each after those that it leads to. They are added to `seen`."""
+    """List the nodes that `start` reaches outside `seen` in postorder, and add them to `seen`."""
     seen.add(start)
     finished, path = [], [(start, iter(graph[start]))]
     while path:
@@ -370,7 +373,7 @@ class _Prices:
         return operations
 
     def _evaluate(self, expression: Expression, wanted_bits: int, action: Action | None) -> tuple[int, int]:
-        """(operations, width of the result), where only so many of its low bits are of use."""
+        """Return (operations, width of the result), given that only its low `wanted_bits` are needed."""
         search = 0
         if type(expression) is Op:
             return self._apply(expression, wanted_bits, action)
@@ -406,7 +409,7 @@ class _Prices:
             # For each word of the result, software works out the whole expression.
             parts = sum(1 for _ in walk(applied))
             return operations + _words(bits) * parts * (_SOFTWARE_CALL + words * words), bits
-        # Each word of a sum needs the carry of all those below it.
+        # Each word of a sum needs the carry of all the words below it.
         return operations + (words * words if operator in ("+", "-") else words), bits
 
 

@@ -27,10 +27,11 @@ _Request = p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
 
 @dataclass(slots=True)
 class _Role:
-    """`bids` has each controller's election id. One that gave none is never the primary.
+    """`bids` has each controller's election id. A controller that gave no id is never the primary.
 
-    `shown` is the highest id that this leader's own controllers have bid, or have known of. It `is_awaited`
-    while its primary has lost its stream through no act of its own, and so takes itself for the primary.
+    `shown` is the highest id that this leader's own controllers have bid, or have known of. The role
+    `is_awaited` while its primary has lost its stream through no act of its own, and so takes itself for the
+    primary.
     """
 
     described: p4r.Role | None = None
@@ -51,7 +52,10 @@ class _Role:
 
 
 class Arbiter:
-    """A controller is any value that stands for one stream. Changes return those that must be told."""
+    """A controller is any value that stands for one stream.
+
+    Each change returns the controllers that must be told of it.
+    """
 
     def __init__(self, inherited: Mapping[str, int] | None = None) -> None:
         self._roles: dict[str, _Role] = {DEFAULT_ROLE: _Role()}
@@ -64,7 +68,10 @@ class Arbiter:
         return {name: role.highest for name, role in self._roles.items() if role.highest is not None}
 
     def awaited_ids(self) -> dict[str, int]:
-        """Return the ids whose holders may be on their way back. A backup that repeats one is no holder."""
+        """Return the ids whose holders may be on their way back.
+
+        A backup that repeats an id does not hold it.
+        """
         return {name: highest for name, highest in self.highest_ids().items() if self._roles[name].is_awaited}
 
     def give_up_inherited(self) -> list[Hashable]:

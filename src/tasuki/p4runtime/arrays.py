@@ -10,7 +10,10 @@ from tasuki.p4runtime.values import invalid, to_bytes, to_signed_bytes
 _CellMessage = p4r.CounterEntry | p4r.RegisterEntry | p4r.MeterEntry
 
 MOST_FILLED_CELLS = 1 << 16
-"""A write with no index may clear any array. One that gives every cell another value may be no larger."""
+"""The largest array that a write with no index may fill with a value other than 0.
+
+Any array may be cleared.
+"""
 
 
 def read_index(array: Array, message: _CellMessage) -> int | None:

@@ -62,10 +62,11 @@ _DATA_HEADS = {
 
 @dataclass(frozen=True, slots=True)
 class Digest:
-    """`table` is None for one that the deployment's entries do not name yet.
+    """`table` is None for a digest that the deployment's entries do not name yet.
 
-    `signed_bits` has the width of each member that is signed, and `booleans` those that are, by position.
-    `layout` differs between two versions if their P4Infos give the digest different members.
+    `signed_bits` has the width of each member that is signed, and `booleans` the positions of the members
+    that are booleans. `layout` differs between two versions if their P4Infos give the digest different
+    members.
     """
 
     id: int
@@ -162,10 +163,11 @@ def write_config(digest: Digest, config: p4.DigestConfig) -> p4r.DigestEntry:
 
 
 class DigestLists:
-    """Gathers one digest's messages into lists, and holds back those that the controller is already told of.
+    """Gathers one digest's messages into lists, and suppresses duplicates of messages already sent.
 
-    A message is held back from when it comes until its list is acknowledged, or has waited too long for that.
-    A deployment's digests share one room for those, and one for what is gathered. It has `sharers` of them.
+    Duplicates of a message are suppressed from its arrival until its list is acknowledged, or the
+    acknowledgement times out. A deployment's digests, of which there are `sharers`, share one limit on such
+    messages and one on gathered messages.
     """
 
     def __init__(self, list_ids: Iterator[int]) -> None:

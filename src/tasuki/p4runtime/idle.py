@@ -65,7 +65,7 @@ class IdleWatch:
         return bool(self._unsorted or self._unsearched)
 
     def find_rows(self, view: View, now_s: float) -> None:
-        """Put some of the rows that are new into their cohorts, those written last first."""
+        """Put some of the new rows into their cohorts, the most recently written first."""
         held = view.items_in(Space(Kind.ROW, self.table.name))
         if id(held) != self._searched_items or (now_s >= self._next_search_s and not self._unsearched):
             # Only a search finds a file's rows, and written rows that have other keys in the latest version.
@@ -91,7 +91,7 @@ class IdleWatch:
         return bool(self._cohorts[cohort_number].left_in_sweep)
 
     def next_rows(self, view: View, *, cohort_number: int, most: int, now_s: float) -> list[WatchedRow]:
-        """Return the next rows of a cohort's sweep, and forget those that have left it."""
+        """Return the next rows of a cohort's sweep, and forget the rows that have left the cohort."""
         cohort, rows, new = self._cohorts[cohort_number], [], []
         for _ in range(min(most, len(cohort.left_in_sweep))):
             key = cohort.left_in_sweep.pop()
@@ -106,7 +106,7 @@ class IdleWatch:
                 rows.append(row)
             else:
                 del cohort.keys[key]
-                self._unsorted.append(key)  # It may have another time-out now.
+                self._unsorted.append(key)  # The row may have another time-out now.
         for row, cell in zip(new, items.state_ids([row.key for row in new], self.table), strict=True):
             row.cell = cell
         longest_pause_s = (1 << cohort_number) * _NANOSECOND_S * _PAUSE_SHARE
@@ -116,7 +116,7 @@ class IdleWatch:
         return rows
 
     def idle_ns(self, key: bytes, now_s: float) -> int:
-        """Say how long ago a row was last seen to be hit. That is 0 for one that is not watched."""
+        """Say how long ago a row was last seen to be hit. It is 0 for a row that is not watched."""
         row = self._rows.get(key)
         return 0 if row is None or row.packets is None else round((now_s - row.hit_s) / _NANOSECOND_S)
 
@@ -130,7 +130,7 @@ def note_counts(
 ) -> list[WatchedRow]:
     """Take in counts that were read between two times, and return the rows that the controller is to hear of.
 
-    One that stays idle is named again after each further time-out, in case the last notification was lost.
+    A row that stays idle is named again after each further time-out, in case the last notification was lost.
     """
     idle = []
     for row in rows:

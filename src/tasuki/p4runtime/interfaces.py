@@ -86,7 +86,10 @@ def _selection(prefix: gnmi.Path, path: gnmi.Path) -> Selection:
 
 
 def _leads_to(elements: Iterable[gnmi.PathElem], leaf: Sequence[str]) -> bool:
-    """Say whether a path names a leaf, or anything above it. `depths` are those that it may have reached."""
+    """Say whether a path names a leaf, or anything above it.
+
+    `depths` are the depths that it may have reached.
+    """
     depths = {0}
     for element in elements:
         name = element.name.removeprefix(f"{MODEL}:")

@@ -162,7 +162,7 @@ def _add_digests(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> 
         try:
             fields = externs.digest_fields(name, program)
         except InputError:
-            continue  # It could not be turned on, and the program runs well without it.
+            continue  # The digest could not be turned on, and the program runs well without it.
         info.digests.add(preamble=preamble).type_spec.struct.name = name
         members = info.type_info.structs[name].members
         names = externs.digests[name].members
@@ -216,7 +216,7 @@ def packet_out_fields(program: p4.Program, p4info: str | None) -> tuple[tuple[st
     """Return the names and widths of the fields that go in front of a controller's packets.
 
     They are stored and sent with routes, so a long name goes by its digest. With too many fields, no
-    controller can send any, and this returns None.
+    controller can send a packet, and this returns None.
     """
     info = p4i.P4Info() if p4info is None else read_p4info(p4info)
     if p4info is None:

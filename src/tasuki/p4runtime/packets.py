@@ -20,7 +20,7 @@ class ControllerHeader:
 
     @classmethod
     def of(cls, widths: Sequence[tuple[int, int]]) -> "ControllerHeader":
-        """It is given the id and the width of each field."""
+        """Build a header from the id and the width of each field."""
         bits = dict(widths)
         if min(bits.values(), default=0) < 0 or sum(bits.values()) > _MOST_HEADER_BITS:
             raise InputError(f"a controller's header has from 0 to {_MOST_HEADER_BITS} bits")

@@ -121,7 +121,7 @@ class Array:
 
 @dataclass(frozen=True, slots=True)
 class Meter:
-    """`rates_table` is None for one that the deployment's entries do not name yet."""
+    """`rates_table` is None for a meter that the deployment's entries do not name yet."""
 
     cells: Array
     rates_table: str | None
@@ -154,7 +154,7 @@ class Pipeline:
     packet_in: ControllerHeader
     packet_out: ControllerHeader
     fan_out_tables: tuple[str, ...] = ()
-    """The names of those that hold its groups and sessions, whether or not it uses them."""
+    """The names of the tables that hold its groups and sessions, whether or not it uses them."""
     strings: StringFields = field(default_factory=StringFields)
 
 
@@ -165,14 +165,14 @@ def by_id(things: Mapping[int, Thing], number: int, noun: str) -> Thing:
 
 
 def chosen(things: Mapping[int, Thing], number: int, noun: str) -> list[Thing]:
-    """Return the one with this id, or for 0, which is a read's wildcard, all of them."""
+    """Return the item with this id, or all items for 0, which is a read's wildcard."""
     return [by_id(things, number, noun)] if number else list(things.values())
 
 
 def load_pipeline(
     program: p4.Program, schema: Schema, p4info: str | None, externs: p4.Externs, settings: p4.Settings
 ) -> Pipeline:
-    """Raises `InputError` if the P4Info is another program's. With none, one is derived."""
+    """Raises `InputError` if the P4Info is another program's. With no P4Info, one is derived."""
     info = derive_p4info(program, schema, externs) if p4info is None else read_p4info(p4info)
     try:
         return _bind(info, program, schema, externs, settings)

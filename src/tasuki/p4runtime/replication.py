@@ -38,7 +38,7 @@ def read_rows(message: p4r.PacketReplicationEngineEntry, tables: Container[str])
 
 
 def write_row(row: TableEntry) -> p4r.PacketReplicationEngineEntry:
-    """One that came from the entries file has no message of its own."""
+    """Build a row's message. A row that came from the entries file has no stored message."""
     if row.metadata:
         return p4r.PacketReplicationEngineEntry.FromString(row.metadata)
     entity = p4.entity_in(row.table, p4.Entry(row.match, row.calls))

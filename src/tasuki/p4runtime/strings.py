@@ -48,7 +48,7 @@ class Place(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class StringFields:
-    """Where a P4Info has strings. Each is by the id of a table, an action or a digest, and then by its own.
+    """Where a P4Info has strings, keyed by the id of a table, action or digest, and then by the field's id.
 
     The fields of a controller's header are by its name, and the members of a digest by their position.
     """
@@ -150,7 +150,7 @@ def _decimal(text: bytes, of: StringType) -> int | None:
 def with_numbers_for(
     wanted: Iterable[tuple[StringType, bytes]], numbers: Numbers, in_use: Mapping[str, Set[int]] | None = None
 ) -> tuple[Numbers, bool]:
-    """Give numbers to those `wanted` strings that have none, as far as there is room. Say if all have one.
+    """Number the `wanted` strings that have no number, as far as there is room. Say whether all got one.
 
     If it is known which numbers of each type are `in_use`, the other strings are forgotten first.
     A string gets a new number if its type has become too narrow for the old. No other string takes the old

@@ -25,7 +25,7 @@ Row = TableEntry | DefaultAction
 
 
 def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEntry) -> Row:
-    """Translate the entry of an update. Of one that is deleted, only the key counts."""
+    """Translate the entry of an update. For a delete, only the key counts."""
     if message.is_const:
         raise invalid("A write cannot set is_const.")
     if message.is_default_action:

@@ -12,7 +12,7 @@ def invalid(message: str) -> GRPCError:
 
 
 def field_head(number: int, length: int) -> bytes:
-    """Encode what comes before a field's content of so many bytes."""
+    """Encode what comes before a field's content of `length` bytes."""
     return _varint(number << 3 | WITH_LENGTH) + _varint(length)
 
 

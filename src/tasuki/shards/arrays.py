@@ -88,7 +88,7 @@ def choosing_by_branches(
 def _stretch_with_one_index(
     nodes: _Nodes, array: str, arrays: Mapping[str, ArrayShards], program: p4.Program
 ) -> _Nodes | None:
-    """Return the stretch of an array's uses, and of those that they enclose, if it can be copied."""
+    """Return the stretch of an array's uses, and of other arrays' uses within it, if it can be copied."""
     used, stretch = set[str](), _between(nodes, {array})
     while used != (used := {name for node in stretch.values() for name in p4.arrays(node)}):
         stretch = _between(nodes, used)

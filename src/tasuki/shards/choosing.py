@@ -20,7 +20,7 @@ from tasuki.shards.steering import can_be_steered
 MOST_SHARDS = 256
 """Of one table or array."""
 _SPARE_DEVIATIONS = 6
-"""With so many standard deviations of room beyond its share, a shard of hashed keys is all but never full."""
+"""A shard of hashed keys gets this many standard deviations of spare room, so it is almost never full."""
 
 
 def choose_sharding(
@@ -85,7 +85,10 @@ def _holds_table(model: SwitchModel, table: p4.Table, program: p4.Program) -> bo
 def _table_shards(
     table: p4.Table, program: p4.Program, model: SwitchModel, earlier: TableShards | None, *, steers: bool
 ) -> TableShards | None:
-    """A steered shard also has the prefixes that reach into it from earlier shards, one of each length."""
+    """Choose a table's shards.
+
+    A steered shard also has the prefixes that reach into it from earlier shards, one of each length.
+    """
     size = table.max_size
     most_rows = _most_that_fit(size, lambda n: _holds_table(model, replace(table, max_size=n), program))
     prefix_bits = sum(program.bits(key.field) for key in table.keys if key.kind == "lpm")
@@ -119,7 +122,7 @@ def _tied_together(program: p4.Program) -> Iterator[tuple[list[p4.Table], list[p
     unused = program.arrays.keys() - {name for _, names in sets for name in names}
     sets += [
         ([], {name}) for name in unused if program.arrays[name].kind == "register"
-    ]  # It keeps its cells.
+    ]  # An unused register still keeps its cells.
     for users, names in sets:
         yield users, [program.arrays[name] for name in sorted(names)]
 
@@ -154,7 +157,7 @@ def _slice_lengths(
 def _share_a_switch(
     tables: Sequence[p4.Table], arrays: Sequence[p4.Array], program: p4.Program, model: SwitchModel
 ) -> bool:
-    """Say whether a switch has a stage for each slice, and beside those enough for the tables."""
+    """Say whether a switch has a stage for each slice, and enough other stages for the tables."""
     blocks = [array_need(array).sram_blocks for array in arrays]
     large = [each for each in blocks if each > model.sram_blocks_per_stage]
     rest = sum(blocks) - sum(large) + sum(table_blocks(table, program)[0] for table in tables)

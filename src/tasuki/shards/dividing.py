@@ -38,7 +38,7 @@ def sharded_entries(
 def sharded_presets(
     given: Mapping[str, Mapping[int, int]], sharding: Sharding
 ) -> dict[str, Mapping[int, int]]:
-    """Those that are a slice's already stay as they are."""
+    """Divide presets among slices. Presets that already belong to a slice stay as they are."""
     presets: dict[str, Mapping[int, int]] = {}
     for name, cells in given.items():
         presets |= (
@@ -164,7 +164,7 @@ def _divided_cells(name: str, cells: Mapping[int, int], shards: ArrayShards) -> 
 
 
 class Divider:
-    """Turns the changes to one table's rows into those to its shards' rows, in a log's order.
+    """Turns changes to one table's rows into changes to its shards' rows, in the log's order.
 
     It keeps no rows until some shard has too many. Then it reads the base and the log so far once more.
     """
@@ -176,7 +176,10 @@ class Divider:
         self._opening = self._read_base()
 
     def open(self) -> Steps[None]:
-        """Read the base, unless that is done. Several callers may take turns at it, and any may give up."""
+        """Read the base, unless it has been read.
+
+        Several callers may share the work, and any may stop early.
+        """
         for _ in self._opening:
             yield
 
@@ -190,7 +193,10 @@ class Divider:
         return self._order.directory(self._rows.boundaries)
 
     def divide(self, changes: bytes, earlier: Callable[[], Iterable[Change]]) -> Steps[dict[str, bytes]]:
-        """Return encoded changes by shard. `earlier` gives changes with the sum of all that it divided."""
+        """Return encoded changes by shard.
+
+        `earlier` provides the net effect of all changes divided so far.
+        """
         yield from self.open()
         if isinstance(self._rows, AtHome):
             divided = yield from self._rows.divide(changes)

@@ -5,10 +5,11 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True, slots=True)
 class Forks:
-    """Each of the `spans` is the first of some neighbouring segments, and their number.
+    """The forks of a chain. Each of the `spans` is a run of segments, given by its first and its length.
 
-    The segment before a span sends a packet to port n, which leads to the span's nth segment. All of those
-    lead to the segment after the span. A *way* takes one segment of each span, and each is on some way.
+    The segment before a span sends a packet to port n, which leads to the span's nth segment. All segments of
+    a span lead to the segment after the span. A *way* takes one segment of each span, and each segment is on
+    some way.
     """
 
     spans: tuple[tuple[int, int], ...] = ()

@@ -77,7 +77,7 @@ class Order:
         return lists
 
     def position(self, key: bytes, order: int) -> bytes:
-        """A log may have rows of another version, with other keys. They get some position too."""
+        """Return a row's position. Rows of another version, with other keys, get some position too."""
         if self._is_exact:
             return xxh3_64_digest(key).ljust(_KEY_OFFSET, b"\0") + key
         priority, *numbers = items.numbers_in(key)
@@ -124,8 +124,9 @@ class Order:
 class _SteeredOrder(Order):
     """A packet visits only the last shard that begins at or before its coordinate.
 
-    Any row that it matches begins no later. If that lies in an earlier shard, it also matches the coordinate
-    at which the packet's shard begins. So each shard gets a copy of the few rows that do.
+    Any row that it matches begins no later. If such a row lies in an earlier shard, it also matches the
+    coordinate at which the packet's shard begins. So each shard gets a copy of the few rows that match its
+    first coordinate.
     """
 
     def __init__(self, table: TableSignature, shards: TableShards) -> None:
@@ -190,7 +191,7 @@ def order_of(table: TableSignature, shards: TableShards) -> Order:
 
 
 class AtHome:
-    """Follows a table for as long as every row is at home. It keeps only how many each shard has."""
+    """Tracks a table for as long as every row is in its home shard. It keeps only each shard's row count."""
 
     def __init__(self, order: Order) -> None:
         self._order = order
@@ -207,7 +208,7 @@ class AtHome:
         self._counts = [count + homes.count(number) for number, count in enumerate(self._counts)]
 
     def divide(self, changes: bytes) -> Steps[dict[int, bytes]]:
-        """Return encoded changes by shard. They are wrong if it `is_overfull` before or after."""
+        """Return encoded changes by shard. The result is invalid if `is_overfull` holds before or after."""
         divided = changes_by_home(changes, (yield from self._homes(changed_keys(changes))))
         for home, _, added_rows in divided:
             self._counts[home] += added_rows
@@ -250,12 +251,12 @@ class InOrder:
             yield
         self._positions.update(chain.from_iterable(buckets))
         self.boundaries = self._order.boundaries(self._positions, self._positions.bisect_left)
-        self.apply(())  # It finds the rows that are copied to the next shard.
+        self.apply(())  # This finds the rows that are copied to the next shard.
 
     def apply(self, changes: Iterable[Change]) -> list[list[Change]]:
-        """Return each shard's changes, with those that move other rows across a boundary.
+        """Return each shard's changes, including the changes that move other rows across a boundary.
 
-        After the last shard's come those of the directory.
+        The directory's changes follow the last shard's.
         """
         before: dict[bytes, bytes | None] = {}
         after: dict[bytes, bytes | None] = {}

@@ -12,7 +12,7 @@ def shard_name(whole: str, number: int) -> str:
 
 
 class Slice(NamedTuple):
-    """A shard of an array, or one that is not cut. Its cells last through edits under this name."""
+    """A shard of an array, or a whole array that is not cut. Its cells survive edits under this name."""
 
     array: str
     first_cell: int
@@ -20,7 +20,7 @@ class Slice(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class TableShards:
-    """So many shards, each with room for `rows_each`. A packet visits all, unless the table `is_steered`."""
+    """`count` shards, each with room for `rows_each`. A packet visits all, unless the table `is_steered`."""
 
     count: int
     rows_each: int
@@ -58,7 +58,7 @@ class ArrayShards:
 
 @dataclass(frozen=True, slots=True)
 class Sharding:
-    """By the names in the source. It is false if nothing is cut."""
+    """How tables and arrays are cut, by their names in the source. It is false if nothing is cut."""
 
     tables: Mapping[str, TableShards] = field(default_factory=dict)
     arrays: Mapping[str, ArrayShards] = field(default_factory=dict)
@@ -81,7 +81,7 @@ class Sharding:
         return whole if whole in self.tables or whole in self.arrays else name
 
     def slice_of(self, name: str) -> Slice:
-        """Say which part of a source's array one of a segment's is. One that is not cut is all of it."""
+        """Map a segment's array to its slice of the source's array. An array that is not cut is one slice."""
         whole, _, number = name.rpartition(SHARD_MARK)
         return (
             Slice(whole, int(number) * self.arrays[whole].cells_each)

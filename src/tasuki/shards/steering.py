@@ -157,7 +157,8 @@ def sending_to_shards(segment: p4.Program, table: str) -> p4.Program:
 def copy_for_shard(segment: p4.Program, table: str, shards: TableShards, number: int) -> p4.Program:
     """Return the segment of a table's template as that of one shard.
 
-    A shard's rows depend on how many there are, so its segment must change with that. An idle field says it.
+    A shard's rows depend on the number of shards, so its segment must change with that number. An unused
+    field encodes it.
     """
     editor, template = PipelineEditor(""), segment.tables()[shard_name(table, 0)]
     own = editor.add(replace(template, name=shard_name(table, number)))

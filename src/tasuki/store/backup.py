@@ -35,7 +35,10 @@ Values = Mapping[str, bytes]
 
 @dataclass(frozen=True, slots=True)
 class Backup:
-    """The blobs stay compressed. `differences` are those that have a base among `blobs`, after its digest."""
+    """A backup, whose blobs stay compressed.
+
+    `differences` pairs the digest of a base in `blobs` with a difference from it.
+    """
 
     epoch: int
     values: dict[str, bytes]
@@ -84,7 +87,7 @@ async def read_ledger(store: Store) -> dict[str, bytes]:
 
 
 async def write_backup(backup: Backup, path: Path) -> None:
-    """Replace the file in one step, and only by one that has been read back."""
+    """Replace the file atomically, and only after the new content has been read back."""
     draft = path.with_name(f"{path.name}.partial")
     try:
         with create_private(draft) as file:
@@ -150,7 +153,7 @@ async def restore(
 
 
 async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:
-    """Put back those of the damaged blobs that the backup holds, and leave the ledger as it is."""
+    """Restore the damaged blobs that the backup holds, and leave the ledger as it is."""
     async with _leading(store) as term:
         for _, content in backup.contents():
             if digest(content) in damaged:
@@ -173,9 +176,12 @@ async def _leading(store: Store, *, cluster: str = "", above_epoch: int = 0) -> 
 
 
 async def _records_at_one_instant(store: Store, prefix: str = "") -> dict[str, bytes]:
-    """One long scan would outlast the store's history. But a listing is quick, and a record never changes.
+    """Read a consistent set of records: first list their keys, then read each.
 
-    If one is deleted before it has been read, the next listing leaves only what is new to read.
+    One long scan would outlast the store's history. But a listing is quick, and a record never changes.
+
+    If a record is deleted before it has been read, the keys are listed again, and only the new records are
+    read.
     """
     found: dict[str, bytes] = {}
     while True:

@@ -26,7 +26,7 @@ from tasuki.store.fence import Fence
 PREFIX = "blobs/"
 _SMALL_BYTES = 1 << 20
 _LARGEST_DIFFERENCE_SHARE = 0.25
-"""A blob that has drifted further from its base stays as it is, and is the base of those that follow."""
+"""A blob whose difference exceeds this share is stored whole, and becomes the base of later blobs."""
 
 log = structlog.get_logger()
 
@@ -42,7 +42,7 @@ class _Group:
 
 
 class Blobs:
-    """Only the leader writes, so it can know which blobs exist without asking."""
+    """The stored blobs. Only the leader writes them, so it knows which exist without asking the store."""
 
     def __init__(self, fence: Fence, keys: Mapping[str, bytes]) -> None:
         found = set(map(records.name_of, keys))
@@ -66,7 +66,7 @@ class Blobs:
         return cls(fence, await fence.scan(KeyRange.under(PREFIX), keys_only=True))
 
     async def put(self, blobs: Sequence[bytes]) -> list[str]:
-        """One that is there already is read back, so that a put heals it and never confirms a damaged one."""
+        """Store blobs. A blob that already exists is read back, so that a put repairs it if it is damaged."""
         names = await records.work_on(blobs, lambda: [digest(blob) for blob in blobs])
         contents = dict(zip(names, blobs, strict=True))
         suspects = await self._not_seen_intact(
@@ -109,7 +109,10 @@ class Blobs:
             self._put_since_sweep.add(name)
 
     async def get(self, name: str) -> bytes:
-        """A damaged blob is as good as missing. One that has changed its base meanwhile is read again."""
+        """Read a blob.
+
+        A damaged blob counts as missing, and a blob whose base changed meanwhile is read again.
+        """
         while True:
             base, packed = await self._fetch(name)
             try:
@@ -121,7 +124,10 @@ class Blobs:
                 return await asyncio.to_thread(_unpack, name, packed, base_content)
 
     def stored_bytes(self, names: Set[str]) -> int:
-        """Sum what these take with their bases. Of those from earlier terms, only whole pieces count."""
+        """Sum the sizes of these blobs and their bases.
+
+        For blobs from earlier terms, only whole pieces count.
+        """
         bases = {self._base_of[name] for name in names if name in self._base_of}
         return sum(self._sizes.get(name, 0) for name in bases.union(names))
 
@@ -129,7 +135,7 @@ class Blobs:
         return name in self._whole
 
     async def shrink(self, successions: Iterable[tuple[str, str]]) -> None:
-        """No put waits for this: a blob that is being replaced exists throughout."""
+        """Store blobs as differences. Puts need not wait, since a blob exists throughout its replacement."""
         async with self._collecting:
             earlier_unlike, self._unlike = self._unlike, set()
             for name, base in self._better_bases(list(successions)):
@@ -176,7 +182,10 @@ class Blobs:
         return True
 
     def _better_bases(self, successions: Sequence[tuple[str, str]]) -> Iterator[tuple[str, str]]:
-        """Blobs, each with the base to try for it. Each pair depends on what became of those before it."""
+        """Yield blobs, each with a base to try for it.
+
+        Each pair depends on the outcome of the earlier pairs.
+        """
         wanted = {name for succession in successions for name in succession}
         for name, later in reversed(successions):
             base = self._base_of.get(later, later)
@@ -191,7 +200,7 @@ class Blobs:
         return (self._whole | self._partial).difference(self._base_of.values())
 
     async def _fetch(self, name: str) -> tuple[str, bytes]:
-        """Its base, if it has one, and its record."""
+        """Return a blob's base, if it has one, and its record."""
         found = records.assemble(await self._fence.scan(_keys_of(name)))
         for record, packed in found.items():
             if name_and_base(record)[0] == name:
@@ -200,7 +209,7 @@ class Blobs:
         raise NotFoundError(f"The store holds no blob {name}.")
 
     async def _store_difference(self, name: str, base: str) -> bool:
-        """The old record goes only once the new one is known to give the blob back."""
+        """Store a blob as a difference. The old record is deleted only once the new record is verified."""
         try:
             content, base_content = await self.get(name), await self.get(base)
             difference = await asyncio.to_thread(records.difference, content, base_content)
@@ -230,7 +239,7 @@ def _record(name: str, base: str) -> str:
 
 
 def _unpack(name: str, packed: bytes, base: bytes) -> bytes:
-    """Return a blob's content, if that has the digest by which it is named."""
+    """Return a blob's content, and raise unless it has the digest by which the blob is named."""
     with suppress(ZstdError):
         content = records.decompress(packed, base)
         if digest(content) == name:

@@ -28,14 +28,17 @@ log = structlog.get_logger()
 
 @dataclass(frozen=True, slots=True)
 class Timing:
-    """These decide how soon a failure is noticed. No value of them is unsafe."""
+    """The timers that decide how soon a failure is noticed. Safety does not depend on their values."""
 
     heartbeat_s: float = 0.25
     poll_s: float = 0.1
     silence_s: float = 3.5
     """A leader that writes nothing for this long, while the store answers others, is replaced."""
     silence_when_gone_s: float = 0.3
-    """The same, for one that seems dead or cut off. Its silence is still awaited, since that may be wrong."""
+    """The shorter time-out for a leader that seems dead or cut off.
+
+    It is not 0, since that diagnosis may be wrong.
+    """
     relief_after_s: float = 2.0
     """A leader that asks for relief gets this long to recover, once another finds that it could take over."""
     give_up_s: float = 10.0
@@ -51,7 +54,7 @@ CanRelieve = Callable[[], Awaitable[bool]]
 
 
 async def current_leader(store: Store) -> str | None:
-    """The address of the last to take the lead, unless it resigned. It may have died since."""
+    """Return the last leader's address, unless it resigned. That leader may have died since."""
     value = await store.get(HEAD_KEY)
     return (Head.decode(value).address or None) if value else None
 
@@ -71,7 +74,7 @@ async def campaign(
     can_relieve: CanRelieve | None = None,
     cluster: str = "",
 ) -> Term:
-    """Wait until this process leads. It does not wait for a former self, which has the same `name`.
+    """Wait until this process leads. It does not wait for an earlier process with the same `name`.
 
     Raises `IncompatibleError` if the store is another cluster's.
     """

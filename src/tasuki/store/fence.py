@@ -29,10 +29,12 @@ _RETRY_PAUSE_S = 0.05
 
 @dataclass(frozen=True, slots=True)
 class Head:
-    """`address` is None once the leader has resigned. `nonce` tells apart two who bid for one epoch.
+    """The value of the head key.
 
-    A leader that `needs_relief` cannot do its work, and asks any other that could to take the lead.
-    `cluster` says whose store it is, if it is one that several could reach.
+    `address` is None once the leader has resigned. `nonce` tells apart two bidders for one epoch.
+
+    A leader that `needs_relief` cannot do its work, and asks another orchestrator to take the lead. `cluster`
+    names the store's cluster, if several clusters could reach the store.
     """
 
     epoch: int
@@ -103,7 +105,7 @@ class Fence:
         return time.monotonic() - self._written_at_s
 
     def is_out_of_touch(self, *, for_s: float) -> bool:
-        """Say whether a write is waiting for the store, and none has landed for so long."""
+        """Say whether a write is waiting for the store, and no write has succeeded for `for_s`."""
         return self._turn.locked() and self.quiet_s >= for_s
 
     def check(self) -> None:
@@ -115,7 +117,8 @@ class Fence:
         try:
             found = await self._persist(lambda: self._store.swap(HEAD_KEY, old, new, write))
         except asyncio.CancelledError:
-            # If this write landed, a different one with the same count would take its answer for its own.
+            # If this write took effect, a later write with the same count would mistake its answer for its
+            # own.
             self.end("a write was abandoned")
             raise
         if found != new:

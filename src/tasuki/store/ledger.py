@@ -57,7 +57,10 @@ class Replay:
 
 
 def replay(found: Mapping[str, bytes]) -> Replay:
-    """Apply the ledger's records in order, from its last checkpoint on. None may be damaged or missing."""
+    """Apply the ledger's records in order, from its last checkpoint on.
+
+    Raise if a record is damaged or missing.
+    """
     names = list(found)
     checkpoints = [index for index, name in enumerate(names) if name.endswith(".whole")]
     state = Replay()

@@ -21,7 +21,7 @@ _DIFFERENCE_LEVEL = 7  # the default misses most of what two requests share
 
 
 async def work_on(data: Iterable[bytes], work: Callable[[], T]) -> T:
-    """Do work that takes time with the size of some data, in a thread only if that is worth the hand-over."""
+    """Run `work` on some data, in a thread only if the data is large enough to be worth the hand-over."""
     return work() if sum(map(len, data)) < _WORTH_A_THREAD_BYTES else await asyncio.to_thread(work)
 
 
@@ -71,7 +71,7 @@ def name_of(key: str) -> str:
 
 
 def least_size(pieces: int) -> int:
-    """Return the fewest bytes that a record of so many pieces takes."""
+    """Return the fewest bytes that a record of this many pieces takes."""
     return (pieces - 1) * _PIECE_BYTES
 
 

@@ -26,9 +26,11 @@ log = structlog.get_logger()
 
 
 class Term:
-    """A method returns only if it took effect. Otherwise it raises `DeposedError`, as will all later calls.
+    """One leader's term.
 
-    Cancelling a caller does not cancel its write. `usage` is the store's about a second ago, if it has said.
+    A method returns only if it took effect. Otherwise it raises `DeposedError`, as will all later calls.
+
+    Cancelling a caller does not cancel its write. `usage` is the store's use about a second ago, if known.
     """
 
     _ledger: Ledger
@@ -66,8 +68,8 @@ class Term:
     async def confirm(self) -> None:
         """Return only if this term was the latest at some instant after the call began.
 
-        A read that is already under way proves nothing to a new caller, so callers share the next one.
-        The larger the crowd, the longer that one waits for more of them. A lone caller does not wait.
+        A read that is already under way proves nothing to a new caller, so callers share the next read. The
+        more callers there are, the longer that read waits to batch them. A lone caller does not wait.
         """
         if self._next_confirmation is None:
             self._next_confirmation = self._start(self._confirm())
@@ -75,11 +77,11 @@ class Term:
         await asyncio.shield(self._next_confirmation)
 
     def ask_for_relief(self, *, is_needed: bool) -> None:
-        """Tell the others with each write from now on whether one that is better placed should take over."""
+        """Set whether each write from now on asks a better-placed orchestrator to take over."""
         self._fence.needs_relief = is_needed
 
     def is_out_of_touch(self, *, for_s: float) -> bool:
-        """Say whether the store has taken no write for so long, not even a heartbeat."""
+        """Say whether the store has taken no write for `for_s`, not even a heartbeat."""
         return self._fence.is_out_of_touch(for_s=for_s)
 
     def abandon(self, why: str) -> None:
@@ -104,7 +106,7 @@ class Term:
         return self._ledger.last_commit
 
     async def commit(self, changes: Changes) -> None:
-        """Set these keys, and delete those given None: all or none, durably, in the order of the calls."""
+        """Set these keys, and delete the keys set to None: atomically, durably, and in the order of calls."""
         await self._finish(self._ledger.commit(dict(changes)))
 
     async def commit_in_stages(self, changes: Changes) -> None:
@@ -126,7 +128,9 @@ class Term:
         return self._blobs.stored_bytes(digests)
 
     async def shrink_blobs(self, successions: Iterable[tuple[str, str]]) -> None:
-        """In each pair of digests the second probably resembles the first. Store what they share once.
+        """Store similar blobs as differences.
+
+        In each pair of digests the second probably resembles the first.
 
         The pairs come oldest first. A blob in none of them is not used as a base.
         """
@@ -149,7 +153,10 @@ class Term:
             await self._fence.confirm()
 
     async def _beat(self, every_s: float) -> None:
-        """Any write shows that the leader lives, so an empty one is made only after a pause."""
+        """Send heartbeats.
+
+        Any write shows that the leader lives, so an empty write is made only when idle.
+        """
         while not self._fence.ended.is_set():
             with suppress(TimeoutError):
                 await asyncio.wait_for(self.lost(), every_s - self._fence.quiet_s)

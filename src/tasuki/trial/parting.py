@@ -22,7 +22,10 @@ _TEMPORARY = re.compile(r"(\w+_)?(tmp|key|retval|hasReturned|hasExited)(_\d+)?")
 
 @dataclass(frozen=True, slots=True)
 class Parting:
-    """What each version does where they part. `source` is "file:line" in the new one, if p4c has noted it."""
+    """What each version does where they diverge.
+
+    `source` is "file:line" in the new version, if p4c has noted it.
+    """
 
     source: str
     now: str
@@ -151,7 +154,7 @@ def _digests_of_values(steps: Sequence[p4.Step], shared: frozenset[p4.Field]) ->
 
 
 def _is_declared(table: p4.Table) -> bool:
-    """p4c wraps the statements between two tables in a table of its own."""
+    """Say whether the source declares a table. p4c wraps bare statements in tables of its own."""
     return bool(table.keys) or not table.name.startswith("tbl_")
 
 

@@ -18,7 +18,7 @@ from tasuki.trial.unsplit import MOST_COPIES, Passes, Unsplit, changed_fields, f
 
 MOST_CAUSES = 20
 _NODES_TO_TRACE = 20_000
-"""Over all traced packets, counting each node of both versions. It takes about a third of a second."""
+"""The most nodes to trace, over all packets and both versions. That takes about a third of a second."""
 _FEWEST_TRACED, _MOST_TRACED = 8, 200
 
 _Ending = list[tuple[int, bytes]]
@@ -135,9 +135,9 @@ def _choose(sample: Sample, kinds: Sequence[Sequence[int]], old: Side, new: Side
 def _apportion(
     sample: Sample, indexes: Sequence[int], partings: Mapping[int, Parting]
 ) -> tuple[Counter[Parting | None], bool]:
-    """Share one kind's packets among the partings of its traced ones, and say whether that is exact.
+    """Divide one kind's packets among the partings of its traced packets, and say whether that is exact.
 
-    A packet with the same bytes as a traced one has its parting. The others are shared out evenly.
+    A packet with the same bytes as a traced packet gets the same parting. The rest are shared out evenly.
     """
     by_packet = {sample.packets[index]: parting for index, parting in partings.items()}
     shares = Counter(by_packet.get(sample.packets[index]) for index in indexes)
@@ -211,7 +211,7 @@ class _Run:
         return sorted(delivered)
 
     def trace(self, index: int) -> list[Passes]:
-        """Trace a packet that has not been sent yet, with the registers that those before it leave."""
+        """Trace a packet that has not been sent yet, with the registers as earlier packets leave them."""
         for earlier in range(self._next_index, index) if self._registers else ():
             self.send(earlier)
         state = p4.State({name: _SandboxCells(self._sandbox, name) for name in self._registers})
@@ -220,7 +220,10 @@ class _Run:
 
 
 class _SandboxCells(dict[int, int]):
-    """A register for the interpreter. It holds what that writes, and gets other cells from a sandbox."""
+    """A register for the interpreter.
+
+    It keeps the interpreter's writes, and reads other cells from a sandbox.
+    """
 
     def __init__(self, sandbox: Sandbox, register: str) -> None:
         super().__init__()

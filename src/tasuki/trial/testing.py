@@ -25,7 +25,7 @@ MOST_EXPLAINED = 5
 
 @dataclass(frozen=True, slots=True)
 class Failure:
-    """The last of `sequence` is the test that failed. Any others left the registers that it met."""
+    """A failed test, which is the last of `sequence`. The tests before it set up its registers."""
 
     sequence: tuple[PacketTest, ...]
     complaint: str

@@ -25,7 +25,7 @@ def copies_of(
     *,
     trace: bool = True,
 ) -> Iterator[Passes]:
-    """Yield a packet's copies in the order in which a switch makes them. Most packets are their only one."""
+    """Yield a packet's copies in the order in which a switch makes them. Most packets have just one."""
     for outcome in interpreter.process_copies(port, frame, now_us=now_us, trace=trace):
         if outcome.port == p4.PASS_PORT and outcome.frame and max_passes > 1:
             passes_left = max_passes - 1
@@ -97,7 +97,7 @@ def fields_in(program: p4.Program, outcome: p4.Outcome) -> dict[str, int]:
 
 
 def changed_fields(program: p4.Program, before: Mapping[str, int], outcome: p4.Outcome) -> dict[str, int]:
-    """Return those of a leaving packet's fields that differ from `before`, but for checksums."""
+    """Return the fields of a leaving packet that differ from `before`, except checksums."""
     checksums = {str(checksum.target) for checksum in program.checksums if checksum.update}
     fields = fields_in(program, outcome).items()
     return {name: value for name, value in fields if before.get(name) != value and name not in checksums}

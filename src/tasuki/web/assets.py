@@ -44,7 +44,10 @@ class Asset:
 
 @functools.cache
 def assets() -> Mapping[str, Asset]:
-    """By path within `static/`. A request only ever picks from these, and never names a file on disk."""
+    """Return the page's files by path within `static/`.
+
+    A request picks from them, and never names a file on disk.
+    """
     files = (path for path in _FOLDER.rglob("*") if path.suffix in _MEDIA_TYPES)
     return {path.relative_to(_FOLDER).as_posix(): _read(path) for path in files}
 

@@ -37,7 +37,7 @@ class Channel(Generic[Incoming, Outgoing]):
         await self._handshake(keyring, listener, b"listener", b"dialler")
 
     def send(self, message: Outgoing) -> None:
-        """Never waits. What is sent in one turn of the event loop leaves in one write."""
+        """Queue a message without waiting. Messages sent in one turn of the event loop leave in one write."""
         if not self._unsent:
             asyncio.get_running_loop().call_soon(self.flush)
         body = msgspec.msgpack.encode(message)

@@ -59,7 +59,7 @@ class Directory:
         return {name: addresses.machine for name, addresses in self.nodes.items()}
 
     def learn(self, added: Mapping[str, NodeAddresses]) -> set[str]:
-        """Take in added and moved nodes, and return the new ones. Of a known device it knows better."""
+        """Take in added and moved nodes, and return their names. A known device keeps its addresses."""
         news = {
             n for n, at in added.items() if n not in self.nodes or self.nodes[n].device_id != at.device_id
         }

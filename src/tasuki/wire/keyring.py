@@ -31,7 +31,7 @@ class Keyring:
         return _read(self.source, edition_of(self.source))
 
     def prove(self, *parts: bytes) -> bytes:
-        """Return what shows that the sender of these parts knows the cluster's secret."""
+        """Return a proof that the sender of these parts knows the cluster's secret."""
         return _proof(self.keys.secrets[0], parts)
 
     def accepts(self, proof: bytes, *parts: bytes) -> bool:

@@ -31,7 +31,10 @@ def tcp_listener(address: Address) -> socket.socket:
 
 
 class ConnectionLimit:
-    """Shares a number of connections among their origins. Each is known by the function that drops it."""
+    """Shares a limit on connections among their origins.
+
+    A connection is known by the function that drops it.
+    """
 
     def __init__(self, most: int) -> None:
         self._most = most

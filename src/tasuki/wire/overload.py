@@ -47,9 +47,9 @@ class Severity(enum.IntEnum):
     """Which of a deployment's traffic a notice limits."""
 
     EXCESS = 0
-    """Only its excess."""
+    """Limits only the deployment's excess."""
     STANDING = 1
-    """Its excess, and the rest too once the queue has stood for long."""
+    """Limits the deployment's excess, and its other traffic too once the queue has stood for long."""
     FULL = 2
     """All of it, at once, since a node is running out of memory for it."""
     FLOOD = 3
@@ -121,7 +121,7 @@ def take_notices(directory: Directory, sock: socket.socket) -> Notices:
                 continue
             (sent_at, stood_s, kind), body = _NOTICE.unpack_from(notice), notice[_NOTICE.size :]
             subject = body.decode(errors="replace"), kind
-            # Most repeat what another node has said, and are not worth checking when cores are short.
+            # Most notices repeat another node's, and are not worth verifying when cores are short.
             is_news = kind == _GROWN or stood_s > notices.stood_s.get(subject, 0)
             is_fresh = abs(time.time() - sent_at) < _GOOD_FOR_S
             if not (is_news and is_fresh and directory.keyring.accepts(proof, b"overload", notice)):
@@ -197,7 +197,7 @@ class NoticeForwarder:
                 self._next_send = asyncio.get_running_loop().call_later(_FORWARD_AGAIN_S, self._send)
                 return
             except OSError:
-                pass  # The node expects none.
+                pass  # The node is not listening for reports.
             self._waiting.popleft()
 
 

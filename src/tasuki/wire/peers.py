@@ -29,7 +29,7 @@ _NETLINK_HEADER = struct.Struct("=IHH8x")  # length, type, flags
 _QUESTION = struct.Struct("=BB2xI")  # family, protocol, states
 _SOCKET_ID = struct.Struct("!HH16s16s4s8s")  # two ports, two hosts, interface, cookie
 _LOOPBACK_INTERFACE = struct.pack("=I", 1)
-"""Any user may bind a socket to this interface, and a question that names none does not find such a one."""
+"""Any user may bind a socket to this interface, and a query that names no interface misses such a socket."""
 _ANY_COOKIE = b"\xff" * 8
 _ANSWER = struct.Struct("=4xH10xxB62xII")  # type, state, uid, inode
 _IPV4_TABLE, _IPV6_TABLE = Path("/proc/net/tcp"), Path("/proc/net/tcp6")
@@ -66,15 +66,17 @@ def is_own_user(origin: Origin) -> bool:
 
 
 def require_listener(connection: Any, also_trusted: Collection[int] = ()) -> None:
-    """Raise OSError if a TCP socket was connected to another user of this machine than ours, root or these.
+    """Raise OSError if a TCP socket's local peer is a user other than ours, root or `also_trusted`.
 
-    Nothing can be said of another machine's users. If nothing can be learnt of this one's, it raises too.
+    A peer on another machine cannot be checked, and passes. If a local peer's user cannot be found out, this
+    raises too.
     """
     family, ours, theirs = connection.family, connection.getsockname()[:2], connection.getpeername()[:2]
     listener, found = _far_end(_look_up, family, ours, theirs)
     if found is None and not (sys.platform == "linux" and _address(theirs[0]).is_loopback):
         return
-    if found is None and _look_up(family, ours, theirs) is None:  # It does not even show our own end.
+    # The lookup does not even find our own end of the connection.
+    if found is None and _look_up(family, ours, theirs) is None:
         try:
             listener, found = _far_end(_look_in_proc, family, ours, theirs)
         except OSError as error:
@@ -93,7 +95,8 @@ def _far_end(
 ) -> tuple[_Socket | None, _Socket | None]:
     """Find the listener at the far end of a connection, and then the connection's own socket there.
 
-    A connection that still waits to be accepted has had one listener all along, so that is asked for first.
+    A connection that still waits to be accepted has had one listener all along, so the listener is looked up
+    first.
     """
     return look_up(family, theirs, (ours[0], 0)), look_up(family, theirs, ours)
 
@@ -119,7 +122,7 @@ def _look_up(family: int, source: _End, target: _End) -> _Socket | None:
 
 
 def _look_in_proc(_family: int, source: _End, target: _End) -> _Socket | None:
-    """Find what `_look_up` does, in the kernel's lists of all sockets. That is slow, but needs no netlink."""
+    """Like `_look_up`, but reads the socket lists in /proc. That is slow, but needs no netlink."""
     host, peer, listeners = _address(source[0]), _address(target[0]), []
     for table in [_IPV4_TABLE, _IPV6_TABLE] if _IPV6_TABLE.exists() else [_IPV4_TABLE]:
         for line in table.read_text().splitlines()[1:]:
@@ -132,7 +135,7 @@ def _look_in_proc(_family: int, source: _End, target: _End) -> _Socket | None:
                     listeners.append((local_host != host, local_host.version != host.version, found))
             elif (local_host, _host_in_proc(remote), remote[-4:]) == (host, peer, f"{target[1]:04X}"):
                 return found
-    return min(listeners)[-1] if listeners else None  # The one that the kernel would choose.
+    return min(listeners)[-1] if listeners else None  # The listener that the kernel would choose.
 
 
 def _host_in_proc(written: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address:

@@ -78,7 +78,7 @@ class ProcessProbe:
 
 
 class ProcessStates:
-    """The asker's side. It never waits: each call reads the answers to earlier ones, and asks again."""
+    """The client of the process probes. It never waits: each call reads earlier answers, and asks again."""
 
     def __init__(self, directory: Directory) -> None:
         self.directory = directory
@@ -113,7 +113,8 @@ class ProcessStates:
     def is_behind_congestion(self, node: str) -> bool:
         """Say whether a node's machine still answers, and lately some answers were lost or late. Ask again.
 
-        A cut lets none through. If all come at once, the network does not explain the node's silence.
+        A partition lets no answer through. If all answers come promptly, the network does not explain the
+        node's silence.
         """
         self.of(node)
         addresses, now = self.directory.nodes[node], time.monotonic()
@@ -141,7 +142,10 @@ class ProcessStates:
 
 
 def state_of_process(pid: int | None) -> ProcessState:
-    """Any thread counts, since the event loop may sleep until one that is starved gives up the GIL."""
+    """Return a process's state.
+
+    Any thread counts, since the event loop may sleep until a starved thread gives up the GIL.
+    """
     if pid is None:
         return ProcessState.GONE
     with contextlib.suppress(OSError):

@@ -24,7 +24,7 @@ from tasuki.wire.directory import Address
 from tasuki.wire.trains import accept_from_same_user, is_same_user
 
 KEPT_FOR_S = 30.0
-"""If no successor has come by then, the sockets are closed, as those of an endpoint that has died."""
+"""If no successor has come by then, the sockets are closed, as if the endpoint had died."""
 
 _ANSWER_WITHIN_S = 30.0
 _SOCKETS_IN_A_MESSAGE = 128
@@ -47,7 +47,7 @@ class _Parcel:
     sockets: list[socket.socket] = field(default_factory=list)
 
     def receive(self, connection: socket.socket) -> None:
-        """Read to the connection's end. One that does not block raises BlockingIOError until then."""
+        """Read to the connection's end. A non-blocking connection raises BlockingIOError until then."""
         while True:
             message, descriptors, _, _ = socket.recv_fds(
                 connection, _LARGEST_MESSAGE_BYTES, _SOCKETS_IN_A_MESSAGE
@@ -72,13 +72,16 @@ class _Parcel:
 
 
 def leave_sockets(machine: Address, endpoint: str, note: bytes, sockets: Sequence[socket.socket]) -> None:
-    """Give the keeper an endpoint's sockets. Raises OSError if there is none."""
+    """Give the keeper an endpoint's sockets. Raises OSError if there is no keeper."""
     with _connect(machine) as connection:
         _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note)), list(sockets)).send(connection)
 
 
 def post_note(machine: Address, endpoint: str, note: bytes) -> None:
-    """Give the keeper a note for any successor that finds no sockets. Raises OSError if there is none."""
+    """Give the keeper a note for any successor that finds no sockets.
+
+    Raises OSError if there is no keeper.
+    """
     with _connect(machine) as connection:
         _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note, has_sockets=False))).send(connection)
 

@@ -16,7 +16,7 @@ _lines: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, deque[_Turn]] = wea
 
 
 def wait_for_turn(take_turn: _Turn) -> None:
-    """Have a function called once those before it have been. It must be short, and may get in line again."""
+    """Queue a function to be called in turn. It must be short, and may queue itself again."""
     loop = asyncio.get_running_loop()
     if loop not in _lines:
         _lines[loop] = deque()

@@ -10,7 +10,7 @@ _DRAWS_PER_ROW = 2
 
 
 def fill_entries(program: p4.Program, entries: p4.Entries, rows: int) -> p4.Entries:
-    """Returns the entries, with rows added to each table until it has so many, or its key allows no more.
+    """Returns the entries, with rows added to each table until it has `rows`, or its key allows no more.
 
     What is drawn depends only on the table, so that two versions of a program share most of their rows.
     Packets may hit the new rows, so the program's outputs change.
@@ -24,7 +24,10 @@ def fill_entries(program: p4.Program, entries: p4.Entries, rows: int) -> p4.Entr
 
 
 def _filled(program: p4.Program, table: p4.Table, held: p4.TableEntries, wanted: int) -> p4.TableEntries:
-    """New rows take actions that have parameters, since the others mostly drop. Else they repeat a miss."""
+    """Adds rows to a table.
+
+    They use actions with parameters, since other actions mostly drop, or else the default action.
+    """
     actions = [action for action in table.actions if action.parameters]
     default = held.default or table.default
     if not actions and not default:

@@ -82,7 +82,10 @@ def _draw_one_tenant(preset: Preset, fabric: Fabric, random: Random, number: int
 
 
 def _draw_edits(tenants: int, preset: Preset, random: Random) -> list[tuple[int, ...]]:
-    """Returns the places of each tenant's edits among all. They come in rounds, with one of every tenant."""
+    """Returns the places of each tenant's edits among all.
+
+    They come in rounds, with one edit for every tenant.
+    """
     rounds = (random.sample(range(tenants), tenants) for _ in itertools.count())
     editors = list(itertools.islice(itertools.chain.from_iterable(rounds), preset.edits))
     if preset.busy_editors:

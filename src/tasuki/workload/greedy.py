@@ -126,7 +126,8 @@ class GreedyPlacer:
     ) -> tuple[int, _Piece] | None:
         """Place the steps from `first` towards `goal`, and say how far that got.
 
-        All go to the fullest pair that holds them. Or else some fill a scrap, or else an empty pair.
+        All the steps go to the fullest pair that holds them. Failing that, as many as fit go to a scrap or an
+        empty pair.
         """
         free_blocks = {}
         for pair in self._pairs:

@@ -130,7 +130,7 @@ class _Planter:
         return self._random.choice(self._hosts).model
 
     def add(self, chain: Chain) -> Placed | None:
-        """Places the chain and books its room, unless it finds none or would pass the fill."""
+        """Places the chain and books its room, unless it finds no room or would exceed the fill."""
         stages = dict(self._stages)
         copies = self._draw_copies(chain, stages)
         if copies is None or self._fill(stages) > self._planting.fill:

@@ -27,7 +27,7 @@ class Preset:
     edits: int
     planting: Planting | None = None
     busy_editors: int = 0
-    """So many tenants make half of the edits. With none, all take turns."""
+    """This many tenants make half of the edits. With 0, all tenants take turns."""
     fill: float | None = None
 
 

@@ -13,7 +13,7 @@ Sizes = Mapping[str, int]
 
 _LEAST_BLOCKS_PER_TABLE = 13
 _LEAD_OF_SRAM = 1.5
-"""A program takes at least so many times the share of SRAM that it takes of any other resource."""
+"""A program takes at least this many times the share of SRAM that it takes of any other resource."""
 
 _LARGEST_SHARE_OF_A_SWITCH = 0.3
 _SPREAD = 1.0
@@ -58,7 +58,7 @@ def redraw_sizes(sizes: Sizes, model: SwitchModel, random: Random, *, swells: bo
 
 
 def spread_over(program: p4.Program, blocks: int) -> Sizes:
-    """Return like sizes that come to at least so many blocks."""
+    """Return equal sizes for the tables, which come to at least `blocks` blocks."""
     names = _resizable(program)
     return dict.fromkeys(names, 1 + blocks // len(names))
 

@@ -167,7 +167,7 @@ def _from_containerlab(name: str, lab: _Lab) -> Topology:
 
 
 def _is_host(node: _Node, lab: _Lab) -> bool:
-    """As its `tasuki-role` label says, or else if it is plain Linux with no switching software's image."""
+    """Say whether a node is a host: by its `tasuki-role` label, or else if it is plain Linux."""
     layers = [node, lab.groups.get(node.group or "", _Node())]
     kind = _first(layer.kind for layer in [*layers, lab.defaults])
     layers += [lab.kinds.get(kind, _Node()), lab.defaults]

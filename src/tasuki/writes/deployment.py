@@ -25,7 +25,7 @@ from tasuki.writes.two_banks import TwoBanks, shared_tables
 from tasuki.writes.versions import JointTransaction, Version
 
 KEPT_RECEIPTS = 256
-"""Beyond those whose writes are not yet compacted."""
+"""How many receipts are kept, besides the receipts of writes that are not yet compacted."""
 _KEEP_PROGRESS_S = 60.0
 
 StoreChanges = dict[str, bytes | None]
@@ -43,7 +43,7 @@ class Kept:
     catalog: bytes
     clones: frozenset[str] = frozenset()
     follows_the_latest: bool = False
-    """It is no undo, and goes on from the latest version even if a pause holds that back."""
+    """The edit is not an undo, and starts from the latest version even if that version is paused."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,12 +66,12 @@ class DeploymentWrites:
         self.revision = stored.head.revision
         self._lineages_in_use: set[int] = set()
         self.written_bytes = 0
-        """What the writes that this leader has decided take, in the log and on a switch, but for growth."""
+        """The bytes of this leader's writes in the log and on a switch, except rows that grow a table."""
         self._most_rows: dict[Space, int] = {}
         self.logs = stored.logs
         self.feeding = Feeding(stored.head.revision, stored.logs)
         self.releases: list[Release] = []
-        """Those that a write applies to, the latest last. None are left once the deployment is deleted."""
+        """The releases that a write applies to, the latest last. Empty once the deployment is deleted."""
         self.catalogs: dict[str, Catalog] = {}
         self.writes: defaultdict[int, int] = defaultdict(int, stored.head.writes)
         self._latest_origin = 0
@@ -86,13 +86,13 @@ class DeploymentWrites:
         self.listeners = frozenset(stored.head.listeners)
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
-        """Those of `releases`, the latest first, once they are open."""
+        """The versions of `releases`, the latest first, once they are open."""
         self._abandoned: JointTransaction | None = None
-        """A write that was left half decided. It is not open until that has been taken back."""
+        """A write that was left half decided. The entries are not open until it has been rolled back."""
         self._coming: tuple[int, Schema] | None = None
         """The lineage and the schema of the version that is being admitted, if it does not start afresh."""
         self._coming_builds: list[tuple[Build, bytes]] = []
-        """Those with other entries that it may be given, each with its encoded catalog."""
+        """The builds with other entries that the deployment may get next, each with its encoded catalog."""
         self._two_banks: list[TwoBanks] | None = None
         self._timed: defaultdict[Space, TimedWrites] = defaultdict(TimedWrites)
         self._branches = stored.head.branches
@@ -219,7 +219,10 @@ class DeploymentWrites:
         return self.is_open and self._two_banks is not None
 
     def count_banks(self) -> Generator[None, None, None]:
-        """Count the rows of each table that two lineages share. It is not ready if those change meanwhile."""
+        """Count the rows of each table that two lineages share.
+
+        If the releases change meanwhile, the count is not ready.
+        """
         if self._two_banks is not None:
             return
         releases, coming = self.releases, self._coming_builds
@@ -272,7 +275,7 @@ class DeploymentWrites:
 
     @property
     def written_spaces(self) -> set[Space]:
-        """Those that the latest version's log has changed."""
+        """The spaces that the latest version's log has changed."""
         return {space for record in self._log_of(self.latest.build.lineage) for space in record.changes}
 
     @property
@@ -392,9 +395,9 @@ class DeploymentWrites:
         return Written(latest.version, self.revision, rejections, write.progress)
 
     def _growth_bytes(self, transaction: JointTransaction) -> int:
-        """Return what those rows take by which runs make a table larger than it has been in this term.
+        """Return the bytes of the rows by which runs make a table larger than it has been in this term.
 
-        A table's size bounds those. Only rows that come and go need a limit on their rate.
+        A table's size already bounds such rows. Only rows that come and go need a limit on their rate.
         """
         growth_bytes, spaces = 0, transaction.latest_contents.spaces
         for space, count, size_bytes in transaction.inserted_in_runs:
@@ -405,7 +408,7 @@ class DeploymentWrites:
         return growth_bytes
 
     def require_unused(self, repeatable: Repeatable) -> None:
-        """Raise if a request's key is another's."""
+        """Raise if a request's idempotency key was already used for a different request."""
         receipt = self._receipts.get(repeatable.key)
         if receipt and receipt.request != repeatable.request:
             raise InputError("This Idempotency-Key was already used, for a different request.")
@@ -420,7 +423,10 @@ class DeploymentWrites:
     def note_progress(
         self, repeatable: Repeatable, progress: bytes, now_s: float, *, leaves_cells: bool = False
     ) -> None:
-        """Keep how far a request has come beyond its entries. No log is compacted for these, so they age."""
+        """Record how far a request has come beyond its entries.
+
+        These receipts expire by age, not by compaction.
+        """
         receipt = Receipt(repeatable.request, self.latest.version, 0, {}, progress)
         self._keep_receipt(repeatable.key, structs.replace(receipt, leaves_cells=leaves_cells))
         self._progress_noted_s.pop(repeatable.key, None)

@@ -122,9 +122,10 @@ class _Audience:
         return any(host.has_failed for host in self.hosts.values())
 
     def is_level_with(self, serving: "_Audience", joined_at: int) -> bool:
-        """Say whether each host has all that it could need for packets, were these routes to replace those.
+        """Say whether each host has every write that packets could need if these routes replaced `serving`.
 
-        One that is in both has a single replica for them, and so every write that their packets can meet.
+        A host that is in both generations has a single replica for them, and so every write that their
+        packets can meet.
         """
         stamps = {host.node: host.stamp for host in serving.firsts if host.has_answered}
         if not stamps or self.generation.release != serving.generation.release:
@@ -177,12 +178,12 @@ class Feeding:
 
     @property
     def is_failing(self) -> bool:
-        """Whether a host could not apply its last feed. Another release on such a one stays `lagging`."""
+        """Whether a host could not apply its last feed. Another release on such a host stays `lagging`."""
         return any(audience.is_failing() for audience in self._audiences.values())
 
     @property
     def generations(self) -> list[Generation]:
-        """Those that packets may enter, now or soon."""
+        """The generations that packets may enter, now or soon."""
         return [audience.generation for audience in self._audiences.values()]
 
     @property
@@ -191,7 +192,7 @@ class Feeding:
         return list({id(log): log for log in logs if isinstance(log, ShardedLog)}.values())
 
     def awaits_an_inherited_host(self, situation: Situation) -> bool:
-        """Say whether one that may be in reach has yet to say which revision it has."""
+        """Say whether an inherited host that may be in reach has yet to report its revision."""
         observed = situation.observed
         for audience in self._audiences.values():
             for host in audience.hosts.values() if audience.is_inherited else ():
@@ -269,11 +270,12 @@ class Feeding:
         host = audience.hosts.get((node, fed.segment)) if audience else None
         if audience is None or host is None or host.under_way is None or host.under_way.number != fed.number:
             return
-        if fed.has_failed:  # It is sent again when its time is up.
+        if fed.has_failed:  # The feed is sent again when its timer expires.
             host.has_failed = True
             return
         if fed.next_piece is not None:
-            if fed.next_piece != host.piece:  # Or else it answers a repeat, and that piece is on its way.
+            # Otherwise this answers a repeat, and the wanted piece is already on its way.
+            if fed.next_piece != host.piece:
                 host.piece, host.retry_s = fed.next_piece, -math.inf
             return
         feed, host.under_way, host.has_failed = host.under_way, None, False
@@ -394,8 +396,8 @@ def _can_carry_new_packets(situation: Situation, old: Generation) -> bool:
     """Say whether a packet that a rack admits now could be delivered by a superseded generation.
 
     A rack that is wholly out of reach may still admit packets. But once the generation has closed on all
-    nodes in reach, they meet no entries unless the first segment also has a copy out there. If it has, they
-    are stamped there, and are delivered at once or when the rack is joined again.
+    nodes in reach, those packets meet no entries unless the first segment also has a copy behind the cut. If
+    it has, the packets are stamped there, and are delivered at once or when the rack is joined again.
     """
     if old.stage is not Stage.CLOSED:
         return True

@@ -58,7 +58,7 @@ def tables_in(record: Record) -> set[str]:
 
 @dataclass(slots=True)
 class Log:
-    """Durable records, oldest first. Those up to `floor` are compacted: only their sum is true."""
+    """Durable records, oldest first. Records up to `floor` are compacted: only their net effect is kept."""
 
     records: list[Record] = field(default_factory=list)
     floor: int = 0
@@ -104,7 +104,7 @@ class Log:
         return new_bytes >= max(_LEAST_COMPACTED_BYTES, old_bytes // 2)
 
     def replace(self, floor: int, compacted: list[Record]) -> dict[int, Record | None]:
-        """Put compacted records in place of those up to `floor`. Return what differs, by revision."""
+        """Replace the records up to `floor` with compacted ones. Return the differences, by revision."""
         old = {record.revision: record for record in self.through(floor)}
         new = {record.revision: record for record in compacted}
         self.records, self.floor = compacted + self.records[len(old) :], floor
@@ -114,9 +114,9 @@ class Log:
 
 
 def compact(records: Sequence[Record]) -> list[Record]:
-    """Keep only each key's last change, and none of a key that came and went.
+    """Keep only each key's last change, and drop the changes of a key that was inserted and deleted.
 
-    A change stays in its own record unless that has become small, so a large load is not written twice.
+    A change stays in its own record unless the record has become small, so a large load is not written twice.
     """
     last: dict[Space, dict[bytes, tuple[int, Change]]] = defaultdict(dict)
     for record in records:
@@ -157,9 +157,9 @@ PREFIX = "entries:"
 class Head(msgspec.Struct, frozen=True):
     """A deployment's last revision, each lineage's floor, and how many branches have been made.
 
-    `writes` counts those made to the latest version, by the origin of its lineage. `election_ids` has the
-    highest of each role, in decimal, for as long as controllers are connected. `forgotten_s` is when a
-    receipt was last forgotten.
+    `writes` counts the writes made to the latest version, by the origin of its lineage. `election_ids` has
+    each role's highest election id, in decimal, for as long as controllers are connected. `forgotten_s` is
+    when a receipt was last forgotten.
     """
 
     revision: int = 0
@@ -177,8 +177,8 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     A request that does more than write entries keeps in `progress` how far it has come.
 
-    Hundreds are kept, and a batch may have 100,000 rejections. No answer explains more than the first few,
-    so only those are in `rejections`. Of the others only the codes are kept, in `packed_codes`.
+    Hundreds of receipts are kept, and a batch may have 100,000 rejections. A response explains only the first
+    few, so only they are in `rejections`. The rest have just their codes kept, in `packed_codes`.
     """
 
     request: str
@@ -207,7 +207,7 @@ class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def pack_codes(codes: Mapping[int, int]) -> bytes:
-    """Compress the status codes of a request's updates, by their places. None of them is 0."""
+    """Compress the status codes of a request's updates, by their places. No code may be 0."""
     if not codes:
         return b""
     in_order = bytearray(max(codes) + 1)

@@ -8,7 +8,7 @@ from tasuki.errors import QuotaError
 WRITES_PER_S = 2_000
 UPDATES_PER_S = 50_000
 ROWS_OF_A_RUN_FOR_AN_UPDATE = 8
-"""So many cost the leader no more than one update that is decided by itself."""
+"""This many rows of a run cost the leader no more than one update that is decided by itself."""
 BURST_S = 2.0
 LONGEST_WAIT_S = 20.0
 BYTES_PER_S = 16 << 20
@@ -33,9 +33,12 @@ class Rates:
 
 
 class ByteRates:
-    """What a write takes is known only once it is decided, so it is the tenant's next one that waits.
+    """Limits written bytes.
 
-    The log, the store and the switches keep all that was written in the last minute, and this bounds that.
+    A write's size is known only once it is decided, so the tenant's next write waits.
+
+    The log, the store and the switches keep all that was written in the last minute, and this rate bounds its
+    size.
     """
 
     def __init__(self) -> None:

@@ -13,7 +13,7 @@ _CHANGES_IN_A_STEP = 2000
 def replay(
     catalog: Catalog, records: list[Record], known: Mapping[Space, Items] | None = None
 ) -> Generator[None, None, Contents]:
-    """Work out the entries that a log leaves of a base. Those of some plain spaces may be `known`."""
+    """Replay a log over a base. The entries of some plain spaces may already be `known`."""
     contents, known = Contents(), known or {}
     for space, held in {**catalog.base, **known}.items():
         yield from contents.fill(space, held)
@@ -43,7 +43,7 @@ def _replay_changes(space: Space, changes: list[Change], contents: Contents) -> 
 def log_without(
     records: list[Record], spaces: set[Space], keys: Mapping[Space, set[bytes]]
 ) -> Generator[None, None, list[Record]]:
-    """Return a log without its changes to some spaces, and to some keys of others."""
+    """Return a log without its changes to some spaces, and to some keys of other spaces."""
     kept = []
     for record in records:
         changes = {space: each for space, each in record.changes.items() if space not in spaces}

@@ -26,7 +26,9 @@ class Repeatable:
 
 @dataclass(frozen=True, slots=True)
 class Write:
-    """`updates` were checked against the latest schema. One that `is_a_trial` is judged, and changes nothing.
+    """A write, whose `updates` were checked against the latest schema.
+
+    A write that `is_a_trial` is validated, and changes nothing.
 
     `places` has each update's place in its request, if that is not its index. `progress` goes in its receipt.
     """
@@ -40,7 +42,7 @@ class Write:
     """Its request goes on to set counters or registers."""
     is_a_trial: bool = False
     claim: str = ""
-    """A trial that passes has other writes wait for the one with the same claim."""
+    """If a trial passes, other writes wait for the real write that has the same claim."""
     where_reachable: bool = False
     """Its answer does not wait for ports that are cut off, and names them."""
 
@@ -54,6 +56,6 @@ class Written:
     rejections: Mapping[int, Rejection] = field(default_factory=dict)
     progress: bytes = b""
     is_a_predecessors: bool = False
-    """It was made to a deleted deployment of the same name."""
+    """The write was made to a deleted deployment of the same name."""
     unreachable_ports: tuple[int, ...] = ()
-    """Packets that enter at these ports may not meet it yet."""
+    """Packets that enter at these ports may not see the write yet."""

@@ -23,7 +23,10 @@ from tasuki.writes.log import Log
 
 @dataclass(slots=True, kw_only=True, eq=False)
 class ShardedLog(Log):
-    """It has all of its `source` up to revision `end`. `catalog` names a blob with the source's base."""
+    """A log by shard, derived from `source` up to revision `end`.
+
+    `catalog` names a blob with the source's base.
+    """
 
     source: Log
     tables: Mapping[str, TableShards]
@@ -87,7 +90,7 @@ class ShardedLog(Log):
 
 
 def _changes_to(space: Space, records: Sequence[Record], count: int) -> Iterator[Change]:
-    """Yield what the first so many records do to a space."""
+    """Yield what the first `count` records do to a space."""
     for record in islice(records, count):
         if space in record.changes:
             yield from decode_changes(record.changes[space])

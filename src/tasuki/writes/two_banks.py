@@ -43,7 +43,7 @@ class TwoBanks:
 
 
 def take_room(rows_before: Mapping[TwoBanks, int], keys: Mapping[TwoBanks, bytes]) -> Rejection | None:
-    """Count what an update has added to the tables that hold two banks, unless one has no room for it."""
+    """Count the rows that an update has added to tables with two banks. Reject it if a table is full."""
     growth = {banks: banks.rows_for(keys[banks]) - before for banks, before in rows_before.items()}
     for banks, more in growth.items():
         if more > 0 and banks.size + more > banks.capacity:

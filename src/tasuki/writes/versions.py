@@ -47,7 +47,7 @@ _TOO_LARGE = Rejection(
     f"a write may change {MOST_BYTES_IN_A_WRITE >> 20} MiB, counting the rows that follow a group",
 )
 _MOST_WORK_BYTES = 16 * MOST_BYTES_IN_A_WRITE
-"""Of all the values that a write makes, with those that it overwrites or takes back itself."""
+"""The most bytes of all the values that a write makes, including any that it overwrites or rolls back."""
 _USUAL_GROWTH = 2
 """A switch has a whole word for each number, of which the log has only the bytes that it needs."""
 
@@ -67,12 +67,12 @@ class Version:
 
 
 class JointTransaction:
-    """An update is judged by the latest version's entries. What it does there is then done to the others'.
+    """Validates each update against the latest version's entries, and then applies it to the other versions'.
 
-    So an insert replaces a row that only an older version has, and a delete passes over one that it lacks.
-    Each lineage keeps its own rows: they follow its own members and groups, keep one that is deleted, and do
-    not share a cell of a direct meter. A lineage's items are in the shape of its newest version, and the
-    update is converted to that.
+    So an insert replaces a row that only an older version has, and a delete ignores a row that an older
+    version lacks. Each lineage keeps its own rows: they follow its own members and groups, keep a member or
+    group that is deleted, and do not share a cell of a direct meter. A lineage's items are in the shape of
+    its newest version, and the update is converted to that shape.
 
     `size_bytes` is what its changes take in the log and on a switch, and `unlogged_bytes` the part of that
     which the log does not show: lists of calls, and the padding of rows.
@@ -147,7 +147,7 @@ class JointTransaction:
         return rejection
 
     def apply_run(self, run: Run, first_order: int) -> bool:
-        """Do at once what `apply` would to each update of a run, if that is sure to reject none of them.
+        """Apply a whole run at once, if `apply` is sure to reject none of its updates.
 
         Otherwise change nothing, and return False.
         """
@@ -226,7 +226,7 @@ class JointTransaction:
         return max(0, widest - _USUAL_GROWTH * len(value))
 
     def roll_back(self) -> Iterator[None]:
-        """Take all back, in steps. It may be begun again if it is left at one."""
+        """Roll everything back, in steps. If it is interrupted between steps, it may be started again."""
         self.size_bytes = self.unlogged_bytes = 0
         for transaction in self._transactions.values():
             yield from transaction.roll_back()
@@ -272,7 +272,7 @@ class JointTransaction:
         return update.key
 
     def _repeat(self, steps: Sequence[_Step], update: CheckedUpdate, order: int) -> Rejection | None:
-        """Do an update's own steps to the other lineages. What follows from them is each one's own matter."""
+        """Apply an update's own steps to the other lineages. Each lineage derives the consequences itself."""
         for version in self._newest.values():
             rates = rates_table(version.schema, update.space)
             has_own_rates = rates is not None and rates_table(self._latest.schema, update.space) is not None

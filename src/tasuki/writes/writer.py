@@ -30,19 +30,22 @@ _LOOK_AT_ALL_EVERY_S = 0.2
 _AGE_MARGIN_S = 3.0
 """A repeat's age is rounded, and does not count its way here."""
 HISTORY_S = 30.0
-"""For how long old rows are kept for packets on their way. A leader keeps those with no route for 20 s."""
+"""For how long old rows are kept for packets on their way. A leader keeps packets with no route for 20 s."""
 
 
 @dataclass(frozen=True, slots=True)
 class Save:
-    """Store these, all or nothing, and call `saved`. With none, make sure that the term is not over."""
+    """Store these changes atomically, and call `saved`.
+
+    With no changes, confirm that the term is not over.
+    """
 
     changes: StoreChanges
 
 
 @dataclass(frozen=True, slots=True)
 class Send:
-    """It may be lost. Pass any answer to `hear`."""
+    """Send a feed, which may be lost. Pass any answer to `hear`."""
 
     node: str
     feed: Feed
@@ -50,7 +53,7 @@ class Send:
 
 @dataclass(frozen=True, slots=True)
 class Answer:
-    """With `unreachable_ports`, the revision that was waited for is live at all ports but those."""
+    """Answer a waiter: its revision is live at every port except any `unreachable_ports`."""
 
     ticket: int
     error: Exception | None = None
@@ -69,7 +72,10 @@ class Compact:
 
 @dataclass(frozen=True, slots=True)
 class Divide:
-    """Give the log its base if it lacks that. Then give `divided` the result of `log.divide(through)`."""
+    """Give the log its base if it has none yet.
+
+    Then pass the result of `log.divide(through)` to `divided`.
+    """
 
     deployment: str
     log: ShardedLog
@@ -117,7 +123,10 @@ class Writer:
         self._failing: set[str] = set()
         self._to_delete: StoreChanges = {}
         self._deleted: deque[tuple[float, DeploymentWrites]] = deque()
-        """The receipts of deployments that are gone, and since when. They are kept as long as any."""
+        """The receipts of deleted deployments, each with its time of deletion.
+
+        They are kept as long as other receipts.
+        """
         self._owners: dict[int, DeploymentWrites] = {}
         self._plans: Mapping[str, Plan] = {}
         self._changing: dict[str, None] = {}
@@ -135,7 +144,10 @@ class Writer:
 
     @property
     def lagging(self) -> frozenset[int]:
-        """The pending generations that must not be committed yet. None enters this set but at its birth."""
+        """The pending generations that must not be committed yet.
+
+        A generation can enter this set only when it is created.
+        """
         return frozenset(
             number for name in self._changing for number in self._deployments[name].feeding.lagging
         )
@@ -162,12 +174,13 @@ class Writer:
         return None
 
     def may_have_forgotten(self, deployment: str, age_s: float) -> bool:
-        """Say whether the receipt of a write that was first sent so long ago may be gone."""
+        """Say whether the receipt of a write that was first sent `age_s` ago may be gone."""
         if not age_s or age_s + _AGE_MARGIN_S <= self._history_s:
             return False
         sent_s, versions = self._situation.now_s - age_s - _AGE_MARGIN_S, self._situation.state.versions
         known_s = (each.acknowledged_s for each in versions.values() if each.deployment == deployment)
-        is_newer = min(known_s, default=math.inf) > sent_s  # It may have gone to a predecessor.
+        # The write may have gone to an earlier deployment of the same name.
+        is_newer = min(known_s, default=math.inf) > sent_s
         return is_newer or self.deployment(deployment).forgotten_s > sent_s + self._history_s
 
     # Events
@@ -185,7 +198,8 @@ class Writer:
             if writes.has_garbage:
                 self._to_save[name] = None
             if writes.revision and buffers_begun_packets(situation, generations):
-                writes.live_since.clear()  # They may need any of the old rows, however long they wait.
+                # Buffered packets may need any of the old rows, however long they wait.
+                writes.live_since.clear()
             elif writes.revision:
                 self._consider_compacting(writes, is_settled=all(map(_is_fenced_off, generations[:-1])))
             if not writes.feeding.is_idle or name in self._not_live:

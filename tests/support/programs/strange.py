@@ -226,7 +226,7 @@ class _Draw:
 
 
 class _SparseDraw(_Draw):
-    """Shows little, so that the compiler finds much dead. Its parser and its checksums do more instead."""
+    """Draws programs with much dead code, and busier parsers and checksums."""
 
     def __init__(self, random: Random) -> None:
         super().__init__(random)
@@ -275,7 +275,7 @@ class _SparseDraw(_Draw):
 
 
 def strange_tenant_program(seed: int, *, sparse: bool = False) -> p4.Program:
-    """One that a tenant could send: it loads, and has no header that passes for carried values."""
+    """A program that a tenant could send: it loads, and has no header that passes for carried values."""
     program = _SparseDraw(Random(seed)).program() if sparse else strange_program(seed)
 
     def loadable(pipeline: p4.Pipeline) -> p4.Pipeline:

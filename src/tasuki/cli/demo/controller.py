@@ -17,10 +17,10 @@ NETWORK = ipaddress.ip_network("10.1.9.0/24")
 
 
 def add_route(credentials: Credentials) -> float:
-    """Connect as `tasuki connect` would, and add a route. Return the seconds until that was answered."""
+    """Connect as `tasuki connect` would, and add a route. Return the seconds until the write was answered."""
     try:
         return asyncio.run(_add_route(credentials))
-    except asyncio.CancelledError:  # That is how finsy tells of a failure in one of its own tasks.
+    except asyncio.CancelledError:  # finsy reports a failure in one of its own tasks by cancelling.
         raise UnavailableError(f"The controller could not connect to {DEPLOYMENT}.") from None
 
 

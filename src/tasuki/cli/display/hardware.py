@@ -35,7 +35,7 @@ def fabric_plan(shown: api.FabricPlan) -> Lines:
 
 
 def _links_between_others(links: Sequence[api.LinkEnds], nodes: set[str]) -> list[str]:
-    """Those of a node that comes or goes need no mention."""
+    """List the links that do not touch `nodes`, since an added or removed node's links need no mention."""
     return [f"{link.a},{link.b}" for link in links if nodes.isdisjoint((link.a, link.b))]
 
 

@@ -63,6 +63,6 @@ def replay(shown: api.Replay) -> Lines:
 
 
 def _share(part: int, whole: int) -> str:
-    """Only all of them is 100%."""
+    """Format a percentage, which shows as 100% only if `part` is the whole."""
     percent = 100 * part / whole
     return f"{percent if part == whole else min(percent, 99.9):.3g}%"

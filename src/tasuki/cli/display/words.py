@@ -44,7 +44,7 @@ def table(headings: Sequence[str], rows: Iterable[Sequence[Cell]]) -> Table:
 
 
 def facts(*rows: tuple[str, Cell]) -> Table:
-    """Those that are None or empty are left out."""
+    """Return a table of labels and values, without the values that are None or empty."""
     return table(("", ""), ((Text(label, "dim"), value) for label, value in rows if value not in (None, "")))
 
 

@@ -65,7 +65,7 @@ def list_entries(session: "Session", name: Name, table: TableName = None) -> Non
 
 
 def _as_json(head: "api.Entries", found: "Iterable[api.Row]") -> Iterator[str]:
-    """Yield the lines of an object that has each row on one."""
+    """Yield the lines of a JSON object, with one row on each line."""
     total = sum(head.counts.values())
     yield f'{{\n  "version": {head.version},\n  "revision": {head.revision},\n  "table_entries": ['
     for number, row in enumerate(found, 1):

@@ -31,7 +31,10 @@ class GuardedEdit:
             self._guard.measure_baseline(present)
 
     def watch(self, number: int) -> tuple[dict[str, object], str]:
-        """Watch a version that has just gone live, and undo it if need be. Return keys and words for that."""
+        """Watch a version that has just gone live, and undo it if need be.
+
+        Return the outcome as JSON keys and as text.
+        """
         name = self._name
         if number == 1:
             return {"guard": None}, "It is the first version, so there is none to compare it with."
@@ -59,7 +62,7 @@ class GuardedEdit:
             raise TasukiError(self._failure)
 
     def _undo(self, version: api.Version) -> tuple[int | None, str]:
-        """Return the number of the version that undoes this one, if there is any, and words for that."""
+        """Undo a version. Return the number of the undoing version, if any, and a message."""
         try:
             undo = self._guard.undo(version)
         except TasukiError as error:

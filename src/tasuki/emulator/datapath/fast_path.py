@@ -11,7 +11,7 @@ from tasuki.forwarding import TICK_S
 from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder
 from tasuki.forwarding.machine.custody.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS
 
-# To find a register's changes takes time with its size. This is ten times that.
+# Finding a register's changes takes time in proportion to its size. This is ten times the time for one cell.
 _REST_S_PER_CELL = 5e-10
 
 

@@ -8,7 +8,10 @@ class Upcall(enum.IntEnum):
     """An event for Python. Each comes with a subject, which is a link unless said otherwise, and a body."""
 
     MOVED = 1
-    """Packets have moved. The subject is 1 if any was dropped. This and the next are bits of `wake_on`."""
+    """Packets have moved.
+
+    The subject is 1 if any was dropped. `MOVED` and `SEGMENT_RAN` are also bits of `wake_on`.
+    """
     SEGMENT_RAN = 2
     """A holder that is not offloaded has run packets."""
     MESSAGE = 3
@@ -70,7 +73,10 @@ class Datapath(Protocol):
         """`wake_on` says which of `MOVED`, `SEGMENT_RAN`, `GATED` and `DROPPED` are to ring the doorbell."""
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
-        """Handle what it returns, and call again until it returns nothing. That lets held-up links go on."""
+        """Return the pending upcalls.
+
+        Handle them and call again until none are left, which unblocks their links.
+        """
 
     def poll(self) -> None:
         """Serves the sockets that are ready now, on the caller's thread."""
@@ -95,7 +101,8 @@ class Datapath(Protocol):
     def allowance(self, link: int, /) -> tuple[float, float, bool]:
         """Returns the link's credit, how much of it packets may use now, and whether the socket has room.
 
-        Packets may use none while the neighbour has not been heard from lately. It is then probed.
+        Packets may use no credit while the neighbour has not been heard from lately. The neighbour is then
+        probed.
         """
 
     def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None:
@@ -115,20 +122,26 @@ class Datapath(Protocol):
         """
 
     def stop_intake(self, socket: int, /) -> None:
-        """Never reads a socket again, and leaves in it what it holds."""
+        """Stops reading a socket for good, and leaves its queued datagrams in it."""
 
     def empty_intake(self, socket: int, /) -> None:
         """Reads at once all that a socket holds."""
 
     def set_policer(self, vni: int, packets: Rate, bytes_: Rate, within: Rate, beyond: Rate, /) -> None:
-        """The first two rates are a port's demand. The others limit the packets of each `TrafficClass`."""
+        """Sets a port's policer.
+
+        The first two rates are the port's demand, and the rest limit each `TrafficClass`.
+        """
 
     def remove_policer(self, vni: int, /) -> None: ...
 
     def take_policed(self) -> list[tuple[int, tuple[int, int], tuple[int, int]]]:
-        """Returns each VNI that had packets since the last call, and those admitted and shed, by class."""
+        """Returns the admitted and shed counts by class, for each VNI with packets since the last call."""
 
     def clear_deliveries(self) -> None: ...
 
     def add_delivery(self, outlet: int, sockets: tuple[int, ...], vni: int, /) -> None:
-        """Sends an outlet's packets to a host, each flow on one connected socket. With none, they end."""
+        """Sends an outlet's packets to a host, each flow on one connected socket.
+
+        With no sockets, the packets end at this node.
+        """

@@ -13,7 +13,7 @@ from tasuki.wire.p4runtime.service import ElectionId
 
 @dataclass(eq=False, slots=True)
 class Client:
-    """One open stream, and what it is owed. `connection` tells a client's calls from any other's."""
+    """One open stream, and the messages due to it. `connection` identifies the client's other calls."""
 
     connection: object
     knows_secret: bool

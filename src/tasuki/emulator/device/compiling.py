@@ -31,7 +31,7 @@ log = structlog.get_logger()
 
 
 class BackgroundCompiler:
-    """It compiles in a fork of its own, so that it neither grows the switch nor holds up a bank."""
+    """Compiles segments in a fork of its own, so that it neither grows the switch nor delays a bank."""
 
     def __init__(self) -> None:
         self._loader = Loader(_LINGER_S)
@@ -40,7 +40,7 @@ class BackgroundCompiler:
         self._started_at = 0.0
 
     def start(self, segments: Mapping[str, engine.RunningSegment]) -> None:
-        """Take on a new pipeline's segments, and give up those of the last that have not been begun."""
+        """Start on a new pipeline's segments, and drop the last pipeline's that have not been begun."""
         uncompiled = {name: each for name, each in segments.items() if not each.machine_code.installed}
         long = {name: each for name, each in uncompiled.items() if _length(each) >= LONG_SEGMENT_INSTRUCTIONS}
         self._awaited, self._started_at = set(long), time.monotonic()

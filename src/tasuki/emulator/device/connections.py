@@ -97,7 +97,7 @@ class GuardedServer(Server):
                 transport.abort()
 
     def connection_of(self, call: Stream[Any, Any]) -> Connection | None:
-        """None once it has ended."""
+        """Returns a call's connection, or None once the connection has ended."""
         return self._by_peer.get(call.peer.addr())
 
     def has_no_path_to(self, peer: object) -> bool:

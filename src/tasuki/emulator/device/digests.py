@@ -18,7 +18,7 @@ from tasuki.forwarding.node import DIGEST_OVER_RATE
 
 _POLL_S = 0.01
 _SHARE_OF_A_CORE = 0.1
-"""A flood of digests may have so much. Beyond that, the rings overflow."""
+"""The most of a core that a flood of digests may use. Beyond that, the rings overflow."""
 
 
 class _Source(NamedTuple):
@@ -34,7 +34,7 @@ class DigestCollector:
         self._next_poll: asyncio.TimerHandle | None = None
 
     def follow(self, routes: Mapping[int, NodeRoutes], tables: Tables) -> None:
-        """Call this once the node runs these routes and no others. It empties the rings of the others."""
+        """Call this once the node runs exactly these routes. It first empties the rings of the old routes."""
         self._collect()
         self._sources = {
             binding.segment: _Source(each.deployment, Origin(version=each.version), rings)
@@ -47,7 +47,7 @@ class DigestCollector:
             self._poll()
 
     def deployments(self) -> set[str]:
-        """Return those that can make a digest here."""
+        """Return the deployments that can make a digest on this switch."""
         return {source.deployment for source in self._sources.values()}
 
     def close(self) -> None:

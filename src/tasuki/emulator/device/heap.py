@@ -9,7 +9,7 @@ _libc = ctypes.CDLL(None)
 
 
 def use_one_heap() -> None:
-    """Otherwise threads get heaps of their own, whose ends `shrink_soon` does not give back."""
+    """Makes all threads share one heap, since `shrink_soon` cannot trim a thread's own heap."""
     if hasattr(_libc, "mallopt"):
         _libc.mallopt(_M_ARENA_MAX, 1)
 

@@ -21,7 +21,7 @@ from tasuki.forwarding import Pipeline
 _MOST_PROGRAMS = 32
 
 held_images: weakref.WeakValueDictionary[bytes, engine.SegmentImage] = weakref.WeakValueDictionary()
-"""By program, what the switch runs. A loader is born with these, and need not compile them again."""
+"""The images that the switch runs, by program. A loader inherits them, and need not compile them again."""
 
 _program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_segment)
 

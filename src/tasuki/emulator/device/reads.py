@@ -87,7 +87,10 @@ async def answer(device: Device, query: Query) -> bytes:
 async def _counters(
     device: Device, query: externs.CountersQuery | externs.OfferOrder | externs.ForgetOrder
 ) -> bytes:
-    """One may take half a second, so each round of the event loop answers one at most."""
+    """Answers a query for counters.
+
+    It may take half a second, so only one runs in each round of the event loop.
+    """
     async with device.counters_turn:
         await asyncio.sleep(0)
         running = device.tables.segment(query.segment).engine
@@ -126,7 +129,7 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
 
 
 def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
-    """To clear cells touches only those that hold something.
+    """Sets ranges of cells. Clearing a range touches only the cells that hold something.
 
     A write that an edit has overtaken is cast, as it would have been had it come first.
     """

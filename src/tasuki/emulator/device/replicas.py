@@ -49,7 +49,7 @@ class Replicas:
         self._assemblies = {key: each for key, each in self._assemblies.items() if self._node.runner(*key)}
 
     def feed(self, feed: Feed, answer: Callable[[Fed], None]) -> None:
-        """Queue a feed, in place of any that it repeats. One for a generation that is not here is dropped."""
+        """Queue a feed, replacing any feed that it repeats. A feed for an unknown generation is dropped."""
         runner = cast(engine.Runner | None, self._node.runner(feed.generation, feed.segment))
         if runner is None:
             return
@@ -69,7 +69,10 @@ class Replicas:
             self._step(runner.replica)
 
     def _assemble(self, piece: Feed, replica: engine.Replica, answer: Callable[[Fed], None]) -> Feed | None:
-        """Return the whole feed if this piece completes it. A repeat while that is applied is dropped."""
+        """Return the whole feed if this piece completes it.
+
+        A piece of a feed that is being applied is dropped.
+        """
         key = piece.generation, piece.segment
         for job in self._queues.get(replica, ()):
             if (job.generation, job.segment, job.number) == (*key, piece.number):

@@ -14,8 +14,8 @@ _MOST_LOOKS = 4
 class Reporter:
     """Tells its listener that a report is due. With no traffic it keeps no timer, unless it `is_a_source`.
 
-    Packets enter at a source, or are copied there. If it dies, all that others have passed on since its last
-    report may count as lost. So it reports every few looks, traffic or none.
+    Packets enter at a source, or are copied there. If it dies, all packets that other nodes have forwarded
+    since its last report may count as lost. So it reports every few timer ticks, with or without traffic.
     """
 
     def __init__(self, count_drops: Callable[[], int], is_a_source: Callable[[], bool] = bool) -> None:
@@ -34,7 +34,7 @@ class Reporter:
             self.listener()
 
     def progressed(self) -> None:
-        """A generation has come, gone or moved on. That is reported by the next look at the latest."""
+        """Note that a generation has come, gone or advanced. It is reported by the next timer tick."""
         self.counts_changed()
         self._looks_left = 1
         if self.on_progress is not None:
@@ -59,7 +59,7 @@ class Reporter:
             self._look_later()
 
     def packets_passed(self) -> None:
-        """Report when the last look would be, and take none: any drop will be announced."""
+        """Schedule one report after the longest interval, with no polling, since any drop is announced."""
         if self._timer is None:
             self._looks_left = 0
             loop = asyncio.get_running_loop()

@@ -31,7 +31,7 @@ from tasuki.wire.p4runtime.service import ElectionId
 MOST_STRANGERS = 32
 _ENTITIES_PER_RESPONSE = 500
 _LARGEST_REQUEST_BYTES = 1 << 32
-"""All that gRPC can frame, since only a trusted peer is read."""
+"""The most that gRPC can frame. No lower limit is needed, since only trusted peers are read."""
 _ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
 _APPLIED = externs.pack((Status.OK.value, ""))
 _LEAVING = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.LEAVING_URL))
@@ -42,7 +42,8 @@ _Call = Stream[Any, Any]
 class P4RuntimeServer:
     """Every call takes the cluster's secret, but for reads of tables and counters by a trusted peer.
 
-    That is one with the cluster's certificate, or the user who runs the cluster. So a stock client can look.
+    A trusted peer has the cluster's certificate, or is the user who runs the cluster. So a stock client can
+    inspect a switch.
     """
 
     def __init__(self, device: Device, directory: Directory) -> None:
@@ -135,7 +136,10 @@ class P4RuntimeServer:
             tasks.create_task(self._change(client, request.other.value))
 
     async def _change(self, client: Client, encoded: bytes) -> None:
-        """Does as a Write does. Only a client that has shown the secret can be the primary."""
+        """Applies a change from the stream, like a Write.
+
+        Only a client with the secret can be the primary.
+        """
 
         def authorise() -> None:
             if client is not self._arbiter.primary:
@@ -151,7 +155,11 @@ class P4RuntimeServer:
         client.wake.set()
 
     async def _speak(self, call: _Call, client: Client) -> None:
-        """A report is made only when it can be sent, so a slow controller gets fewer, and never old ones."""
+        """Sends a client its messages.
+
+        A report is made only when it can be sent, so a slow controller gets fewer reports, and never stale
+        ones.
+        """
         report = NO_REPORT
         while True:
             await client.wake.wait()

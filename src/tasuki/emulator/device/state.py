@@ -263,7 +263,7 @@ class Device:
         return is_still_due
 
     def _drop_cleared_counts(self, commits: Mapping[str, tuple[int, ...]]) -> None:
-        """Drops a segment's counts from before the epochs that run it, once one of those is committed."""
+        """Drops a segment's counts of epochs older than its generations', once one of them is committed."""
         epochs: dict[str, list[int]] = defaultdict(list)
         committed = set()
         for number, routes in self.routes.items():
@@ -283,8 +283,9 @@ class Device:
     async def reprogram(self, config: DeviceConfig, authorise: Callable[[], None]) -> None:
         """Does nothing if the switch has this pipeline. Like hardware, it never insists on being drained.
 
-        A switch with open routes checks the pipeline first, and goes on if that does not fit. One with none
-        goes down at once. It then sits out the whole outage even for a pipeline that it rejects.
+        A switch with open routes checks the pipeline first, and keeps running if the pipeline does not fit. A
+        switch with no open routes goes down at once. It then sits out the whole outage even for a pipeline
+        that it rejects.
         """
         async with self._changing:
             await self._in_service()

@@ -34,9 +34,9 @@ class HeldBank:
 
 @dataclass(frozen=True, slots=True)
 class FittingPipeline:
-    """One that has passed the switch's checks. `programs` are by segment.
+    """A pipeline that has passed the switch's checks. `programs` are by segment.
 
-    Those that the switch has compiled for its last pipeline are `restarted` from the same code.
+    Segments that the switch has compiled for its last pipeline are `restarted` from the same code.
     """
 
     pipeline: Pipeline

@@ -128,7 +128,7 @@ def _killed_after(patience_s: float, pid: int) -> Iterator[None]:
         yield
     finally:
         killer.cancel()
-        killer.join()  # before the fork can be reaped, and its number become another's
+        killer.join()  # Join before the fork can be reaped and its pid reused.
 
 
 def _start() -> _Fork:
@@ -143,10 +143,10 @@ def _serve(connection: Connection) -> NoReturn:
     """Ends with its switch, whose end of the connection then closes."""
     try:
         gc.disable()
-        # A link must close when its switch closes it or dies, so no copy of one may stay open here.
+        # A link must close when its switch closes it or dies, so no copy of its socket may stay open here.
         os.closerange(0, connection.fileno())
         os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-        priorities.become_loader()  # Only now may it wait long for a core.
+        priorities.become_loader()  # Lower the priority only now that the switch's sockets are closed.
         while True:
             _send(connection, _outcome(*connection.recv()))
     finally:

@@ -40,7 +40,8 @@ class BucketCells(Cells):
         self._booted_us = booted_us
 
     def page_of(self, span: Span) -> Page:
-        return span.packed(round(self._booted_us(), -3))  # So two readings of the same cells are equal.
+        # Rounded, so that two readings of the same cells are equal.
+        return span.packed(round(self._booted_us(), -3))
 
     def restore(self, page: Page) -> None:
         super().restore(page)
@@ -51,7 +52,8 @@ class BucketCells(Cells):
     def move_to(self, cells_by_row: Mapping[int, int], size: int) -> None:
         """Move each row's buckets to the cell that it has in a meter of this size. A row is named by its id.
 
-        A deleted row's cell keeps its mark. So if the row has come back, its buckets are those last used.
+        A deleted row's cell still names the row. So if the row comes back, it gets the buckets that it last
+        used.
         """
         self._reshape(Shape(self.width_bits, max(self.size, size)))
         stride, owner_mask = words_for(self.width_bits), (1 << OWNER_BITS) - 1
@@ -87,7 +89,10 @@ class BucketCells(Cells):
         return records and records + self._booted_us().to_bytes(_BOOT_BYTES, "little", signed=True)
 
     def _later_by(self, records: bytes, lag_us: int) -> bytes:
-        """Do to each record what `p4.later_by` does. As one long number, they need no loop in Python."""
+        """Apply `p4.later_by` to every record.
+
+        The records form one big integer, so no Python loop is needed.
+        """
         count = len(records) // self.record_bytes
         ones = int.from_bytes((1).to_bytes(self.record_bytes, "little") * count, "little")
         position, largest = 8 * INDEX_BYTES + TIME_POSITION, (1 << TIME_BITS) - 1

@@ -149,7 +149,10 @@ class Assembler:
         return first
 
     def arguments(self, count: int) -> range:
-        """Where a lookup finds its key, and leaves its row's data. All tables share these."""
+        """Returns the slots in which a lookup finds its key and leaves its row's data.
+
+        All tables share them.
+        """
         return range(
             FIRST_ARGUMENT,
             _within(FIRST_ARGUMENT + count, _FIRST_TEMPORARY, "words of key or of action data"),
@@ -171,7 +174,7 @@ class Assembler:
         return self.table((word,) * LANES)
 
     def table(self, words: tuple[int, ...]) -> int:
-        """The first of consecutive slots whose lanes hold these."""
+        """Returns the first of the consecutive constant slots whose lanes hold these words."""
         if words not in self._constant_slots:
             self._constant_slots[words] = FIRST_CONSTANT + len(self.constants) // LANES
             self.constants.extend(words)

@@ -84,7 +84,7 @@ class Cells:
         return self.values, self._cell_marks, changed, self.value_bytes, self._time_position
 
     def take_up(self, shape: Shape, presets: Presets) -> None:
-        """Gives the cells a version's shape, and sets those whose presets it has changed."""
+        """Gives the cells a version's shape, and sets the cells whose presets the version has changed."""
         self._reshape(shape)
         if self.is_new or presets != self._presets:
             self.preset(changed_presets(self._presets, presets))
@@ -108,7 +108,10 @@ class Cells:
 
     @property
     def writes(self) -> int:
-        """How many writes packets have made. Whoever applies another holder's cells sets it to theirs."""
+        """How many writes packets have made.
+
+        A holder that applies another holder's cells takes over its count.
+        """
         return self._head[WRITES]
 
     @writes.setter
@@ -129,7 +132,7 @@ class Cells:
         return int.from_bytes(self._value(index), "little")
 
     def nonzero(self, start: int = 0, stop: int | None = None) -> dict[int, int]:
-        """Returns the cells that are not 0. That takes time with their number, so ask for few."""
+        """Returns the cells that are not 0. The time grows with their number, so ask for small ranges."""
         cells = {}
         for span in self._spans(start, self.size if stop is None else stop, self.width_bits):
             cells.update(span.nonzero())
@@ -159,7 +162,7 @@ class Cells:
         return span.packed()
 
     def restore(self, page: Page) -> None:
-        """Sets the cells of a page, and gives all cells its shape. They do not count as changes."""
+        """Sets the cells of a page, and gives all cells its shape. The cells do not count as changes."""
         span = page.unpacked()
         if (
             not 0 <= page.start <= page.stop <= page.shape.size
@@ -185,7 +188,7 @@ class Cells:
         return b"".join([index.to_bytes(INDEX_BYTES, "little") + written for index in indexes])
 
     def snapshot(self) -> bytes:
-        """Returns all there is to know. Whatever cells apply it become a copy of these."""
+        """Returns the whole state. Any `Cells` that applies the snapshot becomes a copy of this one."""
         form = msgspec.msgpack.encode((self.shape, pack_presets(self._presets)))
         return _SNAPSHOT.pack(_SNAPSHOT_INDEX, len(form)) + form + self._written_cells()
 

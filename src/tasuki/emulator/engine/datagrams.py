@@ -52,7 +52,7 @@ def connected_socket(address: str) -> socket.socket:
 
 
 def overflow_count(sock: socket.socket) -> int:
-    """How often the kernel had no room for what came, modulo 2**32. A whole train may count as one."""
+    """How often the socket's buffer was full, modulo 2**32. A whole dropped train may count as one."""
     return int(_MEMINFO.unpack(sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO.size))[0])
 
 
@@ -67,5 +67,5 @@ def send_datagrams(sock: socket.socket, header: bytes, records: bytes) -> int:
 
 
 def spread_datagrams(sockets: Iterable[socket.socket], header: bytes, records: bytes) -> int:
-    """The same, with each flow on the socket that its hash picks."""
+    """Sends records as datagrams, each flow on the socket that its hash picks."""
     return _native.send_datagrams(array("i", [each.fileno() for each in sockets]).tobytes(), header, records)

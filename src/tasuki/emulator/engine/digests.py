@@ -37,11 +37,11 @@ class DigestRing:
 
     @property
     def has_news(self) -> bool:
-        """Whether `empty` may find any. Packets need not stand still for this."""
+        """Whether `empty` may find any digest. It is safe to call while packets move."""
         return bool(self._let_out) or self._view[COUNT_WORD] > self._sorted
 
     def take_new(self, *, withhold: bool) -> range:
-        """Return the numbers of those that have been made since the last call."""
+        """Return the numbers of the digests made since the last call."""
         new = range(self._sorted, self._view[COUNT_WORD])
         self._sorted = new.stop
         if not withhold:

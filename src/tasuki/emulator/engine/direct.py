@@ -10,7 +10,7 @@ from tasuki.emulator.engine._packing import Slots
 from tasuki.emulator.engine.memory import WORD_BITS, Counts, zeroed
 
 _SLOTS_FOR_WRITES = 1 << 22
-"""They cost nothing until they count."""
+"""Slots for written rows' counters. A slot takes no memory until it counts."""
 
 
 class RowCounters:
@@ -66,9 +66,9 @@ class RowCounters:
 
 
 class DirectCounter:
-    """Has each row's `state_id`, whichever replicas hold it.
+    """A table's direct counter across all replicas. A row's cell is its `state_id`.
 
-    Of a replica that is gone it keeps only the cells that have counted. The leader has it forget those of
+    Of a replica that is gone it keeps only the cells that have counted. The leader has it forget the cells of
     rows that are gone, in two steps (see `control/leading/forgetting.py`).
     """
 
@@ -94,7 +94,7 @@ class DirectCounter:
         return list(self._offered)
 
     def forget(self, sweep: str, cells: Iterable[int]) -> None:
-        """Clear those of some offered cells that have neither been read nor counted since."""
+        """Clear the offered cells among `cells`, unless they were read or have counted since the offer."""
         offered = self._offered if sweep == self._sweep else {}
         for cell in offered.keys() & cells:
             then = offered[cell]

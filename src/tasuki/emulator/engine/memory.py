@@ -35,7 +35,7 @@ def wrapping(words: "array[int]") -> mmap.mmap:
 
 
 def room_to_wrap(word_count: int) -> mmap.mmap:
-    """Return the zeroed buffer that `wrapping` puts so many words in."""
+    """Return the zeroed buffer that `wrapping` puts this many words in."""
     padded_words = 1 << word_count.bit_length()
     if padded_words < _HUGE_PAGE_WORDS // 2:
         buffer = zeroed(padded_words)

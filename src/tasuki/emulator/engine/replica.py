@@ -34,7 +34,10 @@ _CHANGES_IN_A_STEP = 500
 _LISTS_IN_A_STEP_BYTES = 1 << 20
 _ROWS_COLLECTED_IN_A_STEP = 10_000
 _ROOM_FOR_CALLS_WORDS = 1 << 30, 1 << 27, 1 << 24
-"""Addresses, and not memory. The leader lets a tenant fill far less. The others are for a strict kernel."""
+"""Sizes of address space to reserve, which take no memory.
+
+The leader lets a tenant fill far less. The smaller sizes are fallbacks for a kernel that limits overcommit.
+"""
 _MAP_NORESERVE = 0x4000
 # The kinds of change, as in native/rows.c.
 _DELETE, _PUT, _SET_DEFAULT = range(3)
@@ -73,7 +76,7 @@ class Replica:
         *,
         takes_writes: bool = True,
     ) -> None:
-        """One that `takes_writes` reserves addresses for them: gigabytes, in a program of many tables."""
+        """A replica that `takes_writes` reserves address space for them: gigabytes, with many tables."""
         self.bank = bank
         self.through = self.floor = 0
         forgetful = {each.name for each in formats if each.counts_only_hits}
@@ -195,7 +198,10 @@ class Replica:
         return bool(freed)
 
     def _pack_row(self, form: RowFormat, change: Change) -> int | None:
-        """The log may have rows that only another version can hold. Later records delete or modify those."""
+        """Pack a changed row, or return None if only another version can hold it.
+
+        Later records of the log delete or modify such rows.
+        """
         priority, *numbers = items.numbers_in(change.key)
         if (bounds := form.bounds(numbers)) is None:
             return None
@@ -232,7 +238,8 @@ class Replica:
             if data := lists.take_known(name):
                 return data, True
         calls = items.calls_in(value)
-        if lists and not calls:  # Such a row still takes its packets from the others, and makes them miss.
+        # A row whose group is empty still hides the rows below it, and makes its packets miss.
+        if lists and not calls:
             return self._data(form, [form.default], hit=False), False
         return (self._data(form, calls, hit=True, name=name), True) if form.can_hold(calls) else None
 

@@ -10,7 +10,7 @@ from tasuki.p4 import Call, Table, is_added
 
 
 class Argument(NamedTuple):
-    """How a row holds an argument. One that may be negative has a sign bit above its parameter's bits."""
+    """How a row holds an argument. A signed argument has a sign bit above its parameter's bits."""
 
     bits: int
     signed: bool
@@ -107,7 +107,7 @@ class RowFormat:
         return firsts, seconds
 
     def rank(self, priority: int, masks: int) -> int:
-        """The higher rank wins: the higher priority, or in a table without those the longer prefix."""
+        """The higher rank wins: the higher priority, or in a table without priorities the longer prefix."""
         return priority if self.has_priorities else masks.bit_count()
 
     def can_hold(self, calls: Sequence[Call]) -> bool:

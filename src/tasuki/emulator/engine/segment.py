@@ -50,7 +50,7 @@ class Result(NamedTuple):
 class Runner:
     """A segment with one replica and its registers. `stamp` is the revision for a packet that has none.
 
-    Only one whose segment reads a queue has `queue_words`.
+    Only a runner whose segment reads a queue has `queue_words`.
     """
 
     machine: Machine
@@ -122,7 +122,7 @@ class BankImage:
 class Compiler:
     """Makes the images of one program. They can be sent to another process.
 
-    Given the `image` that the program has been compiled to before, it makes only those of banks.
+    If it is given the program's existing `image`, it makes only the images of banks.
     """
 
     def __init__(
@@ -152,7 +152,7 @@ class RunningSegment:
         self.image = image
         self.machine_code = machine_code or MachineCode()
         self._own_cells = self.new_cells()
-        # These two are by the name that a counter has in an epoch.
+        # Both kinds of counter are keyed by the name that a counter has in an epoch.
         self._counters: dict[str, Counters] = {}
         self._direct: dict[str, DirectCounter] = {}
         self.digests = {name: DigestRing(widths) for name, widths in image.compiled.digest_widths.items()}
@@ -185,9 +185,11 @@ class RunningSegment:
         signed: Container[str] = (),
         seed: int | None = None,
     ) -> Runner:
-        """Register arrays that are not named use cells of the segment's own. Some are `signed` in the source.
+        """Returns a runner.
 
-        New cells are taken up at once. Others may still be in use, and wait for `take_up_registers`.
+        Registers that are not given use the segment's own cells, and `signed` names the signed ones.
+
+        New cells are taken up at once. Existing cells may still be in use, and wait for `take_up_registers`.
         """
         replica = self.replica(entries, epoch=epoch) if isinstance(entries, Bank) else entries
         compiled, cells = self.image.compiled, {}
@@ -241,13 +243,13 @@ class RunningSegment:
     def counters(self) -> dict[str, Counts]:
         """The (packets, bytes) of every cell that has counted, by the array's name in its epoch.
 
-        A direct counter has a cell for each row, whichever banks hold it. Those that the program
-        does not declare are left out.
+        A direct counter has a cell for each row, whichever banks hold it. Counters that the program does not
+        declare are left out.
         """
         return {name: counts for name, held in self._declared().items() if (counts := held.nonzero())}
 
     def some_counters(self, wanted: Mapping[str, Iterable[int] | None]) -> dict[str, Counts]:
-        """As `counters`, but of some arrays, and of each only the cells that are listed, if any are."""
+        """As `counters`, but only the `wanted` arrays, and only their listed cells (None means all)."""
         arrays, found = self._counters | self._direct, {}
         for name in wanted.keys() & arrays.keys():
             cells = wanted[name]
@@ -285,7 +287,7 @@ class RunningSegment:
 
 
 class Segment(RunningSegment):
-    """One that is compiled in the process that runs it."""
+    """A segment that is compiled in the process that runs it."""
 
     def __init__(self, program: Program, *, is_on_trial: bool = False) -> None:
         self.program = program

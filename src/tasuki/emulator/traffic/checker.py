@@ -48,7 +48,8 @@ class Checker:
         self._vnis = {(t.name, port.port): port.vni for t in tenants for port in t.service.ports}
         self._first_seen_as: Counter[tuple[str, frozenset[int]]] = Counter()
         self._flows = {flow.number: flow for flow in flows}
-        # Rows are by flow number. Those of other checkers' flows are never touched, so they take no memory.
+        # Rows are by flow number. The rows of other checkers' flows are never touched, so they take no
+        # memory.
         self.sinks: Rows = np.zeros(max(self._flows, default=0) + 1, SINK)
         self.patterns: Rows = np.zeros((len(self.sinks), _widest_pattern(tenants)), np.uint8)
         self._rows = {t.name: np.array([f.number for f in flows if f.tenant == t.name], int) for t in tenants}
@@ -110,7 +111,7 @@ class Checker:
             count_right(self.sinks[flow.number], datagram)
 
     def _pattern(self, flow: Flow, vectors: Vectors) -> tuple[bytes, int]:
-        """Returns what a version delivers of a flow, up to the padding, and where its counter is in that."""
+        """Returns a version's output for a flow, up to the padding, and the offset of its counter."""
         sample = vectors.samples[flow.sample]
         if sample.out is None or (vni := self._vnis.get((flow.tenant, sample.out_port or 0))) is None:
             return b"", NONE

@@ -54,7 +54,7 @@ def _flows_of(tenant: Tenant, first_number: int) -> Iterator[Flow]:
 
 
 def _shares(tenant: Tenant, demand: Demand) -> dict[int, float]:
-    """Zipf's law over the samples that go the demand's way. Those that the program drops come last."""
+    """Shares a demand among its samples by Zipf's law. Samples that the program drops rank last."""
     entering = {
         index: sample
         for index, sample in enumerate(tenant.vectors.samples)

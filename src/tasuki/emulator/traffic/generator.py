@@ -26,10 +26,13 @@ _QUIET_S = 1.0
 
 
 class Traffic:
-    """Listens from the start of its `with` block, and sends once `set_scale` says so. Threads may share it.
+    """A traffic generator, which threads may share.
+
+    It listens from the start of its `with` block, and sends once `set_scale` is called.
 
     `vxlan` gives every endpoint's address. With `hosts`, it drives only the endpoints on those hosts and
-    listens only on them, so that each machine can run one with the same tenants, and their reports add up.
+    listens only on them, so that each machine can run a generator with the same tenants, and their reports
+    add up.
     """
 
     def __init__(
@@ -104,7 +107,7 @@ class Traffic:
         self._ask(methodcaller("start_stopwatch", int(from_time * 1e6) % (1 << 32), int(for_s * 1e6)))
 
     def read_stopwatch(self) -> float:
-        """Returns the longest delay so far of any of those, in seconds."""
+        """Returns the longest delay so far of any packet that the stopwatch covers, in seconds."""
         return float(max(self._ask(Worker.read_stopwatch)) / 1e6)
 
     def report(self) -> Report:

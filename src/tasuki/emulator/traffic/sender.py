@@ -22,7 +22,7 @@ _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
 def now_us() -> int:
-    """By the wall clock, which is the only one that machines share."""
+    """The time by the wall clock, which is the only clock that machines share."""
     return time.time_ns() // 1000 % (1 << 32)
 
 
@@ -48,7 +48,7 @@ class PortSender:
         self.sources["padding_bytes"] = [flow.padding_bytes for flow in flows]
 
     def send(self, seconds: float) -> int:
-        """Sends what falls due in so long at the demand's rate, and returns how many could not be sent."""
+        """Sends the packets due in `seconds` at the demand's rate, and returns how many could not be sent."""
         self._credit += self._pps * seconds
         failed = 0
         while count := min(int(self._credit), _MOST_AT_ONCE):

@@ -12,11 +12,11 @@ _PROGRAMS_VERDICTS = ("program", "no_such_port", "too_many_passes")
 class Tally:
     """One deployment's packets.
 
-    `offered` is what its demand asked for, and `sent` what the generator achieved. Of those, `droppable`
-    belong to flows that some allowed version drops. Each packet that came back is one of: `right`;
-    `stale`, the output only of versions older than was live when it was sent; `duplicated`; or `mangled`,
-    the output of no allowed version. `miscounted` is how often a flow's counter did not rise with its
-    packets, which means that writes to a register were lost, or packets were lost or reordered before it.
+    `offered` is what its demand asked for, and `sent` what the generator achieved. Of the sent packets,
+    `droppable` belong to flows that some allowed version drops. Each packet that came back is one of:
+    `right`; `stale`, the output only of versions older than was live when it was sent; `duplicated`; or
+    `mangled`, the output of no allowed version. `miscounted` is how often a flow's counter did not rise with
+    its packets, which means that writes to a register were lost, or packets were lost or reordered before it.
     """
 
     offered: int = 0

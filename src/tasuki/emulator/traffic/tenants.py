@@ -35,8 +35,8 @@ class Sample:
 class Vectors:
     """At `counter_at` the program writes how many packets of the flow it has seen, in four bytes.
 
-    If `counter_is_shared`, several flows may count in one cell, so those bytes can hold anything.
-    `paddable` is None unless whoever recorded them has found that out already.
+    If `counter_is_shared`, several flows may count in one cell, so those bytes can hold anything. `paddable`
+    is None unless it was determined when the vectors were recorded.
     """
 
     samples: tuple[Sample, ...]

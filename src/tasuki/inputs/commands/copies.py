@@ -23,7 +23,7 @@ class Copies:
         self._nodes: Handles[_Node] = Handles("node")
         self._groups: dict[int, list[_Node]] = {}
         self._sessions: dict[int, _Node | int] = {}
-        """Each has one port, or the number of a group."""
+        """Each session has one port, or the number of a group."""
 
     def written(self) -> dict[str, Any]:
         groups = [{"multicast_group_id": n, "replicas": _replicas(each)} for n, each in self._groups.items()]

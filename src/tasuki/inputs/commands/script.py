@@ -81,7 +81,10 @@ class _Switch:
 
 
 def are_commands(text: bytes, file: Path) -> bool:
-    """Tell commands from JSON and YAML, which never begin with a bare word. An empty text file has none."""
+    """Tell commands from JSON and YAML, which never begin with a bare word.
+
+    An empty text file counts as commands.
+    """
     for _, name, _ in _lines(text[: 1 << 16]):
         return re.fullmatch(r"\w+", name) is not None
     return file.suffix.lower() not in (".json", ".yaml", ".yml")

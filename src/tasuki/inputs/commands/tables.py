@@ -14,7 +14,7 @@ from tasuki.p4.limits import MAX_SIZE
 from tasuki.p4.signatures import KeySignature
 
 Call = dict[str, Any]
-"""An `action_name` and its `action_params`. A member of a profile is one, and rows share it."""
+"""An `action_name` and its `action_params`. A member of a profile is such a call, and rows share it."""
 
 _ARROW = "=>"
 _SEPARATORS = {"lpm": "/", "ternary": "&&&", "range": "->"}
@@ -87,7 +87,7 @@ class _Table:
         return self._reader.match(p4.WrittenRow("", row.keys["match"])), row.keys.get("priority")
 
     def take_apart(self, words: Sequence[str]) -> tuple[Sequence[str], Sequence[str], int]:
-        """Return the words before the arrow, those after it, and the priority that ends them.
+        """Return the words before the arrow, the words after it, and the priority that ends them.
 
         On simple_switch the lowest priority wins, and here the highest.
         """

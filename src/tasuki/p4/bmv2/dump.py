@@ -176,7 +176,7 @@ class _Writer:
         return ids
 
     def _const_key(self, key: Key) -> Key:
-        """simple_switch misreads a prefix of a key that is not whole bytes. A mask costs the same."""
+        """Write an lpm key that is not whole bytes as ternary, since simple_switch misreads its prefixes."""
         return (
             replace(key, kind="ternary") if key.kind == "lpm" and self._program.bits(key.field) % 8 else key
         )
@@ -232,7 +232,7 @@ def _action(number: int, name: str, parameters: Iterable[Parameter], primitives:
 
 
 def _direct(name: str, table: Table) -> Json:
-    """Name a table's direct counter or meter. That of a shard takes the shard's number."""
+    """Name a table's direct counter or meter. A shard's name also takes the shard's number."""
     _, mark, number = table.name.rpartition(SHARD_MARK)
     return {"name": f"{name}{mark}{number}", "first_cell": 0} if mark else {"name": name}
 

@@ -39,7 +39,7 @@ class _Declarations(Struct):
 
 @dataclass(frozen=True, slots=True)
 class Externs:
-    """Each is by its name. `algorithms` are those of the calculations and of the action selectors.
+    """A program's externs, each by name. `algorithms` has the hash of each calculation and action selector.
 
     `selects` has the keys of the select that uses each value set.
     """
@@ -73,7 +73,10 @@ class Externs:
         )
 
     def key_widths(self, value_set: str, program: Program) -> tuple[int, ...]:
-        """Return the width of each value in a member of a set. One that no select uses has a single value."""
+        """Return the width of each value in a member of a set.
+
+        A set that no select uses has a single value.
+        """
         if value_set not in self.selects:
             return (self.value_sets[value_set].compressed_bitwidth,)
         scope = Scope(program.headers, program.stacks, program.arrays)

@@ -52,10 +52,9 @@ def load_program(
 ) -> Program:
     """Raises `InputError` with the place at fault, or `UnsupportedError` with the feature's name.
 
-    `entries` gives the `Settings`, which say what is to be rewritten.
-    `without` names tables of clone sessions to leave out, as if they would always be empty. It may also
-    have `WHOLE_ENVELOPES` and `LATER_CLONES`. Only one that `is_new` is refused for reserved names that are
-    in nothing's way.
+    `entries` gives the `Settings`, which say what is to be rewritten. `without` names tables of clone
+    sessions to leave out, as if they would always be empty. It may also have `WHOLE_ENVELOPES` and
+    `LATER_CLONES`. A reserved name that clashes with nothing is refused only in a program that `is_new`.
     """
     settings = read_settings(entries)
     with Place("program"), naming_the_architecture(document):
@@ -74,7 +73,10 @@ def load_program(
 
 
 def load_segment(document: Document) -> Program:
-    """Read what the compiler wrote, just as it is. Its tables must stay those that it was placed with."""
+    """Read what the compiler wrote, just as it is.
+
+    Its tables must stay the tables that it was placed with.
+    """
     with Place("program"):
         raw = decode(document, schema.Program)
         program, field_lists, _ = _read(raw, Settings(), Externs())
@@ -127,7 +129,10 @@ def _read(raw: schema.Program, settings: Settings, externs: Externs) -> _Read:
 
 
 def _learn_lists(raw: schema.Program, scope: Scope, settings: Settings) -> list[LearnList]:
-    """Tell the scope what each call of `digest` becomes. One that the compiler wrote is a `Learn` already."""
+    """Tell the scope what each call of `digest` becomes.
+
+    A call that the compiler wrote is a `Learn` already.
+    """
     lists = []
     written = [each for each in raw.learn_lists if each.name.startswith(DIGEST_PREFIX)]
     if len(written) > MAX_DIGESTS:

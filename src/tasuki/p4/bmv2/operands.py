@@ -106,7 +106,10 @@ class Scope:
         )
 
     def field_list(self, raw: Operand | int) -> int:
-        """Number the list of fields that a copy preserves, from 1. Lists with the same fields are one."""
+        """Number the list of fields that a copy preserves, from 1.
+
+        Lists with the same fields share a number.
+        """
         list_id = self.expression(raw)
         if self.in_parser or not isinstance(list_id, Const):
             raise UnsupportedError("a clone or a further pass needs a constant field list, and an action")
@@ -181,7 +184,7 @@ class Scope:
         return LastField(stack, self.field((find(self.stacks, stack, "header stack")[0], name)).name)
 
     def calculation(self, raw: schema.Calculation, name: str) -> Calculation:
-        """`name` is its own, or that of its action selector."""
+        """Read a calculation. `name` is its own name, or its action selector's."""
         if raw.algo not in HASHES:
             raise UnsupportedError(str(unknown("supported hash algorithm", raw.algo, HASHES)))
         inputs: list[Field | Literal] = []

@@ -133,7 +133,10 @@ def _case_of_member(member: Member, transition: schema.Transition, widths: Seque
 
 
 def _match(raw: schema.Transition, widths: Sequence[int]) -> tuple[Masked, ...] | None:
-    """Each key takes whole bytes of the value. None where it asks for a bit in the padding."""
+    """Read a case's match, in which each key takes whole bytes.
+
+    Return None if it needs a bit in the padding.
+    """
     mask = -1 if raw.mask is None else hexadecimal(raw.mask)
     value = hexadecimal(raw.value) & mask
     match = []

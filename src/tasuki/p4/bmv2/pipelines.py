@@ -41,7 +41,7 @@ _KINDS: dict[str, MatchKind] = {
 
 
 class PipelineReader:
-    """Reads each action once, when a table first uses it: one that nothing runs cannot be at fault."""
+    """Reads each action once, when a table first uses it, so an unused action cannot cause an error."""
 
     def __init__(self, raw: schema.Program, scope: Scope) -> None:
         self._scope = scope
@@ -195,9 +195,10 @@ def _with_const_rows(table: Table, rows: Sequence[Entry]) -> Table:
 
 
 def _with_initial_rows(table: Table, rows: Sequence[Entry], given: schema.InitialEntries) -> Table:
-    """Rows that have no priorities of their own count down to 1, as in the language.
+    """Give a table its initial rows. Rows without priorities count down to 1, as in the P4 language.
 
-    So do those whose priorities rise, which is what p4c gives where the smallest wins.
+    Rows whose priorities rise are renumbered likewise, since p4c writes such priorities where the smallest
+    wins.
     """
     priorities = given.priorities
     if not table.has_priorities:

@@ -11,7 +11,7 @@ from tasuki.p4.limits import MAX_SIZE
 
 @dataclass(frozen=True, slots=True)
 class ActionProfile:
-    """`max_size` bounds its members. Only one with a selector has groups."""
+    """An action profile, whose members `max_size` bounds. Only a profile with a selector has groups."""
 
     name: str
     tables: tuple[str, ...]

@@ -63,7 +63,7 @@ class _Call(NamedTuple):
 def follow_crcs(crcs: Mapping[str, CrcEntry], old: Document, new: Document) -> dict[str, CrcEntry]:
     """Return the old program's CRCs under the names that the new one has for the same calls.
 
-    One that cannot be told from others is left out, so that the new version has a warning about it.
+    A CRC whose call cannot be identified is left out, so that the new version has a warning about it.
     """
     before, after = _calls_in(old), _calls_in(new)
     renamed: dict[str, str | None] = dict.fromkeys(call.name for call in before)
@@ -88,13 +88,14 @@ def _grouped(calls: Iterable[_Call], likeness: Sequence[str]) -> dict[tuple[obje
 
 
 def _calls_in(document: Document) -> list[_Call]:
-    """p4c copies a call's input to temporaries first, so those stand for what they were given."""
+    """List a program's calls of `hash`. Inputs that p4c copied to temporaries are traced back."""
     with Place("program"):
         raw = decode(document, _Hashes)
     calculations, calls = {each.name: each for each in raw.calculations}, {}
     for action in raw.actions:
         given: dict[str, str] = {}
-        own_name = action.name if "." in action.name else ""  # The others are p4c's, and named by their line.
+        # Actions without a dot in their names are made by p4c, and named by their line.
+        own_name = action.name if "." in action.name else ""
         for primitive in action.primitives:
             operands = [each for each in primitive.parameters if isinstance(each, schema.Operand)]
             if primitive.op == "assign" and len(operands) == 2:

@@ -162,9 +162,9 @@ class Entry(Struct):
 
 
 class InitialEntries(Struct):
-    """Says that a table's `entries` are not const, but for those at the `const` positions.
+    """Says that a table's `entries` are not const, except at the `const` positions.
 
-    p4c does not write it: see `annotations.py`. `priorities` are P4Runtime's, where they are known.
+    p4c does not write this key: see `annotations.py`. `priorities` are P4Runtime's, where they are known.
     """
 
     size: Size

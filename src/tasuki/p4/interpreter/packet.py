@@ -51,7 +51,7 @@ class Packet:
         self.varbit_bits: dict[Field, int] = {}
         self.next_index = dict.fromkeys(program.stacks, 0)
         self.parsed_bytes = 0
-        self.states: list[str] = []  # those that the parser has entered
+        self.states: list[str] = []  # the states that the parser has entered
         self.error_code = 0
         self.length_bytes = len(frame)  # what egress will see as packet_length
         self.most_bytes: int | None = None

@@ -115,7 +115,7 @@ class Interpreter:
         return outcomes
 
     def process_passes(self, port: int, frame: bytes, max_passes: int, *, now_us: int = 0) -> list[Outcome]:
-        """Follow every copy to its end. One that would need more passes is left at `PASS_PORT`."""
+        """Follow every copy to its end. A copy that would need more passes is left at `PASS_PORT`."""
         outcomes = []
         for outcome in self.process_copies(port, frame, now_us=now_us):
             if outcome.port == PASS_PORT and outcome.frame and max_passes > 1:
@@ -220,7 +220,7 @@ class Interpreter:
         """Run an entry's action, or the default one, and return the next node."""
         if entry is None:
             call = self.entries.of(table.name).default or table.default
-        elif not entry.calls:  # Its group is empty, which makes a miss. Its row counts all the same.
+        elif not entry.calls:  # The row's group is empty, which makes a miss. The row is still counted.
             if table.direct_counter is not None:
                 cell = state_id(entry.match, entry.priority, table.key_changes)
                 self.state.count((table.direct_counter, cell), packet.counted_bytes())

@@ -31,7 +31,7 @@ TIME_BITS = 48
 _DEBT_BITS = BURST_BITS + _MILLION.bit_length()
 TIME_POSITION = 2 * _DEBT_BITS
 _CELL_BITS = TIME_BITS + TIME_POSITION
-OWNER_BITS = 3 * 64 - _CELL_BITS  # So much of a row's id fills the cell's last word.
+OWNER_BITS = 3 * 64 - _CELL_BITS  # This many bits of a row's id fill the rest of the cell's last word.
 
 _MOST_LAG_US = _MILLION
 """A packet may be older than the last by this much. Beyond it the register has moved to another clock."""
@@ -108,7 +108,7 @@ class Buckets:
         cost = op("*", units, _MILLION)
 
         def refill(debt: Field, rate: Param, burst: Param) -> list[Statement]:
-            depth = op("*", burst, _MILLION)  # It may have been lowered since the last packet.
+            depth = op("*", burst, _MILLION)  # The burst may have been lowered since the last packet.
             repaid = op("-", debt, op("*", elapsed_us, rate))
             return [
                 Assign(debt, op("?", op(">", debt, depth), depth, debt)),
@@ -123,7 +123,7 @@ class Buckets:
         yellow_or_green = op("?", overdraws(committed, cburst), _YELLOW, _GREEN)
         debts = op("|", op("<<", committed, _DEBT_BITS), peak)
         return (
-            Assign(now_us, clock),  # It comes first: see `clocks.py`.
+            Assign(now_us, clock),  # The clock must be read first: see `clocks.py`.
             *self._load(cell),
             Assign(peak, cell),
             Assign(committed, op(">>", cell, _DEBT_BITS)),

@@ -43,7 +43,9 @@ _RATE_ARGUMENTS = len(MeterConfig.__struct_fields__)
 
 
 class MeterEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """With no `index` it is for every cell. With no `config` those cells are always green.
+    """A meter's rates.
+
+    With no `index` they are for every cell, and with no `config` the cells are always green.
 
     A direct meter can only be named here. Its rates go with the rows of its table.
     """
@@ -91,7 +93,8 @@ def direct_rate_entries(configs: Mapping[int, MeterConfig]) -> TableEntries:
 def in_earlier_cells(rates: TableEntries, earlier: Mapping[int, int], cell_count: int) -> TableEntries:
     """Give the rows of a direct meter's rates the cells that they had, which are by the row's id.
 
-    New rows take cells that no earlier row had, if they can, since those still run during the flip.
+    New rows take cells that no earlier row had, if they can, since the earlier rows still run during the
+    flip.
     """
     configs = {
         row_id: config for row_id, config in (rates_in(r.match, r.calls) for r in rates.rows) if config
@@ -143,7 +146,10 @@ def rates_in(match: Iterable[Match], calls: Iterable[Call]) -> tuple[int, MeterC
 
 
 def rate_entries(given: Iterable[MeterEntry], program: Program) -> dict[str, TableEntries]:
-    """Return the rows of each meter that is mentioned. Every cell has one, so that any can be modified."""
+    """Return the rows of each meter that is mentioned.
+
+    Every cell gets a row, so that any cell can be modified.
+    """
     tables = rate_tables(program)
     direct = {rates_table_of(table) for table in program.tables().values()}
     configs: dict[str, dict[int | None, MeterConfig | None]] = {}

@@ -33,7 +33,7 @@ from tasuki.p4.replication.editing import PipelineEditor, redirected
 from tasuki.p4.statements import Assign, Exit, Meter, Statement, flatten, rewrite_statement
 
 MOST_RATED_CELLS = 1 << 16
-"""In all of a program's indirect meters together. Each is a row."""
+"""The most cells with rates in all of a program's indirect meters together. Each cell is a row."""
 
 _Halves = tuple[list[Statement], list[Statement]]
 
@@ -127,7 +127,7 @@ def _around(
 
 
 def _cut_actions(table: Table, buckets: Buckets, program: Program) -> dict[str, _Halves]:
-    """Return what each action that runs the meter does before that, and what it does afterwards."""
+    """Split each action that runs the meter into the part before the meter and the part after it."""
     halves, signed = {}, table.signed_parameters()
     for number, action in enumerate(table.actions, 1):
         if buckets.is_direct and table.direct_meter:

@@ -132,7 +132,10 @@ class Envelopes:
         return [SetInvalid(INCOMING_ENVELOPE + name) for name in self._layouts]
 
     def parser(self, *, fix_length: bool) -> Parser:
-        """Put states in front of the program's parser. `fix_length` is for one that reads packet_length."""
+        """Put states in front of the program's parser.
+
+        `fix_length` is for a program that reads packet_length.
+        """
         own = self._program.parser
         if not self.ways:
             return own

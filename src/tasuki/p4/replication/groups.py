@@ -29,7 +29,8 @@ _MOST_GROUPS = 2048
 _MOST_SESSIONS = 1024
 
 _COPY = "copy"
-# A session's row begins with this, so that the packet itself goes first. It is also all of an empty group.
+# A session's row begins with this action, so that the original packet goes first. An empty group has only
+# this action.
 _UNCHANGED = "unchanged"
 
 

@@ -31,7 +31,7 @@ A program has it if its clones are parsed again, or if it is loaded without `LAT
 """
 
 LATER_CLONES = f"{ADDED_PREFIX}later_clones"
-"""A program loaded without these loses the ingress clones of later passes, counted as `clone_lost`."""
+"""A program loaded without this feature loses the ingress clones of later passes, counted as `clone_lost`."""
 
 
 class Instance(enum.IntEnum):

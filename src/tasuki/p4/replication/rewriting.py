@@ -74,14 +74,14 @@ _LEFT_INGRESS, _LEFT_EGRESS = Field(COPY, "left_ingress"), Field(COPY, "left_egr
 _SKIPS_CHECKSUMS = Field(COPY, "skips_checksums")
 # A copy for the drop port passes the queue by another, since egress runs for it as for any copy.
 _IS_FOR_DROP_PORT = Field(COPY, "is_for_drop_port")
-# It takes mcast_grp's place with the switch, and stays 0. simple_switch can read it only in this header.
+# A field that replaces mcast_grp for the switch, and stays 0. simple_switch can read it only in this header.
 _NO_GROUP = Field(STANDARD_METADATA, f"{ADDED_PREFIX}no_group")
 
 _SET_BY_THE_QUEUE = frozenset({INSTANCE_TYPE, PACKET_LENGTH, EGRESS_PORT, EGRESS_SPEC})
 _ZERO = Const(0)
 
 SESSION_TRUNCATION = Truncate(_CLONE_BYTES)
-"""It stands for what a port does to a clone, once the program has finished with it."""
+"""The truncation that a port applies to a clone, once the program has finished with it."""
 
 
 def rewrite_replication(program: Program, lists: FieldLists, without: Container[str]) -> Program:
@@ -195,7 +195,10 @@ class _Rewriter:
     # What each way keeps
 
     def _must_parse_clones_again(self) -> bool:
-        """Where the frame cannot be rebuilt for that, the splitter's verifier refuses the clones."""
+        """Say whether clones must be parsed again.
+
+        The splitter refuses them if the frame cannot be rebuilt.
+        """
         program, ways_back = self._program, (*self._resubmissions, *self._recirculations)
         if not self._ingress_clones or not ways_back:
             return False
@@ -242,7 +245,10 @@ class _Rewriter:
         return Way(Instance.EGRESS_CLONE, (*self._from_the_session(), *kept, *self._always_kept))
 
     def _kept_by_egress_clone(self, number: int) -> list[Field]:
-        """It keeps its headers. So it needs the preserved fields, and what egress reads outside its frame."""
+        """Return the fields that an egress clone needs.
+
+        They are the preserved fields, and any that egress reads outside the frame.
+        """
         program, read = self._program, self._read_in_egress - _SET_BY_THE_QUEUE
         in_headers = {field for field in read if not program.headers[field.header].metadata}
         unframed = sorted(field for field in in_headers if field.header not in program.deparser)
@@ -294,7 +300,7 @@ class _Rewriter:
         return editor.finish(start)
 
     def _multicast(self, editor: PipelineEditor) -> str | None:
-        """The packet itself is dropped, and so is one whose group has no row."""
+        """Add the table of groups. The original packet is dropped, also if its group has no row."""
         if self._group is None:
             return None
         body = [*self._sending_copy_to(Param(0)), *self._becoming(Instance.MULTICAST)]
@@ -475,7 +481,7 @@ class _Rewriter:
         start = editor.do([_send_to(0), Assign(_SKIPS_CHECKSUMS, Const(1))], start)
         return _looking_up_session(editor, EGRESS_SESSIONS, self._program.egress, start, otherwise)
 
-    # Both
+    # Both pipelines
 
     @property
     def _clones_measure_themselves(self) -> bool:

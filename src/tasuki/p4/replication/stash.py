@@ -18,7 +18,7 @@ from tasuki.p4.program import ADDED_PREFIX, Array, FieldType, Header
 from tasuki.p4.statements import Assign, Calculation, Hash, ReadRegister, Statement, WriteRegister
 
 WHOLE_ENVELOPES = f"{ADDED_PREFIX}whole_envelopes"
-"""A program that is loaded without these has a stash, if that makes an envelope shorter."""
+"""A program that is loaded without this feature has a stash, if that makes an envelope shorter."""
 
 _STASH = f"{ADDED_PREFIX}stash"
 _INDEX_BITS, _CHECK_BITS = 12, 32
@@ -56,7 +56,7 @@ class Stash:
         return {array.name: array for array in (self._cells, _NEXT_INDEX)}
 
     def gather(self, kept: Container[Field]) -> Statement:
-        """Put together a cell with these fields' values, in which the others are 0."""
+        """Put together a cell with these fields' values, in which all other fields are 0."""
         parts: list[Expression] = []
         for field, kind in self._kinds.items():
             if field in kept:

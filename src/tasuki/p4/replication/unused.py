@@ -36,7 +36,7 @@ def unused_tables(wanted: Container[str]) -> dict[str, TableSignature]:
 
 
 def unused_rows(document: Document | None, tables: Iterable[str]) -> dict[str, TableEntries]:
-    """Return the rows that an entries file has for some of those tables."""
+    """Return the rows that an entries file has for the given unused tables."""
     rows: dict[str, list[Entry]] = {name: [] for name in tables}
     file = decode(document, _File, MAX_DEPLOYMENT_BYTES) if rows and document is not None else _File()
     entities: list[MulticastGroup | CloneSession] = [

@@ -20,7 +20,7 @@ from tasuki.p4.statements import Assign, CopyHeader, Exit, Statement
 
 
 def all_statements(program: Program) -> Iterator[Statement]:
-    """Yield those of the parser, and those of every action."""
+    """Yield the statements of the parser and of every action."""
     for step in _parser_steps(program):
         if not isinstance(step, Extract | ExtractNext | Advance | Verify):
             yield step
@@ -65,7 +65,10 @@ def live_at_the_queue(program: Program, read_at_the_end: set[Field]) -> set[Fiel
 
 
 def _live_before(body: Sequence[Statement], after: set[Field], program: Program) -> set[Field]:
-    """What an invalid header holds in a copy is left open. So to copy a header is to write all of it."""
+    """Return the fields that are live before some statements.
+
+    Copying a header counts as writing all of it, since an invalid header's values in a copy are unspecified.
+    """
     live = set(after)
     for statement in reversed(body):
         if isinstance(statement, Assign | CopyHeader):

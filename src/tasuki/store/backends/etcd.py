@@ -43,7 +43,10 @@ log = structlog.get_logger()
 
 
 class _Found(NamedTuple):
-    """What a read gave at `revision`, without the sums. If its limit left more, that begins at `rest`."""
+    """The result of a read at `revision`, without the sums.
+
+    If it hit its limit, more keys begin at `rest`.
+    """
 
     pairs: dict[bytes, bytes]
     rest: bytes | None
@@ -133,9 +136,9 @@ class EtcdStore:
             await self._call("KV/Compact", messages.CompactionRequest(revision=earlier))
 
     async def _recover_from_alarm(self) -> None:
-        """Give back the room that is no longer used. If that is too little, a write raises it again."""
+        """Free unused space and clear the alarm. If too little is freed, a write raises the alarm again."""
         log.warning("etcd is full, and is being compacted and defragmented")
-        with suppress(UnavailableError):  # It may be compacted so far already.
+        with suppress(UnavailableError):  # The history may already be compacted this far.
             now = (await self._call("KV/Range", messages.RangeRequest(key=_PREFIX))).header.revision
             compaction = messages.CompactionRequest(revision=now, physical=True)
             await self._call("KV/Compact", compaction, allowance_s=_LONGEST_DEADLINE_S)
@@ -256,7 +259,7 @@ async def _require_agreement(
 
 
 def _agree(first: _Found, second: _Found | None = None) -> bool:
-    """The revisions matter only if further pages are to be read at one."""
+    """Say whether two reads agree. Their revisions matter only if further pages must be read."""
     if second is None:
         return True
     if (first.pairs, first.rest) != (second.pairs, second.rest):

@@ -44,7 +44,10 @@ class EtcdConnection:
             raise UnavailableError(f"etcd at {self._address} did not answer: {error!r}.") from error
 
     async def quota_bytes(self, *, timeout_s: float) -> int | None:
-        """Read the most that it will store from its metrics, since no call tells. None if it shows none."""
+        """Read the member's quota from its metrics, since no call reports it.
+
+        None if the metric is missing.
+        """
         url = f"{'https' if self._tls else 'http'}://{self._address}/metrics"
         try:
             verify = _context(self._tls, "http/1.1") if self._tls else False

@@ -17,7 +17,7 @@ _SUM_SUFFIX = b"\0"
 
 
 def sum_pair(key: bytes, value: bytes) -> tuple[bytes, bytes]:
-    """Return the key and the value to store beside these."""
+    """Return the key and the value of a pair's checksum."""
     return key + _SUM_SUFFIX, zlib.crc32(value, zlib.crc32(key)).to_bytes(4)
 
 
@@ -31,7 +31,7 @@ def after(key: bytes) -> bytes:
 
 
 def whole_pairs(page: Any) -> Sequence[Any]:
-    """Return a reply's pairs, without a last one that its limit may have parted from its sum."""
+    """Return a reply's pairs, without the last if the reply's limit may have cut it off from its sum."""
     is_parted = page.more and len(page.kvs) > 1 and not is_sum(page.kvs[-1].key)
     pairs: Sequence[Any] = page.kvs[:-1] if is_parted else page.kvs
     return pairs
@@ -55,7 +55,7 @@ def failing(pairs: Sequence[Any], *, keys_only: bool = False) -> set[bytes]:
 
 
 def without_sums(pairs: Sequence[Any]) -> list[Any]:
-    """Return those of our pairs that have no sum yet."""
+    """Return our pairs that have no sum yet."""
     keys = {pair.key for pair in pairs}
     ours = [pair for pair in pairs if pair.key.startswith(PREFIX) and not is_sum(pair.key)]
     return [pair for pair in ours if pair.key + _SUM_SUFFIX not in keys]

@@ -5,7 +5,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol, Self
 
-# Both are inside etcd's default limits of 128 operations and 1.5 MiB to a request. A put there takes two.
+# Both are inside etcd's default limits of 128 operations and 1.5 MiB to a request. On etcd a put takes two
+# operations, with its checksum.
 MAX_OPERATIONS = 60
 MAX_WRITE_BYTES = 512 << 10
 

@@ -71,7 +71,7 @@ class SqliteStore:
         return []
 
     async def usage(self) -> Usage:
-        """It can hold whatever its disk has room for."""
+        """Measure the store's use. Its limit is the room on its disk."""
 
         def measure(database: sqlite3.Connection) -> Usage:
             query = "SELECT * FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
@@ -108,7 +108,7 @@ class SqliteStore:
             raise UnavailableError(f"The store {self._path} failed: {error}.") from error
 
     def _connect(self) -> sqlite3.Connection:
-        """Makes no empty store in place of one that it has had. That is for a restore to do."""
+        """Open the database. A database that has vanished is not created anew: only a restore may do that."""
         url = f"{self._path.absolute().as_uri()}?mode={'rw' if self._files else 'rwc'}"
         marked = self._mark.read_before_opening()
         self._connection = sqlite3.connect(url, _LOCK_TIMEOUT_S, isolation_level=None, uri=True)

@@ -37,7 +37,8 @@ class Mark:
     def read_before_opening(self) -> int:
         """Return the count that the database must have reached.
 
-        One that has no log, and has been written since, was closed in order or put there by the operator.
+        A database that has no log, and has been written since, was closed in order or put there by the
+        operator.
         """
         if not self._database.exists():
             self._verdict.unlink(missing_ok=True)

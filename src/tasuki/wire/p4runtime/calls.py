@@ -23,7 +23,10 @@ from tasuki.wire.p4runtime.service import Method
 DEPLOYMENT = "tasuki-deployment"
 DEVICE_ID = "tasuki-device-id"
 IDEMPOTENCY_KEY = "idempotency-key"
-"""The same on each attempt at one call. A stream that has an earlier one's key replaces it."""
+"""A header that is the same on each attempt at one call.
+
+A stream replaces an earlier stream with the same key.
+"""
 IDEMPOTENCY_AGE = "idempotency-age"
 """On a repeat: the seconds since the first attempt."""
 RELAYED = "tasuki-relayed"
@@ -36,7 +39,10 @@ _CONFIRMATION = "tasuki/next-packet"
 
 DEFAULT_DEVICE_ID = 1
 LARGEST_MESSAGE_BYTES = 64 << 20
-"""Of a batch or a pipeline. Parsed, a message can take thirty times its size, so all others are smaller."""
+"""The limit for a batch or a pipeline.
+
+A parsed message can take thirty times its size, so all other limits are smaller.
+"""
 LARGEST_QUESTION_BYTES = 1 << 20
 LARGEST_IN_A_STREAM_BYTES = 128 << 10
 REQUEST_TIMEOUT_S = ANSWER_TIMEOUT_S = 60.0
@@ -68,7 +74,8 @@ _LARGEST_BYTES = {
     GET_PORTS.path: LARGEST_QUESTION_BYTES,
 }
 
-# A stream that nobody reads fills its own window, which must leave room in the connection's for the others.
+# A stream that nobody reads fills its own window, which must leave room in the connection's window for other
+# streams.
 WINDOWS = Configuration(http2_stream_window_size=256 << 10, http2_connection_window_size=4 << 20)
 
 _FRAME_BYTES = 5
@@ -82,7 +89,7 @@ Parsed = TypeVar("Parsed", bound=Message)
 
 
 class UnreadError(GRPCError):
-    """The caller has stopped reading, perhaps in the middle of a message. So no other may follow."""
+    """The caller has stopped reading, perhaps in the middle of a message. No further message may be sent."""
 
 
 class PlainBytes(CodecBase):
@@ -139,7 +146,7 @@ class GrpcConnection(asyncio.Protocol):
         encoder.encode = partial(encoder.encode, huffman=False)
 
     def prove(self) -> None:
-        """Note that one of its calls has been let in."""
+        """Note that one of the connection's calls has been authenticated."""
         self._gate.prove()
 
     def data_received(self, data: bytes) -> None:
@@ -169,7 +176,10 @@ def header(call: Call, name: str) -> str:
 
 
 def has_lost_its_relay(call: Call) -> bool:
-    """Say whether a relay's call has ended with its connection. One whose controller has left ends sooner."""
+    """Say whether a relay's call ended with its connection.
+
+    If its controller has left, the call ends sooner.
+    """
     return bool(header(call, RELAYED)) and call._stream._transport.is_closing()
 
 
@@ -186,7 +196,7 @@ def ending_as_cancelled(call: Stream[Any, Any]) -> Iterator[None]:
 async def receive(call: Stream[Any, Any], largest_bytes: int | None = None) -> bytes | None:
     """Return the call's next message, or None after its last. By default its method sets the limit.
 
-    grpclib would take a message of any length, and none that is compressed.
+    grpclib's own method would accept a message of any length, and would reject compressed messages.
     """
     frame = await call._stream.recv_data(_FRAME_BYTES)
     if not frame:
@@ -197,7 +207,7 @@ async def receive(call: Stream[Any, Any], largest_bytes: int | None = None) -> b
     message = await call._stream.recv_data(size_bytes)
     if not is_compressed:
         return message
-    if largest_bytes > LARGEST_QUESTION_BYTES:  # That much would hold up the event loop.
+    if largest_bytes > LARGEST_QUESTION_BYTES:  # Decompressing that much would block the event loop.
         return await asyncio.to_thread(_decompressed, message, largest_bytes)
     return _decompressed(message, largest_bytes)
 
@@ -245,7 +255,7 @@ async def send(call: Call, message: bytes | Message) -> None:
 
 
 async def send_answer(call: Call, message: bytes | Message) -> None:
-    """Send to a call that holds one of its tenant's turns, which a caller who stops reading must not keep."""
+    """Send an answer with a time limit, so that a caller who stops reading cannot keep its tenant's turn."""
     try:
         async with asyncio.timeout(ANSWER_TIMEOUT_S):
             await send(call, message)
@@ -288,7 +298,7 @@ def confirmation(next_packet: int) -> p4r.StreamMessageResponse:
 
 
 def confirmed_in(response: p4r.StreamMessageResponse) -> int | None:
-    """Return the number in a `confirmation`, or None of any other message."""
+    """Return the number in a `confirmation`, or None for any other message."""
     return int(response.other.value) if response.other.type_url == _CONFIRMATION else None
 
 

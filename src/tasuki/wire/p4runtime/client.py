@@ -107,7 +107,10 @@ class NodeClient:
                 await self._stream.send_message(request)
 
     async def write_on_stream(self, change: Change) -> None:
-        """Does as `write` does, at a fifth of the cost. One at a time, while another task calls `receive`."""
+        """Like `write`, at a fifth of the cost.
+
+        Call it once at a time, while another task calls `receive`.
+        """
         packed = any_pb2.Any(type_url=externs.CHANGE_URL, value=externs.pack(change))
         await self._say(p4r.StreamMessageRequest(other=packed))
         code, message = msgspec.msgpack.decode(await self._outcomes.get())

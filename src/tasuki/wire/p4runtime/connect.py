@@ -54,7 +54,7 @@ async def proxy(
         calls.DEVICE_ID: str(device_id),
     }
     connections: dict[Relay, GrpcConnection] = {}
-    relays = weakref.WeakSet[Relay]()  # with those that are still taking their leave
+    relays = weakref.WeakSet[Relay]()  # including relays that are still ending their streams
 
     def new_connection() -> GrpcConnection:
         relays.add(relay := Relay(orchestrators, tls, credentials.users))

@@ -77,9 +77,9 @@ class Inventory:
 class Change:
     """One Write. It is void for any other boot, and after a higher revision.
 
-    Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open.
-    `senders` replaces all the rules that the node had. What follows it is as in a `NodeConfig`.
-    Unless it `is_urgent`, the node may keep back what the leader is not waiting for.
+    Each of `add_routes` is an encoded `NodeRoutes`, which a controller has no need to open. `senders`
+    replaces all the rules that the node had. The fields after it are as in a `NodeConfig`. Unless it
+    `is_urgent`, the node may delay reports that the leader is not waiting for.
     """
 
     boot: str
@@ -132,7 +132,7 @@ class OfferOrder(_Query, frozen=True):
 
 
 class ForgetOrder(_Query, frozen=True):
-    """Has a segment drop those of some cells that it has offered to this sweep, and nobody has read since."""
+    """Has a segment drop the given cells, if it offered them to this sweep and they were not read since."""
 
     segment: str
     sweep: str
@@ -208,8 +208,8 @@ class RestoreOrder(_Query, frozen=True):
 class PacketOutOrder(_Query, frozen=True):
     """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`.
 
-    With a `sender`, the frames have `numbers`, and those that have entered before are passed over. None
-    enters unless it was `made_for` the present routes, which the answer then names.
+    With a `sender`, the frames have `numbers`, and frames that have entered before are skipped. No frame
+    enters unless it was `made_for` the present routes. If it was not, the answer names the present routes.
     """
 
     deployment: str
@@ -256,7 +256,8 @@ class RecableOrder(_Query, frozen=True):
 class PrepareBanksOrder(_Query, frozen=True):
     """Has a switch parse banks while it sits out the outage for this pipeline. The answer says if it has.
 
-    It holds none of them yet. Only its next `Change` may add them, and need not bring their contents.
+    The switch does not install the banks yet. Only its next `Change` may add them, and need not bring their
+    contents.
     """
 
     pipeline: int
@@ -274,7 +275,10 @@ Order = (
     | PacketOutOrder
     | QueueOrder
 )
-"""These change something, though nothing that is stored. Only a node's primary controller may give one."""
+"""Orders change a node's state, but nothing that is stored.
+
+Only the node's primary controller may give one.
+"""
 
 Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | PacketCountsQuery | Order
 

@@ -24,7 +24,7 @@ _Acknowledged = dict[Annotated[str, msgspec.Meta(max_length=32)], Annotated[int,
 
 
 def new_positions() -> MutableMapping[str, int]:
-    """Those of queues that have long been silent make room for others."""
+    """Return an empty LRU map of positions, which forgets the queues that have long been silent."""
     return LRUCache(_MOST_POSITIONS)
 
 
@@ -41,7 +41,7 @@ def parcel(responses: Sequence[p4r.StreamMessageResponse], reached: Positions) -
 
 
 def parcel_in(response: p4r.StreamMessageResponse) -> tuple[list[bytes], Positions] | None:
-    """Return the encoded messages and the positions in a `parcel`, or None of any other message."""
+    """Return the encoded messages and the positions in a `parcel`, or None for any other message."""
     if response.other.type_url != _PARCEL:
         return None
     return msgspec.msgpack.decode(response.other.value, type=tuple[list[bytes], dict[str, int]])
@@ -54,7 +54,7 @@ def acknowledgement(reached: Positions) -> bytes:
 
 
 def acknowledged_in(request: p4r.StreamMessageRequest) -> Positions | None:
-    """Return the positions in an `acknowledgement`, or None of any other message."""
+    """Return the positions in an `acknowledgement`, or None for any other message."""
     if request.other.type_url != _ACKNOWLEDGEMENT:
         return None
     try:

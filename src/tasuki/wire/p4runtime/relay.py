@@ -46,11 +46,14 @@ _LONGEST_UNREAD_S = 2.0
 Metadata = Mapping[str, str]
 
 _leaving: set[asyncio.Task[None]] = set()
-"""They outlast their relays' connections, and the event loop does not keep a task alive."""
+"""The tasks that end closed relays' streams.
+
+They are kept here, since the event loop does not keep a task alive.
+"""
 
 
 class _Orchestrator:
-    """A connection to one that may lead."""
+    """A connection to an orchestrator that may be the leader."""
 
     def __init__(self, address: Address, tls: ssl.SSLContext | None, users: Collection[int]) -> None:
         self.lost = asyncio.Event()
@@ -83,7 +86,7 @@ class _Orchestrator:
             raise _unavailable(f"The orchestrator did not answer: {error!r}.") from error
 
     async def probe(self, metadata: Metadata) -> GRPCError | None:
-        """Return None if it leads and lets the caller in."""
+        """Return None if the orchestrator leads and accepts the caller."""
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), self.call(service.CAPABILITIES, metadata) as stream:
                 await stream.send_message(b"", end=True)
@@ -97,12 +100,12 @@ class _Orchestrator:
 
 @dataclass(eq=False, slots=True)
 class _Session:
-    """A controller's stream, which outlasts those to the leaders. None in a queue marks its end.
+    """A controller's stream, which outlasts the relay's streams to leaders. None in a queue marks its end.
 
-    `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before those.
-    `unread_since_s` is set while a message waits for the controller to read those before it.
-    `taken` has the positions of all parcels that it has taken, and `passed_on` of those that it has given to
-    the controller and has yet to acknowledge.
+    `unconfirmed` are its latest packet-outs, and `first_unconfirmed` is how many came before them.
+    `unread_since_s` is set while a message waits for the controller to read earlier messages. `taken` has the
+    positions of all parcels that the relay has taken. `passed_on` has the positions that it has given to the
+    controller and has yet to acknowledge.
     """
 
     bid: bytes | None = None
@@ -163,7 +166,7 @@ class _Session:
         """Wait until another packet-out can be kept.
 
         Confirmations wait behind all that the controller has not read, and it may not read until it has sent.
-        So for one that has stopped reading, the oldest packet is taken as confirmed.
+        So for a controller that has stopped reading, the oldest packet is taken as confirmed.
         """
         while len(self.unconfirmed) >= _MOST_UNCONFIRMED or self.unconfirmed_bytes >= _MOST_UNCONFIRMED_BYTES:
             if self.unread_since_s is not None and time.monotonic() > self.unread_since_s + _LONGEST_UNREAD_S:
@@ -176,7 +179,9 @@ class _Session:
 
 
 class Relay:
-    """For one controller's connection. It has its own to the leader, so it can hold up no other.
+    """The relay for one controller's connection.
+
+    It has its own connection to the leader, so it delays no other relay.
 
     Without TLS, a token goes only to this user of the machine, to root, or to one of `users`.
     """
@@ -198,7 +203,7 @@ class Relay:
     def close(self) -> None:
         """Note that its controller's connection has ended, which cancels its calls.
 
-        One that is cancelled as its connection to the leader closes sees only the lost connection.
+        A call that is cancelled as its connection to the leader closes sees only the lost connection.
         """
         self._is_closed = True
         if self._leader and self._streams_metadata:

@@ -36,7 +36,7 @@ class TableView:
                 table_id=self.id,
                 match=[match for match in matches if match is not None],
                 action=self._table_action(row.calls),
-                # P4Runtime has no priority 0 and breaks no ties, so a row's rank stands in for its own.
+                # P4Runtime has no priority 0 and breaks no ties, so a row's rank stands in for its priority.
                 priority=len(rows) - index if self.table.has_priorities else 0,
                 is_const=bool(self.table.const_entries),
             )

@@ -22,7 +22,7 @@ from tasuki.wire.p4runtime.calls import Call
 
 SHORTEST_INTERVAL_NS = 50_000_000
 _REST_AFTER_A_NOTIFICATION_S, _REST_FOR_A_VALUE_S = 0.001, 5e-6
-"""So that a subscription with many paths leaves an orchestrator's time to others."""
+"""Pauses, so that a subscription with many paths leaves an orchestrator time for other work."""
 
 _EVERY_INDEX = gnmi.Path(elem=[gnmi.PathElem(name="..."), gnmi.PathElem(name=interfaces.INDEX)])
 OF_EVERY_PORT = gnmi.SubscribeRequest(

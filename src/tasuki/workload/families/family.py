@@ -13,7 +13,9 @@ SHARE_OF_ENTRY_EDITS = 0.5
 
 @dataclass(frozen=True, slots=True)
 class Tenant:
-    """It wants a program of about so many `tables`. `edits` are the places of its edits among all tenants'.
+    """A tenant that wants a program of about `tables` tables.
+
+    `edits` are the positions of its edits among all tenants'.
 
     `route` is the switches along which its demand is known to be served, where a family has planted any.
     """

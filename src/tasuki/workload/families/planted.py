@@ -171,7 +171,7 @@ def _marking(values: Sequence[Field]) -> p4.Table:
 
 
 def _shuffled(tables: Sequence[p4.Table], random: Random) -> list[p4.Table]:
-    """Any order in which each table follows those that it reads. A value has the name of its table."""
+    """Any order in which each table follows the tables that it reads. A value has the name of its table."""
     waiting, order, written = list(tables), [], set[str]()
     random.shuffle(waiting)
 
@@ -239,8 +239,8 @@ def _segment_program(
 def plant_routes(tenants: Sequence[Tenant], fabric: Fabric) -> list[Tenant]:
     """Gives each tenant one demand, and the least `max_hops` for which a route of its own is left.
 
-    Every switch of that route can host a segment, and is on no other tenant's. A tenant for whom there is
-    none within a hop of its number of segments gets no `max_hops`.
+    Every switch of that route can host a segment, and is on no other tenant's. A tenant with no such route
+    within a hop of its number of segments gets no `max_hops`.
     """
     model = _usual_model(fabric)
     free = {name for name, switch in fabric.switches.items() if switch.model == model}
@@ -260,7 +260,7 @@ def plant_routes(tenants: Sequence[Tenant], fabric: Fabric) -> list[Tenant]:
 def _free_route(
     neighbours: Mapping[str, Sequence[str]], free: set[str], source: str, target: str, visits: int
 ) -> tuple[str, ...]:
-    """Exactly so many different free switches that lead from one rack to another, or none."""
+    """Exactly `visits` different free switches that lead from one rack to another, or none."""
     reaching = [{target}]  # the nodes from which some walk of 0, 1, 2... links ends at the target
     for _ in range(visits):
         reaching.append({other for node in reaching[-1] for other in neighbours[node]} & free)

@@ -118,7 +118,7 @@ class _Author:
         )
 
     def _topic(self, tables: int) -> _Topic:
-        """Of so many tables. All that it computes shows in the packet."""
+        """Draws a topic of `tables` tables. All that it computes shows in the packet."""
         random, steps = self._random, list[Apply | Branch]()
         known = random.sample(self._shared, random.randint(2, 5))
         own: list[Field] = []

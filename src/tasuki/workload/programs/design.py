@@ -69,7 +69,7 @@ class Design:
 
 
 def draw_design(tables: int, ports: tuple[int, ...], random: Random, *, stateful: bool) -> Design:
-    """Of about so many tables."""
+    """Draws a design of about `tables` tables."""
     draft = Draft(ports, random)
     modules = [Module(skeleton.intake(draft), fixed=True)]
     left = tables - _SKELETON_TABLES
@@ -84,7 +84,10 @@ def draw_design(tables: int, ports: tuple[int, ...], random: Random, *, stateful
 
 
 def draw_module(draft: Draft, tables: int, *, stateful: bool) -> Module:
-    """Leaves a result or two to later modules, and shows in the packet those that nothing has read."""
+    """Draws a module.
+
+    It leaves a result or two to later modules, and shows its unread results in the packet.
+    """
     context = tuple(draft.context)
     draft.results, draft.unread = [], []
     block = _draw_block(draft, tables, _MOST_NESTING)

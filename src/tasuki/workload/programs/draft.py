@@ -47,7 +47,7 @@ class Draft:
         return {**headers.LAYOUTS, headers.META: self.metadata_bits}[field.header][field.name]
 
     def declare(self, name: str, bits: int) -> Field:
-        """A field of metadata. One that is declared again, as temporaries are, stays as it is."""
+        """A field of metadata. A field that is declared again, as temporaries are, stays as it is."""
         field = Field(headers.META, name)
         if name not in self.metadata_bits:
             self.metadata_bits[name] = bits
@@ -62,7 +62,7 @@ class Draft:
         return field
 
     def temporary(self, bits: int) -> Field:
-        """One of the few that a whole program reuses."""
+        """Returns one of the few temporaries that a whole program reuses."""
         return self.declare(f"tmp{bits}_{self.random.randrange(2)}", bits)
 
     def operand(self) -> Field:

@@ -40,7 +40,7 @@ def _add_module(design: Design) -> Design:
 
 
 def _remove_module(design: Design) -> Design:
-    """What it computed for later modules is 0 from now on."""
+    """Removes a module. What it computed for later modules is 0 from now on."""
     if len(positions := _editable(design)) == 1:
         return design
     position = design.draft.random.choice(positions)
@@ -58,7 +58,7 @@ def _resize_table(design: Design) -> Design:
 
 
 def _add_key(design: Design) -> Design:
-    """The table keeps its rows, which ignore the new key, so this is for ternary tables only."""
+    """Adds a key to a ternary table. The table keeps its rows, which ignore the new key."""
 
     def widen(step: Apply, module: Module) -> Apply:
         field, table = design.draft.random.choice(module.context), step.table

@@ -68,7 +68,7 @@ def balance(draft: Draft) -> Block:
     member = draft.setter("set_member", draft.result("member"))
     flow = p4.Calculation(draft.random.choice(("crc16", "crc32")), _FLOW)
     if draft.chance(0.5):
-        # Groups have one member, since only those can be given to simple_switch without a controller.
+        # Groups have one member, since only such groups can be given to simple_switch without a controller.
         members = draft.table("members", {group: "exact"}, member)
         choice: Block = (replace(members, table=replace(members.table, selector=flow)),)
     else:

@@ -49,7 +49,10 @@ class Arithmetic:
         self._code.release_temporaries()
 
     def window(self, value: Value, low: int = 0, bits: int = WORD_BITS) -> int:
-        """A slot that holds `value >> low` cut to `bits`. It may be a field's own, so it is only read."""
+        """Returns a slot that holds `value >> low` cut to `bits`.
+
+        It may be a field's own slot, so never write to it.
+        """
         key = (value, low, bits)
         if (slot := self._known.get(key)) is None:
             known, used = len(self._known), self._code.temporaries_used
@@ -269,7 +272,7 @@ class Arithmetic:
         return reduce(partial(self._emit, Opcode.OR), [self.window(value, low) for low in lows])
 
     def _less(self, a: Value, b: Value) -> int:
-        """Word by word from the lowest, each that differs overruling those below it."""
+        """Emits `a < b` word by word from the lowest. Each word that differs overrules the lower words."""
         signed = a.signed or b.signed
         lows = range(0, max(a.bits, b.bits, 1) + signed, WORD_BITS)
         result = self._code.temporaries()

@@ -101,7 +101,7 @@ class ParserCode:
         return self._out.value(p4.rewrite(expression, self._choose_last))
 
     def _require_last_elements(self, expression: p4.Expression) -> None:
-        """An arm of `?` that is not taken cannot fail."""
+        """Emits a check that each stack is not empty, but only in the arms of `?` that are taken."""
         match expression:
             case p4.LastField(stack):
                 self._require(self._storage.next_index[stack], "StackOutOfBounds")
@@ -130,7 +130,7 @@ class ParserCode:
         return choose(0, len(elements))
 
     def _whole_bytes(self, expression: p4.Expression) -> Value:
-        """A computed number of bits, set aside because extracting may change what it was made from."""
+        """Computes and checks a number of bits, and saves it, since extracting may change its operands."""
         bits = self._value(expression)
         self._require(apply("==", apply("&", bits, 7), 0), "ParserInvalidArgument")
         self._require(

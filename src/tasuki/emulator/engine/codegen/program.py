@@ -33,7 +33,7 @@ from tasuki.p4.limits import MAX_EXPRESSION_DEPTH
 from tasuki.p4.work import dearest_by
 
 QUEUES = Region("queues", "")
-"""The words of a `p4.Queue` for each port. Whoever runs a packet fills in those of the ports that it has."""
+"""The words of a `p4.Queue` for each port. The caller fills them in for its own ports before a run."""
 QUEUE_WORDS = len(p4.Queue._fields)
 _CALLS_FOR_AN_OPERATOR = 32
 
@@ -69,7 +69,8 @@ def compile_program(
 ) -> tuple[Compiled, tuple[RowFormat, ...]]:
     """Returns the code, and what it expects of each table that it looks up.
 
-    One that `is_on_trial` is held to `MAX_PACKET_INSTRUCTIONS`. A switch runs what has been acknowledged.
+    A program that `is_on_trial` is held to `MAX_PACKET_INSTRUCTIONS`. A switch runs what has been
+    acknowledged.
     """
     # The deepest expression that may be loaded must compile, however deep the caller's stack is already.
     usual_depth = sys.getrecursionlimit()

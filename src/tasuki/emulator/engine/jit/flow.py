@@ -40,7 +40,10 @@ class Block:
 
 
 class Flow:
-    """`blocks` are those that a packet can reach, by address and in order. The last is empty, at `end`."""
+    """The bytecode's control flow.
+
+    `blocks` are the reachable blocks by address, and the last is empty, at `end`.
+    """
 
     def __init__(self, compiled: Compiled) -> None:
         self._compiled = compiled
@@ -67,7 +70,7 @@ class Flow:
         return constants[at] if at < len(constants) else 0
 
     def bit(self, slot: int) -> int:
-        """A constant has none."""
+        """Return a slot's bit in a set of slots. A constant has no bit."""
         if slot not in self._bits:
             self._bits[slot] = (ZERO < slot < FIRST_CONSTANT) << len(self._bits)
         return self._bits[slot]

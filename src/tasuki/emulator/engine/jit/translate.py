@@ -47,14 +47,14 @@ from tasuki.emulator.engine.jit.x86 import (
 from tasuki.emulator.engine.memory import WORD_BYTES
 from tasuki.errors import UnsupportedError
 
-# These take about a second to translate, and at most 320 KB of stack to run.
+# This many instructions take about a second to translate, and at most 320 KB of stack to run.
 _MOST_INSTRUCTIONS = 40_000
 _MOST_BACKWARD_JUMPS = 1 << 24
 # A block of no more arithmetic than this costs less than a branch round it.
 _SHORT_BLOCK_INSTRUCTIONS = 2
 _WIDTHS: dict[int, type[Width]] = {256: Avx2, 512: Avx512}
 _DONE_IN_PLACE = {*ARITHMETIC, *JUMPS, Opcode.SKIP, Opcode.END}
-# The members of `Operations` in native/machine.h. The one after these does any other instruction.
+# The members of `Operations` in native/machine.h. The next member runs any other instruction.
 _OPERATIONS = {Opcode.LOOKUP: 0, Opcode.TAKE: 1, Opcode.PUT: 2}
 
 _RUN, _JUMPS_LEFT, _LANES_LEFT = x86.R12, x86.R13, x86.R14
@@ -118,7 +118,7 @@ class _Translator:
         return any(start in loop for loop in self._loops)
 
     def _find_bypasses(self) -> dict[int, int]:
-        """Return where to go on from each block if no lane waits there: past all that only it leads to."""
+        """Map each block to where to skip if no lane waits there: past all blocks that only it leads to."""
         bypasses: dict[int, int] = {}
         for start, onward in reversed(list(itertools.pairwise(self._blocks))):
             # Within a loop, lanes may have been waiting at a later block since an earlier round.
@@ -165,7 +165,7 @@ class _Translator:
         return self._stack.setdefault(start, Memory(x86.RSP, len(self._stack) * WORD_BYTES))
 
     def _send(self, lanes: int, start: int) -> None:
-        """Move some of the running lanes, which are in a register, to those that wait at a block."""
+        """Move some running lanes, given in a register, to the set of lanes that wait at a block."""
         self._out.add(
             integer(Integer.OR_INTO_PLACE, lanes, self._waiting(start)), integer(Integer.XOR, RUNNING, lanes)
         )

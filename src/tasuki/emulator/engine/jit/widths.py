@@ -181,7 +181,7 @@ class Avx2(Width):
 
 
 class OneLane(Avx2):
-    """For the only lane that runs. Its word is the lowest of each vector, and the others mean nothing."""
+    """Code for a single running lane. Its word is the lowest of each vector, and the rest are ignored."""
 
     def load(self, register: int, source: Place) -> bytes:
         if isinstance(source, int):

@@ -82,14 +82,14 @@ def versions(tenant: Tenant, _: Fabric, random: Random) -> Iterator[Version]:
 
 
 class _Author:
-    """One tenant's engineer, who tests validity always, never, or in most functions."""
+    """One tenant's programmer, who tests validity always, never, or in most functions."""
 
     def __init__(self, random: Random) -> None:
         self._random, self._count = random, 0
         self._care = random.choice((0.0, 0.6, 1.0))
 
     def ingress(self, tables: int) -> list[Hop]:
-        """The hops of a chain that compiles to about so many tables, those of egress included."""
+        """The hops of a chain that compiles to about this many tables, egress included."""
         hops = [self._fixed("Admit", "EndTunnel")]
         last = self._fixed("ChooseTunnel", "Forward")
         left = tables / _COMPILED_PER_DECLARED_TABLE - _declared_tables([*hops, last, self.egress()])
