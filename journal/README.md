@@ -10,6 +10,7 @@ Why Tasuki is as it is. [docs/](../docs) says what is true now, and [docs/result
 
 Most figures here were taken while the machine was shared, and rank options rather than measure the system. Older entries keep the words and file names of their day:
 *parking* a packet is now buffering it, and *tidying* is garbage collection. **The first version** that did the main job is commit `b85342e`.
+`check_live.py` and `check_plan.py` are outside checks, of a running cluster and of a plan. They share no code with Tasuki, and are not in this repository.
 
 ## Decisions
 

@@ -16,7 +16,7 @@ The protocol was about to be replaced, so the new judge could not read a node's 
 
 | option | why not, or why |
 |---|---|
-| Counts must run from 1 to n, as before | It blames a write that no packet has shown, which the contract lets go. It cannot say which writes were lost. |
+| Counts must run from 1 to n, as before | It blames a write that no packet has shown, which no promise covers. It cannot say which writes were lost. |
 | Delivered counts must not repeat | It misses a fork in which one side's packets of the same counts were dropped, and cannot tie a loss to its cause. |
 | **Each write leaves its number in the cells, and notes the one that it found** | Chosen. The writes form a tree, a fork is a branch, and each branch is judged by itself. Order is read along each branch. |
 

@@ -58,7 +58,7 @@ two runs of two broke before, and none of two after. The four soaks were repeate
 ## The checker's share
 
 The other gaps were the checker's own, which starved beside 1,620 nodes. We first had it note its lateness, and excused that
-(fd0e49f). A reviewer hid a lie behind the excuse, and it still failed leaders that had answered at once. So the excuse is gone,
+(fd0e49f). A review hid a lie behind the excuse, and it still failed leaders that had answered at once. So the excuse is gone,
 and the timed readings come from a process of their own, ahead of the nodes.
 
 | `--minutes 0.5 --phases mass mass mass` on 8 cores, two runs each | longest wait between readings |

@@ -2,7 +2,7 @@
 
 **The problem.** A generation's loss is what entered, less what left. A killed endpoint takes its last two seconds of
 counts with it, so packets that it let in leave elsewhere without having entered, and cancel real losses. The
-contract lets `switch_failure` be too high, and never too low. This was found four times, each one step further out.
+promise about counts lets `switch_failure` be too high, and never too low. This was found four times, each one step further out.
 
 | found by | case | answer |
 |---|---|---|
@@ -12,7 +12,7 @@ contract lets `switch_failure` be too high, and never too low. This was found fo
 | real machines | A machine is destroyed with a rack's endpoint *and* its switches. Four tenants stayed 1 to 4 packets short. | All that left elsewhere since that endpoint's last report is added (5d7d6e9). |
 
 The second was hidden by the simulator itself, which saved counts at every step where the real leader waits 2 s. They
-now share that code. My first answer to it was to add "or frozen" to the documented limits. The reviewer of the
+now share that code. My first answer to it was to add "or frozen" to the documented limits. The review of the
 tests called that what it was, a promise narrowed to fit the fault, and the system was mended instead.
 
 **Options for the last case.**

@@ -36,7 +36,7 @@ In the simulator, with up to five switches of one deployment's routes failing to
 
 The runs on real clusters are in [the promise check's history](../runs/what-the-promise-check-found.md).
 
-**What I missed.** A reviewer found that only *proposing* a flip waited for parked packets. One that was already
+**What I missed.** A review found that only *proposing* a flip waited for parked packets. One that was already
 pending was committed over them, and lost 19 to 41 packets in three layouts. And parking does nothing for a flow that
 the new routes leave stranded. In a soak, 80 switches died while a tenant's other copy was being reprogrammed. The copy
 was back after 1.4 s, but its routes waited 4 s more behind the other repairs, and 110 packets were lost. Stranded flows

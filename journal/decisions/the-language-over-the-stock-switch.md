@@ -13,7 +13,7 @@ A derived P4Info also named a digest's members `tmp_17`, which is all that the J
 
 | option | outcome |
 |---|---|
-| Take all `entries` for writable. | The contract makes rows for a const table an error, and the size is not known. |
+| Take all `entries` for writable. | The input format makes rows for a const table an error, and the size is not known. |
 | For a .p4 file, send p4c's own P4Info in place of a derived one. | It would change what deployed controllers see: `optional` keys, action scopes, and no `packet_in` without its annotation. |
 | Pass the P4Info to every caller of `load_program`. | There are over a dozen, and the client has no protobuf. |
 | **Add keys to the JSON**, from p4c's P4Info and entries for a .p4 file, and from the `p4info` as a request is read. | Chosen. The loader has one input, and `simple_switch` passes over the keys. |

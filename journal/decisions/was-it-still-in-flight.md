@@ -9,7 +9,7 @@ That looked like a fault of the check, but a packet that the first failure had s
 |---|---|
 | Allow 3 s of flight | Not built. It would excuse real losses on a quiet machine too. |
 | Put a fault off until the fabric is quiet | Not built. Failures amid stalls and parking are the ones that have found bugs. |
-| Infer the flight from neighbours and counts (1ca1a11, 10d0b47) | Five signs, chosen after seeing two records. It cleared those two and neither of the next two. A reviewer hid four planted losses behind it, since counts are totals and may be 5 s late. |
+| Infer the flight from neighbours and counts (1ca1a11, 10d0b47) | Five signs, chosen after seeing two records. It cleared those two and neither of the next two. A review hid four planted losses behind it, since counts are totals and may be 5 s late. |
 | Capture on loopback | Tried. It saw packets only enter and leave: links within a machine are Unix sockets. |
 | **Tap the links inside the processes** (99cb054, c0304e7) | The last sighting of each packet, in shared memory. The allowance stays 1 s. |
 

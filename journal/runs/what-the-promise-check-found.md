@@ -21,7 +21,7 @@ Most were of `kestrel`, often on 8 cores at loads of 100 to 300. Nearly a third 
 
 The check was itself wrong at least six times: about time with no leader, packets that overtook others, a lost answer to a deletion, a packet
 that was buffered before the segment that drops it, [packets in flight](../decisions/was-it-still-in-flight.md), and missing readings of the copies. **At least four of the
-replacements were too loose**, and each time a reviewer showed it by hiding a loss behind the new rule. Those lies are now the doctor's.
+replacements were too loose**, and each time a review showed it by hiding a loss behind the new rule. Those lies are now the doctor's.
 And all 79 runs missed that [a paused switch needed a leader](../decisions/taking-back-a-paused-switch.md), since the check allowed what the system did.
 
 ### Soaks

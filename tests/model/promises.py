@@ -38,7 +38,7 @@ class SafeTerms(Terms):
 
 
 class LiveTerms(SafeTerms):
-    """From any state, the nodes must serve again by themselves: without the `failing` ones, or else all."""
+    """From any state, all nodes except the `failing` ones must serve again by themselves."""
 
     def __init__(self, generations: str, **options) -> None:
         super().__init__(generations, has_leader=False, **options)

@@ -4,7 +4,7 @@
 
 **Cause.** The placer never went without a bypass.
 
-**Fix.** With one copy, which is promised no backup, it does so as a last resort. With more copies the contract asks for backups.
+**Fix.** With one copy, which is promised no backup, it does so as a last resort. With more copies backups are promised.
 
 **Test.** `test_a_switch_that_only_a_bypass_would_cross_causes_no_refusal`.
 

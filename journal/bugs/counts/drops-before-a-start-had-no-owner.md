@@ -1,6 +1,6 @@
 # What was sent between a stop and a deployment's new routes was counted against nobody
 
-**Seen.** The author of the fixes to stops listed it as a known issue. After a planned stop or a restore, a packet that waited over 2 s
+**Seen.** It was listed as a known issue when stops were mended. After a planned stop or a restore, a packet that waited over 2 s
 for routes was dropped as `unknown_vni`, and not in its deployment's drops.
 
 **Cause.** A rack was told only of the ports of deployments that had routes.

@@ -6,7 +6,7 @@ reported. A tester of the data plane found it.
 **Cause.** A build knew only the registers that its segments use. So version 2 had none to keep, and version 3 began a new one.
 
 **Fix.** A build also lists the earlier registers that its program still declares. Their holders stay keepers until the last packet has run and the leader
-has stored the cells. A later version that uses one starts from those, as after a planned stop. To keep it on a switch would have taken room that the contract
+has stored the cells. A later version that uses one starts from those, as after a planned stop. To keep it on a switch would have taken room that the specification
 does not charge.
 
 **Test.** `test_a_register_keeps_its_cells_through_a_version_that_only_declares_it` in `tests/cluster/test_lone_registers.py`, and three in `tests/rollout/test_custody.py`.

@@ -14,10 +14,10 @@ replication. [A standby that has missed writes](a-stale-standby-stood-in.md) doe
 
 **Why these have no fix.** A machine without power, and one that is cut off, look the same from outside: silent. Take a cell that two flows share, and a partition with a holder and a flow on each side.
 
-- If the other side has lost its power, a side's packets have a path, and the brief forbids dropping them. So the side with the leader must go on, whichever holder it has.
+- If the other side has lost its power, a side's packets have a path, and the fifth promise forbids dropping them. So the side with the leader must go on, whichever holder it has.
 - A holder that has lost only the other holder must go on with no leader, since backups cover any one failure. It cannot tell that from a partition that has the other holder, and the leader, behind the same links.
 
-So both run, and one side's packets miss the other's writes. To stop either breaks the brief's fifth promise after a mere crash.
+So both run, and one side's packets miss the other's writes. To stop either breaks the fifth promise after a mere crash.
 
 | option | why it lost |
 |---|---|

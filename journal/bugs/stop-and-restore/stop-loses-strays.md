@@ -1,6 +1,6 @@
 # A planned stop did not count what a rack kept for a port that had yet to open
 
-**Seen.** Found by the author of the fixes to stops. In one seed of 270 of the simulator's `--stops`, a rack had restarted and had no routes yet when the cluster was
+**Seen.** Found while stops were being mended. In one seed of 270 of the simulator's `--stops`, a rack had restarted and had no routes yet when the cluster was
 stopped. Two packets that it had read were gone after the restart, and counted nowhere.
 
 **Cause.** A rack counts such strays only once it gives them up, and none before its first config. The stop neither waited for

@@ -1,4 +1,4 @@
-"""Keeps what has been derived from the state, for as long as what it was derived from is unchanged.
+"""Caches what is derived from the state, for as long as its inputs are unchanged.
 
 A table remembers which keys were set, so the `differences` between two of its versions cost no walk of it.
 `mapped` and `inverted` build on that. They derive one table from another, and redo only what has changed

@@ -1,7 +1,7 @@
 """Each deployment's own part of the state, as one record that stays the same object until that part changes.
 
-Whatever is summed or indexed over all deployments is derived from this table (see `indexed.py`). So it costs
-time with the deployments that have changed, and not with their number.
+Whatever is summed or indexed over all deployments is derived from this table (see `indexed.py`). So its cost
+grows with the deployments that have changed, and not with all deployments.
 """
 
 from collections.abc import Mapping

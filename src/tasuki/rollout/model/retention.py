@@ -1,7 +1,7 @@
 """Which records to forget when a table that all tenants share is full.
 
-To forget the oldest would let one busy tenant erase everyone else's. So it is always the owner with the
-most records who loses one, and nobody loses any while holding less than an equal share.
+Forgetting the oldest record would let one busy tenant erase everyone else's. So the owner with the most
+records always loses one, and no owner loses any while it holds less than an equal share.
 """
 
 from collections import defaultdict, deque

@@ -5,7 +5,7 @@ release keeps its room and its VNIs, a pause holds it, and the deployment comes 
 
     RUNNING ─stop─▶ CLOSING ⇄ SAVING ─▶ STOPPED ─start or restore─▶ STARTING ─▶ OPENING ─▶ RUNNING
 
-No timer leads from `CLOSING` to `SAVING`: only the nodes' word that no packet is left does. Registers are
+No timer leads from `CLOSING` to `SAVING`: only the nodes' report that no packet is left does. Registers are
 stored only in `SAVING`, and no routes are committed then, so what is stored has the last packet's write.
 `STOPPED` is what a successful stop promises, and nothing but a start or a restore ends it.
 """

@@ -1,4 +1,4 @@
-"""Limits how much work that nobody waits for may disturb the fabric.
+"""Limits how much background work may disturb the fabric.
 
 The unit is the generation, since each takes the leader's time from edits, and puts some traffic on a detour.
 Work is paid for afterwards, so no piece of it is too large ever to be done.

@@ -1,8 +1,8 @@
 """The leader's time, which never goes back.
 
-Its timers are moments, and some are stored, so they must mean the same to the next leader: they are times of
-day. But the time of day can be set back, and every timer would then wait for it to catch up. So a term has a
-clock that only goes forward, and a new leader restarts the stored timers that lie in its future.
+The leader's timers are deadlines, and some are stored, so they must mean the same to the next leader: they
+are times of day. But the time of day can be set back, and every timer would then wait for it to catch up. So
+a term has a clock that only goes forward, and a new leader restarts the stored timers that lie in its future.
 """
 
 from dataclasses import replace

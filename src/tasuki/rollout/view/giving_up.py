@@ -1,12 +1,13 @@
-"""The operator's word that silent switches are off.
+"""Handles the operator's declaration that silent switches are off.
 
-Silence is never taken for death, and a machine without power has no supervisor to report any. So the operator
-says it, by draining with `allow_drops` switches that are down. Each such switch is `said_off`, and once it
-has been silent for a minute it is `given_up`. The word covers that one silence: it ends for a switch that
-answers.
+Silence is never taken for death, and a machine without power has no supervisor to report a death. So the
+operator says it, by draining with `allow_drops` switches that are down. Each such switch is `said_off`, and
+once it has been silent for a minute it is `given_up`. The declaration covers that one silence: it ends for a
+switch that answers.
 
-The word may be wrong. So whatever relies on it first **fences** the node in each generation that it has: see
-`generations.py` and `custody.py`. A fenced switch that returns drops those routes, with the packets in them.
+The declaration may be wrong. So whatever relies on it first **fences** the node in each generation that it
+has: see `generations.py` and `custody.py`. A fenced switch that returns drops those routes, with the packets
+in them.
 """
 
 from collections.abc import Iterable

@@ -1,4 +1,4 @@
-"""What one leader has tried. A new leader tries everything once more."""
+"""One leader's memory of the attempts that it has made. A new leader tries everything once more."""
 
 import contextlib
 import math

@@ -1,4 +1,4 @@
-"""What one leader has heard from the nodes. A new leader listens afresh."""
+"""The nodes' reports that one leader has received. A new leader starts with none."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field

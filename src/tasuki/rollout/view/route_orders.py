@@ -5,7 +5,7 @@ decides afresh, on the latest state, and only takes them in place of a search. S
 a stale state, and two decisions never have to be merged.
 
 Routes that have arrived are used if they are harmless, cross nothing that has left since, and have no flaw
-that what has come back might mend. Otherwise they are ordered again. After `_MOST_ORDERS`, or if they do
+that a returned node or link might fix. Otherwise they are ordered again. After `_MOST_ORDERS`, or if they do
 harm, the step searches and waits, as it does for a repair. So no deployment starves, and every reason that is
 given is true of the state that it is stored in.
 """
