@@ -1,6 +1,6 @@
 # A planted `prometheus.yml` could have the token sent elsewhere
 
-**Seen.** By reading: `tasuki prometheus` wrote into a file, or through a link, that another user had put in its folder. A tester of the
+**Seen.** By reading: `tasuki prometheus` wrote into a file, or through a link, that another user had put in its folder. A check of the
 clients left it as a lead.
 
 **Cause.** Only the token's own file was replaced. But Prometheus sends the token wherever the configuration says.

@@ -23,4 +23,4 @@ default, since clients of `tasuki up FABRIC` are promised plain `http://` addres
 
 **Test.** `tests/cluster/test_impostors.py` has one that is expected to fail for plain HTTP, and one that passes with TLS.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -4,7 +4,7 @@
 stranger who bound its socket to the loopback device could also keep a connection, give the port back, and pass for our
 own listener.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** `require_listener` took no answer from the kernel for a good one. And its question named no device, so the
 kernel passed over a socket that was bound to one.

@@ -2,7 +2,7 @@
 
 **How it showed.** A batch could fill or clear one register 100,000 times, and went on writing after its token had ended.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** Every update was carried out, and the token was checked only before each register's first piece.
 

@@ -3,7 +3,7 @@
 **How it showed.** A tenant with `senders` lost the VNI of a live port, and anyone could then send into it. Once another
 tenant had that VNI, only that one's senders could.
 
-**Who found it.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.
 
 **Cause.** Endpoints choose a VNI's senders by the tenants' ranges, and a change of ranges leaves deployments alone.
 

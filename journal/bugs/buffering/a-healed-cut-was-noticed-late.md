@@ -13,4 +13,4 @@ gets no such patience (`tasuki/tcp.py`).
 
 **Cost.** Four SYNs a second for each dial into a cut.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -1,6 +1,6 @@
 # A new deployment got packets that were sent before it existed
 
-**How it showed.** A tester of the core promises deleted one tenant's deployment while its hosts went on sending, and gave the VNIs to another
+**How it showed.** A check of the core promises deleted one tenant's deployment while its hosts went on sending, and gave the VNIs to another
 tenant. That one's program ran 100 packets that were older than itself, and delivered them.
 
 **Cause.** A bug of [the fix for late ports](a-rack-dropped-packets-before-it-knew-their-port.md): strays entered whoever opened their VNI.
@@ -14,4 +14,4 @@ since its boot, unless the tenant has `senders`.
 **Cost.** What hosts send on a VNI that changed hands while their rack was silent is dropped, as `no_path`, until the rack has its routes.
 That has since been [narrowed](a-paused-rack-lost-a-live-ports-packets.md).
 
-**Found by.** A tester of the core promises.
+**Found by.** A check of the core promises.

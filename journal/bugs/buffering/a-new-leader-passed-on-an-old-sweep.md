@@ -11,4 +11,4 @@ came, though their switches had long been back. A scenario built from that guess
 
 **Cost.** None.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

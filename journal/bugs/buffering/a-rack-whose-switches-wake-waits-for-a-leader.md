@@ -5,7 +5,7 @@ while there was no leader. Packets waited for up to 19 s, and then arrived. A pa
 
 **Cause.** The last routes leave silent switches out. Flows with no other path are buffered for the next routes, which only a leader lays.
 
-In seed 9 of the simulator's `--paths`, a developer saw them dropped instead. That rack had been cut off while its deployment had no copy,
+In seed 9 of the simulator's `--paths`, they were dropped instead. That rack had been cut off while its deployment had no copy,
 and its routes of that time buffer nothing.
 
 **Fix.** None tried. The routes would have to keep a path through a silent switch, as an invitation does for an endpoint.

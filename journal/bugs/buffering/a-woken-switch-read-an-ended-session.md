@@ -1,6 +1,6 @@
 # A woken switch read a session that had ended, and its stale packets met a register late
 
-**Seen.** A tester of the fix for order paused a leaf for 1.6 s, with no leader. In 5 of 52 pauses on busy cores, the 40 packets in its
+**Seen.** A check of the fix for order paused a leaf for 1.6 s, with no leader. In 5 of 52 pauses on busy cores, the 40 packets in its
 socket reached the register behind 500 later ones.
 
 **Cause.** By reading: a thread that is stopped after it has been given a socket's events still has those when it wakes, and they do not say

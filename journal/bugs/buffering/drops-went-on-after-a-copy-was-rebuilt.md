@@ -11,4 +11,4 @@ loaded.
 
 **Cost.** One more generation.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

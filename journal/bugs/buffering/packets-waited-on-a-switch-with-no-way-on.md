@@ -20,4 +20,4 @@ went on running packets for the others, which then had no way out. It now refuse
 **Cost.** One new message between nodes. An endpoint's 128 MB now serve what several switches buffered before. In the second gap,
 the rack's packets to itself wait with the rest, which was [a bug of its own](a-dead-spine-stopped-a-racks-own-traffic.md).
 
-**Found by.** A developer, and a review of that fix.
+**Found by.** Work on another fix, and a review of that fix.

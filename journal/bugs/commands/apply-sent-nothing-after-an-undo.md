@@ -1,6 +1,6 @@
 # After an undo, `apply` sent nothing though the entries were not the file's
 
-**Seen.** Found by a tester of the clients and connectors. An undo went back to a version that had started with written rows. `plan` then
+**Seen.** Found by a check of the clients and connectors. An undo went back to a version that had started with written rows. `plan` then
 said "no change" of that version's file, and `apply --force` discarded the rows without a word.
 
 **Cause.** The restored entries began a lineage whose count of writes was 0, and that count is what says that the entries are the

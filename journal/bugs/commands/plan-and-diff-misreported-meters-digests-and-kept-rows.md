@@ -1,6 +1,6 @@
 # `plan` hid changes of meters and digests, and `rollout diff` called kept rows removed
 
-**Seen.** Found by a tester of the controllers' interfaces.
+**Seen.** Found by a check of the controllers' interfaces.
 
 **Cause.** A meter's unit and a digest's fields are not in a program that is loaded with no entries. The old file's digests and rates were
 taken as present, whatever a controller had done. And `diff` did not look at `keep_entries`.

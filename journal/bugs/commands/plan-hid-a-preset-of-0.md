@@ -1,6 +1,6 @@
 # `plan` said "no change" of a preset of 0 that emptied a register
 
-**Seen.** Found by a tester of the fix that tells presets of 0 from others. The last version named no presets, and the register had begun
+**Seen.** Found by a check of the fix that tells presets of 0 from others. The last version named no presets, and the register had begun
 with some.
 
 **Cause.** `plan` compares documents, and took presets of 0 for none. The leader goes by what the register began with.

@@ -1,6 +1,6 @@
 # `plan` said "no change" of another `fan_out` or P4Info
 
-**Seen.** Found by a tester of the clients and connectors, from reading the code. Neither was listed.
+**Seen.** Found by a check of the clients and connectors, from reading the code. Neither was listed.
 
 **Cause.** Neither was compared.
 

@@ -1,6 +1,6 @@
 # The page rounded keys and arguments beyond 53 bits
 
-**Seen.** Found by a tester of the clients and connectors. Three rows with different IPv6 keys were all shown as `4.254076641128259e+37`.
+**Seen.** Found by a check of the clients and connectors. Three rows with different IPv6 keys were all shown as `4.254076641128259e+37`.
 
 **Cause.** The browser reads every number in JSON as a double.
 

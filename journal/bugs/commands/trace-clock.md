@@ -12,4 +12,4 @@ its buckets are moved to the leader's. A program's own timestamps are those of t
 
 **Cost.** One more call for each meter in use. A page of a register comes with `now_us`.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -7,7 +7,7 @@
 made it.
 
 **Fix.** Where the parser goes by the port, the instance type or a preserved field, every envelope has the first port, and such a clone
-takes a pass of its own, in which it is parsed and skips ingress. At first any packet could use those extra passes, and a tester of the
+takes a pass of its own, in which it is parsed and skips ingress. At first any packet could use those extra passes, and a check of the
 fixes saw 7 passes delivered where `max_passes` was 4. A count in the envelope would have made the program depend on `max_passes`. Instead,
 every other packet spends the clones' pass idle, so a packet's own passes always lie in the same layers of its routes. **Still open:** a
 program that recirculates, and whose deparser cannot rebuild the frame that came, is refused instead, or loses those clones if it has no

@@ -1,6 +1,6 @@
 # On several machines, a meter limited nothing if its program read the timestamp
 
-**Seen.** A tester of the clients gave two machines different clocks, and a program that read the timestamp in its first segment and ran a
+**Seen.** A check of the clients gave two machines different clocks, and a program that read the timestamp in its first segment and ran a
 meter in a later one. All 500 packets were green, where 51 were allowed.
 
 **Cause.** The buckets used the program's own timestamp, which is read once and carried. So they met the clocks of all copies of the first

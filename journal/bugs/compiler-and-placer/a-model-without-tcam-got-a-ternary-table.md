@@ -1,6 +1,6 @@
 # On a fabric of two models, one ternary table and one counter were refused
 
-**Seen.** Found by a tester of the clients. Leaves had TCAM and no arrays, and spines the reverse. Each was accepted alone, and both
+**Seen.** Found by a check of the clients. Leaves had TCAM and no arrays, and spines the reverse. Each was accepted alone, and both
 together were refused on the empty fabric.
 
 **Cause.** A model with no TCAM was taken to have one block a stage, so a small ternary table seemed to fit it and was never meant for

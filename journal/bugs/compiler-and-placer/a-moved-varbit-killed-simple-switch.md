@@ -10,4 +10,4 @@
 
 **Cost.** Two parser steps for each such header.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

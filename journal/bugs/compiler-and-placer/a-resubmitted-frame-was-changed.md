@@ -6,7 +6,7 @@ one, resubmitted the changed frame. So did one that emits only part of a stack, 
 **Cause.** A resubmitted frame is rebuilt by deparsing what the parser left. The check that this gives the frame as it came knew only
 assignments, `setValid` and `setInvalid`, and only a stack's last element.
 
-**Fix.** It goes by all that a step writes, and by every element. At first it refused any header that is emitted twice. A tester of the fixes
+**Fix.** It goes by all that a step writes, and by every element. At first it refused any header that is emitted twice. A check of the fixes
 found a sound program refused by that, so now only one that the parser extracts or writes counts.
 
 **Test.** `test_no_packet_is_resubmitted_with_another_frame_than_it_came_with`, and

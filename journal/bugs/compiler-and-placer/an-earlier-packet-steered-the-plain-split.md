@@ -1,6 +1,6 @@
 # An earlier packet steered the plain split's parser on simple_switch
 
-**Seen.** The split fuzzer's `looping --first-seed 104 --seeds 1` differed on `simple_switch`, in most runs and by a few packets. The developer of the
+**Seen.** The split fuzzer's `looping --first-seed 104 --seeds 1` differed on `simple_switch`, in most runs and by a few packets. Work on the
 compiler's fixes found it.
 
 **Cause.** `simple_switch` leaves an earlier packet's values in an invalid header. A plain segment cleared those that its tables read, but not those that the

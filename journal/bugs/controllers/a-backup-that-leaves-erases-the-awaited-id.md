@@ -1,6 +1,6 @@
 # A backup that returned and left erased the awaited primary's id
 
-**Seen.** A tester of the fix for a silent store found it, 3 times of 3, also after a plain kill of the leader. The primary was on its way
+**Seen.** A check of the fix for a silent store found it, 3 times of 3, also after a plain kill of the leader. The primary was on its way
 back, and its backup returned first and exited. A newcomer with id 1 became the primary, and its write was accepted.
 
 **Cause.** The backup's relay repeats the highest id. That then counted as matched, and was forgotten when the last call ended.

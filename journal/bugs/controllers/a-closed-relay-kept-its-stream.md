@@ -11,4 +11,4 @@ connection. The relay took that for a change of leader, and joined again for a c
 
 **Cost.** None.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

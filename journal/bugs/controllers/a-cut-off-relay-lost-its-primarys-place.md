@@ -1,6 +1,6 @@
 # A relay that was cut off lost its primary's place
 
-**Seen.** By reading, by the developer of [the fix for a silent store](a-silent-store-let-a-newcomer-be-the-primary.md). A relay that the network cuts off
+**Seen.** By reading, during work on [the fix for a silent store](a-silent-store-let-a-newcomer-be-the-primary.md). A relay that the network cuts off
 closes its connection, and opens another. A newcomer with a lower id that bid in between became the primary.
 
 **Cause.** The leader took the end of a connection for a controller that had left, unless it had stalled itself.

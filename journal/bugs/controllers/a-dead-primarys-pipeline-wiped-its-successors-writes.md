@@ -1,6 +1,6 @@
 # A dead primary's pipeline wiped its successor's writes
 
-**Seen.** Found by a tester of the controllers' interfaces. A primary sent `VERIFY_AND_COMMIT` and died. Its successor was told at once that
+**Seen.** Found by a check of the controllers' interfaces. A primary sent `VERIFY_AND_COMMIT` and died. Its successor was told at once that
 it was the primary, and wrote a row. Then the pipeline landed, and the row was gone.
 
 **Cause.** A new primary waited for the old one's calls. But an edit outlasts a call that is cancelled.

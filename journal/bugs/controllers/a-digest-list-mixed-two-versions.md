@@ -1,6 +1,6 @@
 # A digest list mixed two versions' digests
 
-**Seen.** Suspected in a review of the fixes for the controller's headers, and then reproduced. A tester of the controllers' interfaces saw
+**Seen.** Suspected in a review of the fixes for the controller's headers, and then reproduced. A check of the controllers' interfaces saw
 it too: after an edit of the digest's struct, one list had entries of two and of three members.
 
 **Cause.** Digests were gathered by their id, and typed by the version that served when they were sent.

@@ -1,6 +1,6 @@
 # A held version stopped the digests of the one that served
 
-**Seen.** Found by a tester of the clients and connectors. A rollout was paused and a file applied. The primary then got 0 of 20 digests,
+**Seen.** Found by a check of the clients and connectors. A rollout was paused and a file applied. The primary then got 0 of 20 digests,
 for as long as the pause lasted.
 
 **Cause.** Digests, their configs and the rows with idle time-outs were taken from the latest version.

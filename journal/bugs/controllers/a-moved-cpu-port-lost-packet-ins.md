@@ -1,6 +1,6 @@
 # An edit that moved the CPU port lost packet-ins
 
-**Seen.** Found by a tester of the clients. Each edit that moved the first port to another rack cost about five packet-ins, counted as
+**Seen.** Found by a check of the clients. Each edit that moved the first port to another rack cost about five packet-ins, counted as
 `cpu_unread`, though the controller read all the time.
 
 **Cause.** The leader asked only the endpoint of the release that served. What the old routes had left at theirs expired.

@@ -1,6 +1,6 @@
 # A primary's writes were denied at a change of leader
 
-**Seen.** Found by a tester of the clients and connectors. A controller with its stream and its writes on two connections got
+**Seen.** Found by a check of the clients and connectors. A controller with its stream and its writes on two connections got
 `PERMISSION_DENIED` for 167 of 661 writes while leaders were paused, and was never told that it had ceased to be the primary.
 
 **Cause.** A relay waits only for the streams of its own connection, so a write reached the new leader first. The leader also asked who is

@@ -1,6 +1,6 @@
 # A removed port stayed up over gNMI
 
-**Seen.** Found by a tester of the controllers' interfaces. The leader died just as the edit went live.
+**Seen.** Found by a check of the controllers' interfaces. The leader died just as the edit went live.
 
 **Cause.** A relay subscribed again unseen, and the new leader began from the present ports.
 

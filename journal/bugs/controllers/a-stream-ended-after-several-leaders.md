@@ -11,4 +11,4 @@ short terms therefore counted as one long failure, although each leader had answ
 
 **Cost.** None.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

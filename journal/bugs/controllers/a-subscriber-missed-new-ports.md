@@ -1,6 +1,6 @@
 # A gNMI subscriber was never told of ports that an edit adds or removes
 
-**Seen.** Found by a tester of the clients and connectors, from reading the code. A subscription gave the first values and nothing more.
+**Seen.** Found by a check of the clients and connectors, from reading the code. A subscription gave the first values and nothing more.
 
 **Cause.** It took ports never to change.
 

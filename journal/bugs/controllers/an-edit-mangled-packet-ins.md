@@ -1,6 +1,6 @@
 # An edit of the controller's headers mangled packet-ins and packet-outs
 
-**Seen.** Found by a tester of the clients. Each edit that widened `packet_in` gave the controller 10 to 15 packets whose payload was cut at
+**Seen.** Found by a check of the clients. Each edit that widened `packet_in` gave the controller 10 to 15 packets whose payload was cut at
 the other version's place.
 
 **Cause.** The leader took frames apart, and made them, by the version that served at that moment. Frames wait at the endpoint, and the flip

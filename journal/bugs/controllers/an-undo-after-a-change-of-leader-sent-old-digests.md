@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**An early undo.** By reading, its developer saw that if the undo ends before the primary is back, its hosts are among the first. They then gave the digests of the 3 s before they were last asked,
+**An early undo.** Reading showed that if the undo ends before the primary is back, its hosts are among the first. They then gave the digests of the 3 s before they were last asked,
 which was 2 s after they had left the routes. So a host that leaves is now asked for 4 s, and for as long as digests are gathered, even if the new version has no digests.
 The test is `test_a_host_that_has_left_is_asked_until_no_later_leader_would_be_given_its_digests`. Those of the last 3 s before a leader's end may still come twice, as is documented.

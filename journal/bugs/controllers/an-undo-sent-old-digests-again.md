@@ -1,6 +1,6 @@
 # An edit and a quick undo sent acknowledged digests again
 
-**Seen.** Found by a tester of the clients. After an edit and its undo, all 100 digests of the last seconds came again, with no new packet.
+**Seen.** Found by a check of the clients. After an edit and its undo, all 100 digests of the last seconds came again, with no new packet.
 
 **Cause.** The old segment was still loaded, with its digests. The leader had forgotten how far it had read them when the host left the
 routes.

@@ -1,6 +1,6 @@
 # Buffered packet-outs entered the next version with the old one's header
 
-**Seen.** Found by a tester of [the fix for the controller's headers](an-edit-mangled-packet-ins.md). With both of a rack's switches
+**Seen.** Found by a check of [the fix for the controller's headers](an-edit-mangled-packet-ins.md). With both of a rack's switches
 paused during an edit that widened `packet_out`, 1,554 of 2,472 packet-outs came out mangled.
 
 **Cause.** A packet that no segment has run on may enter any version. But a packet-out has a header that was made for one.

@@ -1,6 +1,6 @@
 # Digests are lost if the leader dies in an edit
 
-**Seen.** Found by a tester of the controllers' interfaces. About a second of digests never came, where the new leader had flipped before
+**Seen.** Found by a check of the controllers' interfaces. About a second of digests never came, where the new leader had flipped before
 the controller's stream was back. The promise check saw the same of a detour in a change of the fabric.
 
 **Cause.** Only the copies of the present generations were asked, and those that this stream's leader had asked before.

@@ -1,6 +1,6 @@
 # Digests that were being gathered were lost at any bid
 
-**Seen.** Found by a tester of the clients and connectors. With lists gathered for 1 s, a controller of another role connected, and none of
+**Seen.** Found by a check of the clients and connectors. With lists gathered for 1 s, a controller of another role connected, and none of
 20 digests reached anyone.
 
 **Cause.** So that a new primary would hear of what the last had not acknowledged, all lists were thrown away, with what they had gathered.

@@ -1,6 +1,6 @@
 # Digests that were gathered for over 3 s were lost with their leader
 
-**Seen.** Found by a tester of the clients and connectors, from reading the code. A list that waits for its `max_timeout_ns` is only in the
+**Seen.** Found by a check of the clients and connectors, from reading the code. A list that waits for its `max_timeout_ns` is only in the
 leader's memory.
 
 **Cause.** A switch passed over digests older than 3 s, so the next leader could not fetch them again.

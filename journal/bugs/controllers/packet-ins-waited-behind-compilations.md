@@ -1,6 +1,6 @@
 # Packet-ins waited behind compilations
 
-**Seen.** Found by a tester of the controllers' interfaces. A dry run of 3 s, just after an edit, cost a fifth of that run's packet-ins.
+**Seen.** Found by a check of the controllers' interfaces. A dry run of 3 s, just after an edit, cost a fifth of that run's packet-ins.
 
 **Cause.** A version's P4Info is worked out in a splitter when its first packet-in comes, and took its turn behind all that the tenant was
 compiling.

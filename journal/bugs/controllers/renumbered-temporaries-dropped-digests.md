@@ -1,6 +1,6 @@
 # An edit that renumbered p4c's temporaries dropped digests
 
-**Seen.** Found by a tester of the fixes for forwarding. With no P4Info given, each edit that added a table lost the digests of the last 20 to 250 ms before its flip.
+**Seen.** Found by a check of the fixes for forwarding. With no P4Info given, each edit that added a table lost the digests of the last 20 to 250 ms before its flip.
 
 **Cause.** A derived P4Info names a digest's members after the fields sent, which are p4c's temporaries. Their new numbers passed for other members.
 

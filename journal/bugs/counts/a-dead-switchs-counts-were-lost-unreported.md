@@ -1,6 +1,6 @@
 # The counts of a switch that stayed dead were lost unreported
 
-**Seen.** A tester of the data plane killed a switch that had counted 200 packets since its checkpoint, and did not restart it. The cell fell to 0,
+**Seen.** A check of the data plane killed a switch that had counted 200 packets since its checkpoint, and did not restart it. The cell fell to 0,
 with no rise in `losses` and no event.
 
 **Cause.** The loss was booked only when the switch reported a new boot, or left the fabric.

@@ -1,6 +1,6 @@
 # A slow step hid a rack's last report
 
-**Seen.** A developer ran `planted-wan` with every kind of fault. A rack buffered packets for 9 s, and was killed and started again during one
+**Seen.** `planted-wan` was run with every kind of fault. A rack buffered packets for 9 s, and was killed and started again during one
 step of 8 s. About a hundred of them were in no count.
 
 **Cause.** Losses are read from balances, which only a step takes in. The next step met the new boot. From the old boot's last report it took

@@ -1,6 +1,6 @@
 # Edits alone made the counters report a crash's loss
 
-**Seen.** Three deployments were edited without waiting, with no fault and no packet. Within a minute `losses` was 1, with the event `counts_lost`. A tester of the
+**Seen.** Three deployments were edited without waiting, with no fault and no packet. Within a minute `losses` was 1, with the event `counts_lost`. A check of the
 data plane found it.
 
 **Cause.** Routes were sent to a switch and called off, and it was ordered to be reprogrammed. It installed them first, and so reported their segments as counting.

@@ -1,6 +1,6 @@
 # Stored counts aged unnoticed
 
-**How it showed.** A tester of the core promises paused the store, or the leader, for 10 s. The first answers afterwards lacked drops that were 11 s old.
+**How it showed.** A check of the core promises paused the store, or the leader, for 10 s. The first answers afterwards lacked drops that were 11 s old.
 
 **Cause.** A bug of [the fix for counts that fell](shown-counts-fell.md). Only stored counts are shown, and nothing noticed that saves had stood still.
 
@@ -11,4 +11,4 @@ dates nothing for one tick, since the reports that came meanwhile are still unre
 
 **Cost.** A leader whose steps block it for 4 s holds reads of counts, or answers 503, for up to 15 s.
 
-**Found by.** A tester of the core promises.
+**Found by.** A check of the core promises.

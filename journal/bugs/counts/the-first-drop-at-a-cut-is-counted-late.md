@@ -16,4 +16,4 @@ delays the drop, and its count with it. To drop sooner would lose packets that t
 
 **Cost.** One more save and one more config when packets begin to wait. Where the routes were slow, packets wait up to 1 s less for a silent switch.
 
-**Found by.** The promise check, and the developer of the [fix for cuts of whole machines](../buffering/cuts-of-whole-machines-are-followed-late.md).
+**Found by.** The promise check, and work on the [fix for cuts of whole machines](../buffering/cuts-of-whole-machines-are-followed-late.md).

@@ -1,6 +1,6 @@
 # VERIFY_AND_COMMIT ran the new pipeline on the old registers
 
-**Seen.** Found by a tester of the clients and connectors. Some twenty packets met the new version with the old register's value. If the
+**Seen.** Found by a check of the clients and connectors. Some twenty packets met the new version with the old register's value. If the
 caller gave up after the acknowledgement, registers and counters kept their values for good.
 
 A review of the fix for unused registers found that one which the new pipeline only declared was not cleared either.

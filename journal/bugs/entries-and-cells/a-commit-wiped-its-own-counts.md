@@ -1,6 +1,6 @@
 # `VERIFY_AND_COMMIT` wiped what its own version had counted
 
-**Seen.** A tester of the fixes for counters gave up such a call, sent 50 packets once the version was live, and read 0. Even with a caller,
+**Seen.** A check of the fixes for counters gave up such a call, sent 50 packets once the version was live, and read 0. Even with a caller,
 the version's first packets were not counted.
 
 **Cause.** Both versions counted in the same cells, and the leader set those to 0 some time after the flip. To look for that moment more

@@ -1,6 +1,6 @@
 # A count was answered OK and not set
 
-**Seen.** Found by a tester of the clients and connectors, from reading the code. A batch set a row's count and then inserted that row,
+**Seen.** Found by a check of the clients and connectors, from reading the code. A batch set a row's count and then inserted that row,
 which failed as it existed. The count stayed 0.
 
 **Cause.** Before it knew which updates would fail, the leader found that all of them together changed no cell, and skipped them.

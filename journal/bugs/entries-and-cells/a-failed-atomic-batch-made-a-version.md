@@ -6,7 +6,7 @@
 
 **Fix.** An atomic batch that needs an edit is first tried and rolled back. Another write could still make it fail between
 the trial and its own write, so a trial that passes now has the deployment's other writes wait for it:
-`test_an_atomic_batch_that_another_write_makes_fail_makes_no_version`. At first they waited for 15 s at most, and a tester of that fix
+`test_an_atomic_batch_that_another_write_makes_fail_makes_no_version`. At first they waited for 15 s at most, and a check of that fix
 brought the bug back with a slower rollout. Now they wait until the batch ends. A version that is acknowledged cannot be unmade, so
 a batch that is cancelled, or whose rollout is paused, can still leave one. That only names
 the meter or the digest, and has it off: no packet and no P4Runtime read can tell.

@@ -1,6 +1,6 @@
 # A VERIFY_AND_SAVE that failed left the rollout paused
 
-**Seen.** Found by a tester of the clients and connectors, from reading the code. If the version was turned down after its dry run had
+**Seen.** Found by a check of the clients and connectors, from reading the code. If the version was turned down after its dry run had
 passed, later edits were held and nobody knew why.
 
 **Cause.** The pause and the version were two commits.

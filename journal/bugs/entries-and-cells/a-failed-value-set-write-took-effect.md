@@ -1,6 +1,6 @@
 # A value set's write was answered with an error, and took effect
 
-**Seen.** Found by a tester of the controllers' interfaces. It took a pause, or a backup's bid, during the write's rollout.
+**Seen.** Found by a check of the controllers' interfaces. It took a pause, or a backup's bid, during the write's rollout.
 
 **Cause.** For a value set the edit is the write. Both were checked again after its acknowledgement.
 

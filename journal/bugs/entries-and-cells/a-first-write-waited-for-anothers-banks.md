@@ -1,6 +1,6 @@
 # A deployment's first write waited for another tenant's rollout
 
-**Seen.** A tester of tenants' isolation saw a neighbour's write take 5 to 7 s as controllers connected to wide deployments. It took 2 to 3
+**Seen.** A check of tenants' isolation saw a neighbour's write take 5 to 7 s as controllers connected to wide deployments. It took 2 to 3
 s with no controller at all, and only if it was the neighbour's first write.
 
 **Cause.** Writes do not wait for new routes that are behind the log. With an empty log no routes were behind, so the first write waited for

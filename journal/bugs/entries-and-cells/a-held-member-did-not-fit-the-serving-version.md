@@ -1,6 +1,6 @@
 # A row that named a held version's member was confirmed, and packets did not meet it
 
-**Seen.** Found by a tester of the fix for writes behind a held undo. The member's argument was too wide for the version that served. The
+**Seen.** Found by a check of the fix for writes behind a held undo. The member's argument was too wide for the version that served. The
 row got OK, and packets went on missing.
 
 **Cause.** The member was copied to the serving version's entries along with the row, and only the row was checked against that version.

@@ -1,6 +1,6 @@
 # A held version was shown as if it served
 
-**Seen.** Found by a tester of the clients and connectors. During a pause, gNMI listed the held version's ports as up, and `tasuki entries
+**Seen.** Found by a check of the clients and connectors. During a pause, gNMI listed the held version's ports as up, and `tasuki entries
 add` said that this version was live.
 
 **Cause.** Both went by the latest version.

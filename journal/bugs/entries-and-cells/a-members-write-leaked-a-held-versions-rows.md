@@ -1,6 +1,6 @@
 # A member's write put a held version's rows into the serving one
 
-**Seen.** Found by a tester of the fixes for the clients. While an undo was held, a member was modified, and packets of the serving version
+**Seen.** Found by a check of the fixes for the clients. While an undo was held, a member was modified, and packets of the serving version
 hit a row that only the held one had.
 
 **Cause.** The rows that followed the member in the latest entries were copied to the others too.

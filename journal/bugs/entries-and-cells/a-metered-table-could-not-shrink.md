@@ -1,6 +1,6 @@
 # A table with a direct meter could not shrink round its rows
 
-**Seen.** A tester of the clients left 3 of 40 rows, and shrank the table from 64 to 16 with `keep_entries`. That was refused, as proven,
+**Seen.** A check of the clients left 3 of 40 rows, and shrank the table from 64 to 16 with `keep_entries`. That was refused, as proven,
 for a row that nobody had written.
 
 **Cause.** A row of rates names the cell of its buckets, and that number was judged as if the tenant had chosen it.

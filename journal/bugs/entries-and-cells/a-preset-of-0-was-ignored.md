@@ -1,6 +1,6 @@
 # An edit that changed a register's preset to 0 was ignored
 
-**Seen.** A tester of the clients turned a flag off by changing its preset from 1 to 0. The version went live, and packets went on reading
+**Seen.** A check of the clients turned a flag off by changing its preset from 1 to 0. The version went live, and packets went on reading
 1.
 
 **Cause.** A register whose presets were all 0 counted as one with none given, which keeps its cells and its earlier presets.

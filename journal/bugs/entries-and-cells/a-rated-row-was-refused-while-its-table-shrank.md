@@ -1,6 +1,6 @@
 # A row with rates was refused while its table was being made smaller
 
-**Seen.** Found by a tester of the fix that lets such a table shrink. One to three inserts in ten got a proven 409 during the edit.
+**Seen.** Found by a check of the fix that lets such a table shrink. One to three inserts in ten got a proven 409 during the edit.
 
 **Cause.** The row's cell in the latest version was held against the coming one, which had given it another.
 

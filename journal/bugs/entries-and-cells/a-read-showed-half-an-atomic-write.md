@@ -1,6 +1,6 @@
 # One Read showed half of an atomic Write
 
-**Seen.** Found by a tester of the clients and connectors. A controller gave rows of two tables one value in each atomic batch. Of 200
+**Seen.** Found by a check of the clients and connectors. A controller gave rows of two tables one value in each atomic batch. Of 200
 wildcard reads, 95 had two values.
 
 **Cause.** A Read looked at the entries anew for each table and each entity.

@@ -1,6 +1,6 @@
 # Behind a held version, P4Runtime could not read a register
 
-**Seen.** Found by a tester of the clients and connectors. A pause held a version with other presets. A read ended after 40 s with "has no
+**Seen.** Found by a check of the clients and connectors. A pause held a version with other presets. A read ended after 40 s with "has no
 owner at present".
 
 **Cause.** Reads and writes took the register's id from the latest version, whose new register has no owner until it serves.

@@ -1,6 +1,6 @@
 # An edit that resized a meter refilled its buckets
 
-**Seen.** A tester of the clients emptied three rows' buckets, and doubled their table's size with `keep_entries`. Each gave its burst
+**Seen.** A check of the clients emptied three rows' buckets, and doubled their table's size with `keep_entries`. Each gave its burst
 again.
 
 **Cause.** Buckets are a register with a cell for each row that the table may have, or each cell of an indirect meter. A register of another

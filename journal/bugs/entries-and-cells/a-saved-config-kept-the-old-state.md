@@ -1,6 +1,6 @@
 # `VERIFY_AND_SAVE` and `COMMIT` kept registers and counters
 
-**Seen.** A tester of the clients pushed a pipeline that way. It had no entries, but all its old cells and counts. In P4Runtime only
+**Seen.** A check of the clients pushed a pipeline that way. It had no entries, but all its old cells and counts. In P4Runtime only
 `RECONCILE_AND_COMMIT` keeps those.
 
 **Cause.** Only `VERIFY_AND_COMMIT` asked for new registers and counters.

@@ -1,6 +1,6 @@
 # A saved version that was split again kept the old counts
 
-**Seen.** Found by a tester of the fix that names clearings by the store's serial. A drain between `VERIFY_AND_SAVE` and `COMMIT` had the
+**Seen.** Found by a check of the fix that names clearings by the store's serial. A drain between `VERIFY_AND_SAVE` and `COMMIT` had the
 saved version split for smaller switches, and it then began with the last one's counts.
 
 **Cause.** That fix had lost the rule that a version keeps its own epoch. Under a pause it took that of the version that served.

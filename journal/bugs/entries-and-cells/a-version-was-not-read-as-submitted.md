@@ -1,6 +1,6 @@
 # A version was not read as it was submitted
 
-**Seen.** Found by a tester of the clients and connectors. Once a controller had set a value set, `GET /versions/N` of a version with
+**Seen.** Found by a check of the clients and connectors. Once a controller had set a value set, `GET /versions/N` of a version with
 `keep_entries` had that value set too.
 
 **Cause.** Only the document with the kept settings was stored.

@@ -1,6 +1,6 @@
 # A write during a pause missed the serving version's own rows
 
-**Seen.** Found by a tester of the clients and connectors. While a version with its own entries was held, a member was modified and packets
+**Seen.** Found by a check of the clients and connectors. While a version with its own entries was held, a member was modified and packets
 still met its old action. A rated row that was inserted then made its meter and another row's pass everything.
 
 **Cause.** What an update did to the latest entries was copied to the older ones as it was. Rows that only those had did not follow their

@@ -1,6 +1,6 @@
 # An edit after `VERIFY_AND_SAVE` lost a counter's write, and brought cleared counts back
 
-**Seen.** Found by a tester of the fix that counts each clearing's version apart. A cell that was set after the save read 0 after a
+**Seen.** Found by a check of the fix that counts each clearing's version apart. A cell that was set after the save read 0 after a
 `RECONCILE_AND_COMMIT`.
 
 **Cause.** Under a pause, a new version took its counts and registers from the one that served. A controller reads and writes those of the

@@ -1,6 +1,6 @@
 # Not a bug: an edit gives a new row the buckets of its deleted namesake
 
-**Seen.** A tester of the fix for shrunk tables emptied a row's bucket, deleted the row and inserted it again. An edit resized the table
+**Seen.** A check of the fix for shrunk tables emptied a row's bucket, deleted the row and inserted it again. An edit resized the table
 before the row's first packet. None of 80 packets was green, where 50 are with no edit.
 
 **Cause.** By reading, the deleted row's cell keeps its mark, and is the only one that has it.

@@ -1,6 +1,6 @@
 # An edit that added a row refilled other rows' direct meters
 
-**Seen.** A tester of the clients spent four rows' buckets, and applied the same file with a fifth row. Two of the four were full again.
+**Seen.** A check of the clients spent four rows' buckets, and applied the same file with a fifth row. Two of the four were full again.
 
 **Cause.** A file's rows were given cells in the order of their ids, so one more row moved the others. A row that finds another's cell
 starts with full buckets.

@@ -1,6 +1,6 @@
 # An edit slipped through a pause, and erased a register
 
-**Seen.** Found by a tester of the core. Under a pause, an edit with `keep_entries` that only removed the declaration of an unused register
+**Seen.** Found by a check of the core. Under a pause, an edit with `keep_entries` that only removed the declaration of an unused register
 became live. The undo could not bring the cells back, and no loss was reported.
 
 **Cause.** An edit that no switch can tell from the target takes the place of that release at once. Nothing asked whether that release also

@@ -11,4 +11,4 @@ kept the present entries filled that table with the rows of the first version's 
 
 **Cost.** Such an undo replays the restored version's log in the leader, and takes a branch if the table has rows.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -1,6 +1,6 @@
 # A multicast group was answered OK and thrown away
 
-**Seen.** Found by a tester of the clients and connectors. A controller made its group, and then set the program that uses it with
+**Seen.** Found by a check of the clients and connectors. A controller made its group, and then set the program that uses it with
 RECONCILE_AND_COMMIT. A read found no group, and the packets left by no port. Clone sessions, and those in an entries file, went the same
 way.
 

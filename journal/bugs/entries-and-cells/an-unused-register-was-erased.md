@@ -1,7 +1,7 @@
 # An edit that kept a register, but no longer used it, erased it
 
 **Seen.** Version 2 declared the same register as version 1, and no longer applied the table that touched it. After an undo the 51st packet got 1, and no loss was
-reported. A tester of the data plane found it.
+reported. A check of the data plane found it.
 
 **Cause.** A build knew only the registers that its segments use. So version 2 had none to keep, and version 3 began a new one.
 

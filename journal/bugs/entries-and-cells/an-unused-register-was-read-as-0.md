@@ -1,6 +1,6 @@
 # A register that was only declared was read as 0
 
-**Seen.** A tester of the fixes for unused registers wrote 77, edited the program so that it only declared the register, and read 0 with
+**Seen.** A check of the fixes for unused registers wrote 77, edited the program so that it only declared the register, and read 0 with
 status OK. After an edit back, packets met 77.
 
 **Cause.** A read looked only among the segments' registers, and took any other for empty. That was true before such registers kept their

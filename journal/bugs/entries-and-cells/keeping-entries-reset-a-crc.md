@@ -1,6 +1,6 @@
 # An edit that kept the entries reset a custom CRC
 
-**Seen.** Found by a tester of the clients and connectors. `plan` said "no change" of a file with `keep_entries` and no entries. After
+**Seen.** Found by a check of the clients and connectors. `plan` said "no change" of a file with `keep_entries` and no entries. After
 `apply`, 41 of 50 flows took another member of their group.
 
 **Cause.** Such an edit kept meters, digests and value sets, and not the parameters of CRCs.

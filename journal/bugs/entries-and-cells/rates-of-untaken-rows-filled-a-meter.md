@@ -1,6 +1,6 @@
 # The rates of rows that were not taken filled a direct meter
 
-**Seen.** Found by a tester of the clients and connectors. A version with `keep_entries` had a file with rated rows. The rows were rightly
+**Seen.** Found by a check of the clients and connectors. A version with `keep_entries` had a file with rated rows. The rows were rightly
 not taken, and then an insert into the empty table was refused as full.
 
 **Cause.** The hidden table of rates was new, and so was filled from the file.

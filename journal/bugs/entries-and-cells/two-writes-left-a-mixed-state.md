@@ -1,6 +1,6 @@
 # Two Writes left a state that neither order gives
 
-**Seen.** Found by a tester of the clients and connectors. Each of two calls gave a row and a register's cell its own value. After 5 of 100
+**Seen.** Found by a check of the clients and connectors. Each of two calls gave a row and a register's cell its own value. After 5 of 100
 pairs, packets met the row of one and the cell of the other.
 
 **Cause.** Entries, counters and registers are written in three steps, and one call could overtake another between them.

@@ -1,6 +1,6 @@
 # Two Writes still left a mixed state if the leader died
 
-**Seen.** Found by a tester of the fixes for the clients. In 4 of 10 rounds, packets met the row of one call and the cell of another.
+**Seen.** Found by a check of the fixes for the clients. In 4 of 10 rounds, packets met the row of one call and the cell of another.
 
 **Cause.** The [turn](two-writes-left-a-mixed-state.md) was only in memory. At the next leader another batch could run between a first
 one's entries and its cells.

@@ -1,6 +1,6 @@
 # Two writes of cells alone mixed at a change of leader
 
-**Seen.** A tester of the fix for overlapping writes had three Writes each set two registers, and killed the leader. All got OK, and packets
+**Seen.** A check of the fix for overlapping writes had three Writes each set two registers, and killed the leader. All got OK, and packets
 met one Write's cell beside another's.
 
 **Cause.** A batch keeps its turn at the next leader by the receipt of its entries. One that changed no entry had none.

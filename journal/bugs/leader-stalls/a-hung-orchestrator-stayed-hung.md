@@ -11,4 +11,4 @@ processor time or 60 naps of a thread. One that is paused or starved lives.
 
 **Cost.** None that was measured.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

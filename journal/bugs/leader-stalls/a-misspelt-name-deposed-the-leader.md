@@ -1,6 +1,6 @@
 # A misspelt name deposed the leader
 
-**Seen.** Found by a tester of the clients' interfaces. A tenant's table had 1,000 actions with long, repetitive names, and one small write named another.
+**Seen.** Found by a check of the clients' interfaces. A tenant's table had 1,000 actions with long, repetitive names, and one small write named another.
 
 **Cause.** The error suggests the nearest name. The leader looked for it with `difflib`, whose time is cubic in the length of such names.
 

@@ -1,6 +1,6 @@
 # A tenant's P4Info multiplied the leader's work, and deposed it
 
-**Seen.** Found by a tester of tenants' isolation. Three ways each held a neighbour's write for 9 to 44 s: a `packet_in` of 32,768 fields, a
+**Seen.** Found by a check of tenants' isolation. Three ways each held a neighbour's write for 9 to 44 s: a `packet_in` of 32,768 fields, a
 value set with 100,000 fields of no bits, and one digest listed 5,000 times.
 
 **Cause.** A P4Info was held to its program's names and widths, and not to their number. The leader works for each field and each listing.

@@ -1,6 +1,6 @@
 # A P4Info that repeated an action filled the leader
 
-**Seen.** Found by a tester of the clients' interfaces. One action of 500 parameters was listed under hundreds of ids, and each of 200 tables named them all.
+**Seen.** Found by a check of the clients' interfaces. One action of 500 parameters was listed under hundreds of ids, and each of 200 tables named them all.
 
 **Cause.** Actions were missing from [what may be listed only once](a-p4info-multiplied-the-leaders-work.md). And each table had its own copy of an action's parameters.
 

@@ -1,6 +1,6 @@
 # A packet-out header went unbounded into the state and to endpoints
 
-**Seen.** Found by a tester of the clients' interfaces. A P4Info listed one field of `packet_out` a million times.
+**Seen.** Found by a check of the clients' interfaces. A P4Info listed one field of `packet_out` a million times.
 
 **Cause.** The limit of 256 fields counted distinct ids. But each listing, with its name, is stored with a build and sent with its routes.
 

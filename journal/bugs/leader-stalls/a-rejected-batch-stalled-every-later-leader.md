@@ -1,6 +1,6 @@
 # A rejected batch made every later leader hold writes of cells for 35 s
 
-**Seen.** Found by a tester of the controllers' interfaces. After a batch of register writes that were all rejected, the first such write of
+**Seen.** Found by a check of the controllers' interfaces. After a batch of register writes that were all rejected, the first such write of
 each new term took 35 s.
 
 **Cause.** The batch was stored as begun, and as done only if some update was left.

@@ -3,7 +3,7 @@
 **How it showed.** A relay kept 1,024 packet-outs of up to 128 KiB for each of a tenant's 256 streams. And a controller
 that sent packets without reading its stream was stopped for good.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** Unconfirmed packets were bounded by their number alone. The leader's confirmations wait behind all that the
 controller has not read.

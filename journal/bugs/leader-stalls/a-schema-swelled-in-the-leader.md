@@ -3,7 +3,7 @@
 **How it showed.** A program of 4 MB, whose 60 tables shared an action with 4,000 long parameter names, took the leader to
 1.1 GB.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** A catalog repeats an action's names for each table, and its name for each const entry. Neither was bounded.
 

@@ -1,6 +1,6 @@
 # A Read that nobody took kept its turn
 
-**Seen.** By reading, by a tester of tenants' isolation. Eight P4Runtime Reads whose callers had stopped reading would hold up all of their tenant's reads for as long as the term lasted.
+**Seen.** By reading, in a check of tenants' isolation. Eight P4Runtime Reads whose callers had stopped reading would hold up all of their tenant's reads for as long as the term lasted.
 
 **Cause.** HTTP breaks an answer off after 60 s with no progress. gRPC had no such limit.
 

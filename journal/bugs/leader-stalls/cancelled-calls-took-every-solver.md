@@ -1,6 +1,6 @@
 # A tenant that cancelled its calls took every solver
 
-**Seen.** Found by a tester of the controllers' interfaces. After six slow `VERIFY`s with short deadlines, a neighbour's edit took up to 13
+**Seen.** Found by a check of the controllers' interfaces. After six slow `VERIFY`s with short deadlines, a neighbour's edit took up to 13
 s.
 
 **Cause.** A job goes on when its caller gives up, but the tenant's share was given back at once.

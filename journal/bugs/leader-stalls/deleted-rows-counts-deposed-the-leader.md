@@ -1,6 +1,6 @@
 # The counts of deleted rows grew until one read deposed the leader
 
-**Seen.** Found by a tester of the clients and connectors. Two million rows were inserted, hit and deleted. A read of one cell of another
+**Seen.** Found by a check of the clients and connectors. Two million rows were inserted, hit and deleted. A read of one cell of another
 counter then took up to 23 s, the leader lost its term, and another deployment's writes failed.
 
 **Cause.** Nothing ever dropped a direct counter's cell, on a switch or in the store, and a P4Runtime read fetched all counters for any

@@ -1,6 +1,6 @@
 # Idle rows with many keys held up a neighbour's writes
 
-**Seen.** Found by a tester of tenants' isolation. It took tables of 256 keys, whose rows had idle time-outs, and a controller that was
+**Seen.** Found by a check of tenants' isolation. It took tables of 256 keys, whose rows had idle time-outs, and a controller that was
 connected.
 
 **Cause.** Rows were swept a thousand at a time, whatever their width.

@@ -3,7 +3,7 @@
 **How it showed.** One Write to 5,000 counters of one cell each silenced the leader for 34 s. Eight `GET /counters` of a
 million cells silenced it for 21 s.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** `set_counters` went through all arrays once for each array. Reads summed and encoded all cells in one step.
 

@@ -1,6 +1,6 @@
 # Each of many digests had a room of its own in the leader
 
-**Seen.** By reading, by a tester of tenants' isolation. A controller that acknowledges nothing could make the leader keep 65,536 messages for each digest that its program has, or once had.
+**Seen.** By reading, in a check of tenants' isolation. A controller that acknowledges nothing could make the leader keep 65,536 messages for each digest that its program has, or once had.
 
 **Cause.** That limit was for each digest, and a digest that an edit had removed kept its messages.
 

@@ -1,6 +1,6 @@
 # Many unused registers hung every leader
 
-**Seen.** Found by a tester of the clients' interfaces. A program declared 100,000 registers that nothing uses, and preset them. It was accepted, and each orchestrator then hung in turn.
+**Seen.** Found by a check of the clients' interfaces. A program declared 100,000 registers that nothing uses, and preset them. It was accepted, and each orchestrator then hung in turn.
 
 **Cause.** To release keepers, the leader searched the list of all registers once for each register, before anything was saved. Only their bytes were bounded, although each is in the ledger by name.
 

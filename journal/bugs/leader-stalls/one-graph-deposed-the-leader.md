@@ -1,6 +1,6 @@
 # One graph deposed the leader
 
-**Seen.** Found by a tester of the clients' interfaces. Many tables each added to the same fields, so the graph had an edge for each pair of them, with the names of those fields.
+**Seen.** Found by a check of the clients' interfaces. Many tables each added to the same fields, so the graph had an edge for each pair of them, with the names of those fields.
 
 **Cause.** A worker made the graph, but the leader unpickled, checked and encoded each of its edges, in one step.
 

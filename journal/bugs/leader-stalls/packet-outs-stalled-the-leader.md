@@ -1,6 +1,6 @@
 # Packet-outs that repeated a field held up a neighbour's writes
 
-**Seen.** Found by a tester of tenants' isolation. Sixty streams sent packets that named one field 18,000 times, and a neighbour's write
+**Seen.** Found by a check of tenants' isolation. Sixty streams sent packets that named one field 18,000 times, and a neighbour's write
 took 2.9 s.
 
 **Cause.** Repeats were allowed. Since the fix for the controller's headers, whole messages were also queued, and were made into frames

@@ -3,7 +3,7 @@
 **How it showed.** A keyed batch with 100,000 rejected updates left a receipt of megabytes, and a deployment's last 256
 are kept.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** Each rejection was stored with its message, though no answer explains more than ten.
 

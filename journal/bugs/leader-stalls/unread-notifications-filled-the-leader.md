@@ -1,6 +1,6 @@
 # Idle time-outs that nobody read filled the leader
 
-**Seen.** Found by a tester of the controllers' interfaces. With 1,000 rows of 60 kB of metadata, the leader grew to 3 GB in 16 s.
+**Seen.** Found by a check of the controllers' interfaces. With 1,000 rows of 60 kB of metadata, the leader grew to 3 GB in 16 s.
 
 **Cause.** A notification had up to 1,000 rows, and a controller's queue 256 messages, whatever their size.
 

@@ -1,6 +1,6 @@
 # One tenant's unused registers filled the leader
 
-**Seen.** Found by a tester of the fix that keeps an unused register's cells. Each version used ten new registers and still declared the old
+**Seen.** Found by a check of the fix that keeps an unused register's cells. Each version used ten new registers and still declared the old
 ones. The leader grew by 24 MB an edit, to 1.6 GB.
 
 **Cause.** They take no room on a switch, so no quota bounded them.

@@ -1,6 +1,6 @@
 # Wide digests held up the leader
 
-**Seen.** Found by a tester of the controllers' interfaces. With digests of 256 fields, a neighbour's write took up to 4.5 s.
+**Seen.** Found by a check of the controllers' interfaces. With digests of 256 fields, a neighbour's write took up to 4.5 s.
 
 **Cause.** Each list was made in one step, and digests were counted whatever their width.
 

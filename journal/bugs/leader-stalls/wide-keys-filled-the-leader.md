@@ -2,7 +2,7 @@
 
 **How it showed.** One batch on a table with fifteen keys of 16,384 bits took the leader past 3 GB in 8 s.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** One byte of an exact key stands for a mask of the key's whole width, and a key that is left out for its bounds.
 Only an entries file was held to `MAX_MATCH_WORDS`.

@@ -1,6 +1,6 @@
 # Writes of empty replicas deposed the leader
 
-**Seen.** Found by a tester of the clients' interfaces. Eight Writes each had four multicast groups of a million empty replicas, in 2 MB.
+**Seen.** Found by a check of the clients' interfaces. Eight Writes each had four multicast groups of a million empty replicas, in 2 MB.
 
 **Cause.** An update is one step of the leader's. It converted each replica, and only then checked their number. So it did with a match's fields, an action's parameters, and the members of groups.
 

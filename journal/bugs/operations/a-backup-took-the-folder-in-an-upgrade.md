@@ -1,6 +1,6 @@
 # A backup beside an upgrade took the state folder, and could end the cluster
 
-**Seen.** A tester of the core promises ran backups beside upgrades. In one of about eleven the backup deleted `cluster.json`. With two
+**Seen.** A check of the core promises ran backups beside upgrades. In one of about eleven the backup deleted `cluster.json`. With two
 pauses to line them up, the new supervisor found its folder taken, and every process ended with no planned stop.
 
 **Cause.** The `exec` closed the folder's lock, and the next version took it a second later. Meanwhile the cluster passed for stopped.

@@ -1,6 +1,6 @@
 # A blocked change of the fabric held a rotation up
 
-**Seen.** By a tester of the operator's tools. A change that retired one spine was blocked by the other's failure. `tasuki cluster rotate` then gave up
+**Seen.** By a check of the operator's tools. A change that retired one spine was blocked by the other's failure. `tasuki cluster rotate` then gave up
 after 180 s, and the old token went on working.
 
 **Cause.** No machine got its turn while a change was moving copies. That is for switches' models, but it also held back the store members and
@@ -12,7 +12,7 @@ orchestrators that restart for their certificates.
 
 **Cost.** None.
 
-**Since.** A tester of this fix found the same behind a switch that could not be drained for its new model. Switches now go first only in an upgrade, and
+**Since.** A check of this fix found the same behind a switch that could not be drained for its new model. Switches now go first only in an upgrade, and
 the other machines' control processes take their turns meanwhile: `test_a_switch_that_cannot_be_drained_holds_up_no_restart_of_the_control_plane`. An upgrade that is
 blocked still holds a rotation up, until it is given leave to drop or the failure is mended.
-At first that turn was not stored, and a tester saw two machines restart their orchestrators at once. It is now `has_borrowed_turn`.
+At first that turn was not stored, and a check saw two machines restart their orchestrators at once. It is now `has_borrowed_turn`.

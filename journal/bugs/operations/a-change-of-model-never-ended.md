@@ -1,6 +1,6 @@
 # A change of model was accepted, and never ended
 
-**Seen.** A tester of the operator's tools gave a larger model to the only switch that could run a deployment, and to a spine whose traffic
+**Seen.** A check of the operator's tools gave a larger model to the only switch that could run a deployment, and to a spine whose traffic
 had no room elsewhere. Both changes were accepted, and stayed blocked for good.
 
 **Cause.** The trial of a change looked only for switches that divide the fabric, and never tried the drain that a restart needs.

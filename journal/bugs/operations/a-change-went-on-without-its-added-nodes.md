@@ -1,7 +1,7 @@
 # A change of the fabric went on although an added switch never ran
 
 **Seen.** Two machines on one host gave their added switches the same ports. One crashed at every start, and the change retired the old
-switches all the same. A tester of the operator's tools found it.
+switches all the same. A check of the operator's tools found it.
 
 **Cause.** Every machine counted up from the same port. And a machine said that it had started its nodes once anything listened there, or
 after 30 s.

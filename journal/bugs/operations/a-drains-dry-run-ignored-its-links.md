@@ -1,6 +1,6 @@
 # A drain's dry run ignored its links
 
-**Seen.** A tester of the operator's tools asked for one of a rack's two switches, and for the link to the other. The dry run said that the
+**Seen.** A check of the operator's tools asked for one of a rack's two switches, and for the link to the other. The dry run said that the
 switch would be drained, and the drain was blocked.
 
 **Cause.** The links were tried with the switches in service, and the switches with the links in service.

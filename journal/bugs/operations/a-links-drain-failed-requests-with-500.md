@@ -1,6 +1,6 @@
 # A link's drain failed requests with a bare 500
 
-**Seen.** A tester of the core promises drained an idle link, and ended that, while tenants planned edits. Some got 500 with no problem
+**Seen.** A check of the core promises drained an idle link, and ended that, while tenants planned edits. Some got 500 with no problem
 document.
 
 **Cause.** A new fabric replaces the leader's workers, which cancelled their jobs. The cancellation went on into the requests that waited

@@ -1,6 +1,6 @@
 # A switch's loader kept its sockets, so the switch could not restart
 
-**Seen.** Found by a tester of the core, on full cores. A switch that was restarted just after a reprogramming died with `Address already in
+**Seen.** Found by a check of the core, on full cores. A switch that was restarted just after a reprogramming died with `Address already in
 use`.
 
 **Cause.** The loader is a fork of the switch. It lowered its priority before it closed the switch's descriptors, and then waited long for a

@@ -13,4 +13,4 @@ small.
 
 **Cost.** None.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

@@ -1,6 +1,6 @@
 # A start just after a kill met its predecessor's etcd
 
-**Seen.** `tasuki up`, 0.1 s after it had been killed, said that something else had etcd's port, and advised a restore. A tester of the
+**Seen.** `tasuki up`, 0.1 s after it had been killed, said that something else had etcd's port, and advised a restore. A check of the
 operator's tools found it.
 
 **Cause.** Only the supervisor held the folder. Its processes take up to 2 s to end.

@@ -1,6 +1,6 @@
 # A switch took its supervisor's port in an upgrade
 
-**How it showed.** A tester of the fixes for load found it, in the [second fix for grown packets](../overload/icmp-went-to-a-packet-that-ended-alike.md).
+**How it showed.** A check of the fixes for load found it, in the [second fix for grown packets](../overload/icmp-went-to-a-packet-that-ended-alike.md).
 A program that adds a header ran on a machine's first switch, and was edited during `tasuki upgrade`. `up` ended with "Address already in use",
 took every node with it, and a register was lost. Without an upgrade, no grown packet that had passed a segment on that switch got ICMP.
 

@@ -1,6 +1,6 @@
 # After a change of the fabric, one taken port kept a stopped cluster from starting
 
-**Seen.** A tester of the operator's tools changed the fabric, stopped the cluster and bound the supervisor's UDP port. `tasuki up` ended
+**Seen.** A check of the operator's tools changed the fabric, stopped the cluster and bound the supervisor's UDP port. `tasuki up` ended
 with `Address already in use`.
 
 **Cause.** A change pins that port, since the node whose number it shares may be retired. A start moved only the ports of processes.

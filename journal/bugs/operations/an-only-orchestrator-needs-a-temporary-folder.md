@@ -12,4 +12,4 @@ user of the machine could send the fork server code to run.
 
 **Cost.** Such a worker takes about a second longer to start, and shares no memory with the others.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

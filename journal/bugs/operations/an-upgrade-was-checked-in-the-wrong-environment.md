@@ -1,6 +1,6 @@
 # An upgrade was checked in the operator's environment, and took the machine down
 
-**Seen.** A tester of the operator's tools had etcd on the PATH of their shell, and not on the supervisor's. `tasuki upgrade` exited with 0.
+**Seen.** A check of the operator's tools had etcd on the PATH of their shell, and not on the supervisor's. `tasuki upgrade` exited with 0.
 The supervisor's next version found no etcd and ended, with every process and register.
 
 **Cause.** The command made the checks in its own process. The supervisor runs the new version with its own user, folder and environment.

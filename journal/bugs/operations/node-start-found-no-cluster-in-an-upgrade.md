@@ -1,6 +1,6 @@
 # `tasuki node start` found no cluster as an upgrade began
 
-**Seen.** Found by a tester of the core. 6 of 7 calls in the first 2 s of an upgrade failed with "No cluster is running".
+**Seen.** Found by a check of the core. 6 of 7 calls in the first 2 s of an upgrade failed with "No cluster is running".
 
 **Cause.** The supervisor does not listen while it becomes the new version.
 

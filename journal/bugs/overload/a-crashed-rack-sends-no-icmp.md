@@ -10,4 +10,4 @@ on](../operations/a-grown-frame-got-no-icmp-in-an-upgrade.md).
 
 **Test.** `test_a_frame_that_grows_is_answered_though_its_rack_has_crashed` in `tests/emulator/node/test_grown.py` is expected to fail.
 
-**Found by.** The developer of that fix.
+**Found by.** Work on that fix.

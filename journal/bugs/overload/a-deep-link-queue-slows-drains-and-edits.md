@@ -2,7 +2,7 @@
 
 > **Mended in 0.5.0** for one large flow, which is [limited as soon as the queue is deep](../../decisions/waits-that-had-no-end.md).
 
-**Seen.** By the developer of the fixes for load. With one large flow on links of 20 Mbit/s, a drain took 41 s.
+**Seen.** During work on the fixes for load. With one large flow on links of 20 Mbit/s, a drain took 41 s.
 
 **Cause.** A switch is empty only when the routes through it have closed, and those close behind the last packet that waits for one of its
 links. A port was limited only while its queue grew, so the queue stood at its peak for as long as the flow lasted. In a model of one link

@@ -11,4 +11,4 @@ it named. A flood would fill that socket, and its backlog would be blamed on the
 
 **Cost.** The rules are evaluated twice for each datagram. Rules too long for one kernel program are left to the filters.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

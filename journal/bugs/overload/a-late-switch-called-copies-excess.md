@@ -12,4 +12,4 @@ over time, and a burst of copies needs a burst of packets.
 
 **Cost.** After a lull, a tenant has up to twice its `fan_out` unmarked for as long as the lull lasted, and ten minutes at most.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -2,7 +2,7 @@
 
 **Seen.** At 1.5 Mpps, on a host that kept its cores waiting, one run of three shed 3% of the demand as `fabric_overload`. That run was not
 traced. A reading of the code found the causes below. On a small fabric whose switch was 65% busy, and had almost no core for 3.5 s, 4,583
-packets were shed. A tester of the core lost 1,777 of 20,000 to an edit of one entry, behind the snapshots of two large registers.
+packets were shed. A check of the core lost 1,777 of 20,000 to an edit of one entry, behind the snapshots of two large registers.
 
 **Cause.**
 

@@ -12,4 +12,4 @@ dropped where they should have waited.
 
 **Cost.** 32 MB and 64 MB more at worst. Each further flood leaves a fifth of what the last one did.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -3,7 +3,7 @@
 **How it showed.** A table of one row had an action of 30 KB that was never used. Four batches that inserted and deleted
 one small row took each of its switches past 3 GB, where they were killed.
 
-**Who found it.** A review of the fixes for secrets, tokens and costly requests.
+**Found by.** A review of the fixes for secrets, tokens and costly requests.
 
 **Cause.** A switch pads each row to its table's widest action, and keeps every state of it for half a minute or more.
 Writes were charged for their bytes in the log.

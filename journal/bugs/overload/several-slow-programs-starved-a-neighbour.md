@@ -1,6 +1,6 @@
 # Several slow programs starved a neighbour
 
-**How it showed.** A tester of the fixes for load gave one tenant nine [slow programs](a-slow-program-starved-its-switch.md) on one switch, each sending half of
+**How it showed.** A check of the fixes for load gave one tenant nine [slow programs](a-slow-program-starved-its-switch.md) on one switch, each sending half of
 its demand. Another tenant's plain program there lost 13 to 37% of its packets as `fabric_overload`. Beside one slow program it lost none.
 
 **Cause.** Every deployment with deferred packets ran for its 25 ms in the same turn. The links were not read for a quarter of a second at a time, and a flip's hold

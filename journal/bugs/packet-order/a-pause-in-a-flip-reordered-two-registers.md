@@ -16,4 +16,4 @@ The case then kept its order in 84 of 84 tries.
 
 **Cost.** An owner that returns to a standby with unrun packets gets its flows up to 1.5 s later. The standby may stand in meanwhile.
 
-**Found by.** A tester of the core promises.
+**Found by.** A check of the core promises.

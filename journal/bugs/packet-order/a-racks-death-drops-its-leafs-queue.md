@@ -1,6 +1,6 @@
 # A rack's death dropped the queue on its leaf
 
-**Seen.** A tester of the fix for order killed a rack whose flow had 2 s of queue on its leaf. 849 of 894 packets were dropped as
+**Seen.** A check of the fix for order killed a rack whose flow had 2 s of queue on its leaf. 849 of 894 packets were dropped as
 `switch_failure`. That fix had caused it.
 
 **Cause.** A switch that lost a source dropped what it had yet to send for it towards a register, since later packets might take a backup and
@@ -15,4 +15,4 @@ Packets that are *buffered* for want of a hop are still dropped when their sourc
 
 **Cost.** That of the backup's wait.
 
-**Found by.** A tester of the fix for order.
+**Found by.** A check of the fix for order.

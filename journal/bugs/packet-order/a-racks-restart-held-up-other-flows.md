@@ -1,6 +1,6 @@
 # With no leader, a rack's restart held up the flows between other racks
 
-**Seen.** A tester of the fix for dead ends restarted one of three racks while the leader was paused. The others' flows waited for 4 s, and
+**Seen.** A check of the fix for dead ends restarted one of three racks while the leader was paused. The others' flows waited for 4 s, and
 at 30,000 packets a second 25,000 were dropped. That fix had caused it.
 
 **Cause.** A neighbour that no longer had a generation was taken for proof of later routes, for which the ports then waited. One that has

@@ -1,6 +1,6 @@
 # A hop that returned passed a deep queue at a register
 
-**Seen.** A tester of the fix for order let a flow queue for 2 s on its backup. When the first hop returned, 650 packets met the register
+**Seen.** A check of the fix for order let a flow queue for 2 s on its backup. When the first hop returned, 650 packets met the register
 ahead of 900 earlier ones, unreported.
 
 **Cause.** The `Flush` waited in that queue, and after 1.5 s the packets were taken to be stuck.

@@ -1,6 +1,6 @@
 # A stall in a flip reordered a flow
 
-**How it showed.** A tester of the core promises paused the old hosts for 0.5 s as an edit flipped. Up to 114 packets of one flow came after later ones.
+**How it showed.** A check of the core promises paused the old hosts for 0.5 s as an edit flipped. Up to 114 packets of one flow came after later ones.
 
 **Cause.** A `Deliver` gave up on the older one after 150 ms, long before a silent neighbour is fenced.
 
@@ -16,4 +16,4 @@ The fifth promise forbids the last two. So the wait has a bound.
 
 **Cost.** When old routes are slow to close, as in a repair round a paused switch, the port's packets are up to 2 s late, and come in a burst.
 
-**Found by.** A tester of the core promises.
+**Found by.** A check of the core promises.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Found by.** A tester of the core promises.
+**Found by.** A check of the core promises.

@@ -25,4 +25,4 @@ What was left took the loss of both leaves in a flip, and is [mended with the ba
 
 **Cost.** Such packets keep their generation open until a hop returns or a leader resumes them. After a flip a port also waits for its queue to one leaf, if its other leaf is down.
 
-**Found by.** A tester of the core promises.
+**Found by.** A check of the core promises.

@@ -22,7 +22,7 @@ Now they are dropped, and counted, if they get stuck. Random faults in the simul
 **What is open.** With one flow and one to three random faults on its way, 4 of 347 simulated runs reordered it at a register, each with several faults. That was before the fix for the gate, and 8 did before the backups waited.
 - A `Resume` that has no route yet takes stuck packets into its own generation, and announces them as that one's. So that generation's owners do not wait for them, and its ports only once it has woken.
   The word would have to name the generation that they entered, and the leader would have to let those owners give way. `test_so_does_one_whose_routes_have_resumed_them_with_no_way_on` is expected to fail.
-- A tester paused an owner for 1.1 s just after a flip. In one trace of 48 tries it woke and waited for stuck packets. The routes that resumed those had no way yet for its own, so it ran them first.
+- A check paused an owner for 1.1 s just after a flip. In one trace of 48 tries it woke and waited for stuck packets. The routes that resumed those had no way yet for its own, so it ran them first.
   To give way to a `Resume` that waits would close that, and could lose those packets instead. It was not tried. In other runs, packets from just before the pause ran after 100 later ones. That is untraced. Neither has a test.
 - An owner that is deposed passes its standby the packets that it had held, although that may have run later ones. This was read from a trace, and has no test.
 - Within one set of routes [a hop that returns](a-change-of-hop-reordered-a-register.md) and [a backup](a-backup-passed-packets-on-their-way.md) both wait for the old way. They give up after 1.5 s with no answer,

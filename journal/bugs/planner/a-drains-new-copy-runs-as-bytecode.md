@@ -1,6 +1,6 @@
 # A copy that a drain had just loaded could take traffic as bytecode
 
-**Seen.** By the developer of [the fix for new versions](a-version-took-traffic-as-bytecode.md). Bytecode is slower, so a deployment
+**Seen.** During work on [the fix for new versions](a-version-took-traffic-as-bytecode.md). Bytecode is slower, so a deployment
 with much demand may lose packets until the machine code is ready. That loss has not been measured for a drain.
 
 **Cause.** Only the routes of a new version awaited machine code. Those of the version that serves may be a repair, which must not wait, and

@@ -4,7 +4,7 @@
 and another tenant's edit waited for good. No write is known that does this by itself; a switch that is short of memory
 would.
 
-**Who found it.** A review of the fix for [a group write that hung drains](../leader-stalls/a-group-write-hung-drains.md).
+**Found by.** A review of the fix for [a group write that hung drains](../leader-stalls/a-group-write-hung-drains.md).
 
 **Cause.** The switch only logged the failure. The deployment's detour stayed lagging, and the switches that it was to
 leave stayed claimed.

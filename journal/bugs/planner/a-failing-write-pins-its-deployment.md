@@ -1,6 +1,6 @@
 # Open: a write that a switch cannot apply pins its deployment to its hosts
 
-**Seen.** It is what [an earlier fix](a-failing-feed-held-everyone.md) left, and its developer noted it. With a switch that is made to
+**Seen.** It is what [an earlier fix](a-failing-feed-held-everyone.md) left, and was noted then. With a switch that is made to
 fail on one deployment's writes, even a spine that only forwards its packets could not be drained, and its death was not repaired.
 
 **Cause.** New routes were committed only once their hosts had every durable write, the failing one too.

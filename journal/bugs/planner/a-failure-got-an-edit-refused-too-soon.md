@@ -1,6 +1,6 @@
 # An edit that needed a switch which had just failed got 409
 
-**Seen.** A tester of the data plane paused one of the two switches that could hold a program, and edited it 2 s later. The answer was a
+**Seen.** A check of the data plane paused one of the two switches that could hold a program, and edited it 2 s later. The answer was a
 refusal, where 503 is promised.
 
 **Cause.** The edit waits for 10 s, and is told to try again if the fabric is not at rest by then. But a switch is given up after 8 s, and

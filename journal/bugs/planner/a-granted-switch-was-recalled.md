@@ -3,7 +3,7 @@
 **How it showed.** A switch was `ready` for a harmless drain. A second drain, which allowed drops, named it too. When that
 one ended, routes were committed over the switch, which the operator had been told might be powered off.
 
-**Who found it.** A tester of tenants' commands saw it once, and a later review reproduced it.
+**Found by.** A check of tenants' commands saw it once, and a later review reproduced it.
 
 **Cause.** When a leave to drop ends while flows are dropped, all of that request's switches are recalled, since any may
 owe its grant to the leave.

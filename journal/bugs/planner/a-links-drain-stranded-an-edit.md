@@ -1,6 +1,6 @@
 # A link's drain left an acknowledged edit with no way to go live
 
-**How it showed.** A tester of the operator's tools drained one of a rack's two uplinks, or retired it, while a paused version
+**How it showed.** A check of the operator's tools drained one of a rack's two uplinks, or retired it, while a paused version
 had yet to be loaded on the rack's other switch. That was granted, and after `resume` the version never went live.
 
 **Cause.** The trial of a change rehearsed only the releases that used the link. Those that needed it for a detour were not

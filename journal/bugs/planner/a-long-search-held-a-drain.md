@@ -13,4 +13,4 @@ the drain is granted if it succeeds. A new leader searches once more.
 
 **Cost.** Such a drain may show `blocked` before it is `ready`, or be granted while the deployment is short of a copy.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -12,4 +12,4 @@ tried again every 5 s.
 
 **Cost.** None that was measured.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -1,6 +1,6 @@
 # A placement lost race after race for room
 
-**Seen.** A developer logged every job of a run of `planted-wan` on three cores, amid faults. The gate turned back 135 of 294 placements.
+**Seen.** Every job of a run of `planted-wan` on three cores, amid faults, was logged. The gate turned back 135 of 294 placements.
 One search used all its 24 tries.
 
 **Cause.** Placements are made side by side, and the first at the gate takes the room. On a full fabric all want the same few switches, and

@@ -1,6 +1,6 @@
 # A repair took the route entries of the next generation
 
-**Seen.** A developer's run of fresh seeds: 33100071 of `tests.simulator --interruptions`. Long after a rack had come back, a deployment
+**Seen.** A run of fresh seeds: 33100071 of `tests.simulator --interruptions`. Long after a rack had come back, a deployment
 still had the routes that were laid without it, and could get no others: they needed 5 entries on a switch that had 4 free.
 
 **Cause.** Routes that last keep their bypasses off a switch on which two generations would not fit. Urgent repairs were exempt. This one

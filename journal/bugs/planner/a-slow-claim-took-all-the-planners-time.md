@@ -1,6 +1,6 @@
 # A drain that was slow to fail took all the planner's time
 
-**Seen.** A developer traced it in runs of `planted-wan` on three cores, with every tenant editing and every kind of fault. Six versions
+**Seen.** It was traced in runs of `planted-wan` on three cores, with every tenant editing and every kind of fault. Six versions
 were ready to flip for 17 s, while the planner tried one switch again and again.
 
 **Cause.** To claim a switch, all who cross it are routed, up to four times. That took 5 s there. A blocked switch was tried again a second

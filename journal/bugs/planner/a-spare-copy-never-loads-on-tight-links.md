@@ -1,6 +1,6 @@
 # Open: a spare copy never loads on tight links
 
-**Seen.** The simulator's `--paths`, seed 9200047 at cdc5e06, in a run by the developer of the fixes for failures. A version was live on one
+**Seen.** The simulator's `--paths`, seed 9200047 at cdc5e06, in a run during work on the fixes for failures. A version was live on one
 copy, and waited for good for the drain of its second copy's switch. That seed passes now, with another history. Seed 3300103 once showed the same: its
 version flipped while the spare's switch was paused, and then its own 1.1 Mbit/s left a link of 3 too full for a detour of 2.1. That passes now too.
 

@@ -1,6 +1,6 @@
 # A step of the schedule lacked some detours
 
-**Seen.** A developer's run of fresh seeds: `--interruptions` 34000006. A drain waited for good for a move whose switch could not be
+**Seen.** A run of fresh seeds: `--interruptions` 34000006. A drain waited for good for a move whose switch could not be
 drained.
 
 **Cause.** If all who crossed a switch had backups on roomy links, and another might be cut off by it, the stored step had only the latter's

@@ -13,4 +13,4 @@ them ready only once its compiler has finished their segments, has failed, or be
 
 **Cost.** Such an edit flips later by whatever is left of its compiling.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

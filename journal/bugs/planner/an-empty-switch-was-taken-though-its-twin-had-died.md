@@ -1,6 +1,6 @@
 # An empty switch was taken although its twin had died
 
-**Seen.** A developer's run of fresh seeds: `--paths` 34000520 lost five packets that had a path. A switch was draining, and the other copy
+**Seen.** A run of fresh seeds: `--paths` 34000520 lost five packets that had a path. A switch was draining, and the other copy
 of its segment died while there was no leader. The next leader reprogrammed it. By hand, a maintenance was granted in the same way, and its
 deployment's flows were dropped from then on.
 

@@ -1,6 +1,6 @@
 # An edit of entries lost 24 races with nobody
 
-**Seen.** A developer logged each job in a run of `planted-wan` with every kind of fault. Two requests were each placed 24 times in under a second, and
+**Seen.** Each job was logged in a run of `planted-wan` with every kind of fault. Two requests were each placed 24 times in under a second, and
 never rehearsed. Built by hand, such an edit gets 503, "Other changes kept taking the room", for as long as a switch stays dead.
 
 **Cause.** The version before it had yet to serve, and another deployment's repair had crowded onto its links. The placer keeps the placement of an

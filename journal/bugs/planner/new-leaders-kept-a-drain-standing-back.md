@@ -1,6 +1,6 @@
 # Each new leader had a drain stand back for repairs again
 
-**Seen.** A developer traced it in a run of `planted-clos` on three cores, with every kind of fault. A drain with leave to drop was
+**Seen.** It was traced in a run of `planted-clos` on three cores, with every kind of fault. A drain with leave to drop was
 undecided after 60 s, and needed only to be claimed.
 
 **Cause.** Other work stands back for repairs for 5 s at a time, which a leader counts in its memory. Failures never ended, and few leaders

@@ -1,6 +1,6 @@
 # Placers took every core of a small machine, mostly in vain
 
-**Seen.** A developer traced it in runs of `planted-wan` on three cores, with every tenant editing and every kind of fault. Edits had no
+**Seen.** It was traced in runs of `planted-wan` on three cores, with every tenant editing and every kind of fault. Edits had no
 answer in 150 s, and the gate turned back most placements.
 
 **Cause.** Up to six placements were made side by side, on the same free room, by as many placers as there were cores. Those go ahead of the

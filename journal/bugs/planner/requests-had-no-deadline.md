@@ -11,4 +11,4 @@ be applied any more. This bounds the wait, and makes no placement faster.
 
 **Cost.** An edit that would have been admitted after 120 s must be sent again.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

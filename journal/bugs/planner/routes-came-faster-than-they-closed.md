@@ -1,6 +1,6 @@
 # New routes came faster than old ones closed
 
-**Seen.** A developer traced it in runs of `planted-wan` on three cores, with every tenant editing and every kind of fault. Packets were up
+**Seen.** It was traced in runs of `planted-wan` on three cores, with every tenant editing and every kind of fault. Packets were up
 to 15 s late with no failure, and so were their program's drops. One deployment had three sets of routes closing at once.
 
 **Cause.** Packets meet a register behind those of all earlier routes, so those close one after another. There each took 5 s. Each switch

@@ -11,4 +11,4 @@ too, and so excused the newcomer.
 
 **Cost.** None that was measured.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

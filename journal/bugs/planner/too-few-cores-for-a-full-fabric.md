@@ -1,6 +1,6 @@
 # Open: on too few cores, edits and drains of a full fabric take minutes
 
-**Seen.** A developer ran `planted-wan` and `planted-clos` on three cores, with every tenant editing and every kind of fault at once, which
+**Seen.** `planted-wan` and `planted-clos` were run on three cores, with every tenant editing and every kind of fault at once, which
 leaves no leader in place for long. On the WAN, two edits had no answer in 150 s, eight versions took over a minute to go live, and one
 drain was undecided after a minute. On the Clos, three drains were.
 

@@ -1,6 +1,6 @@
 # Two spare copies waited for each other's switch
 
-**Seen.** The developer of the fixes for failures ran seed 3 of `tests.simulator --paths` on a branch. A version had gone live amid a
+**Seen.** Work on the fixes for failures ran seed 3 of `tests.simulator --paths` on a branch. A version had gone live amid a
 failure, with one copy each of two segments. Each spare was to go on the other segment's switch, so neither could be drained.
 
 **Cause.** A release that cannot get its copies is placed again, but off those switches altogether. There was no room for that, though there

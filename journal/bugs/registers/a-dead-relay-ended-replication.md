@@ -1,6 +1,6 @@
 # With no leader, one dead relay ended a register's replication
 
-**Seen.** A tester of the fixes for registers killed the one leaf that relayed an owner's writes, with no leader. Other leaves still joined
+**Seen.** A check of the fixes for registers killed the one leaf that relayed an owner's writes, with no leader. Other leaves still joined
 owner and standby. When the owner was paused 10 s later, 200 writes were lost.
 
 **Cause.** The writes had one route, with no backup. The witness's route was alive all the while, and carried nothing.

@@ -2,7 +2,7 @@
 
 > **Mended in 0.5.0** by [terms and an arbiter](../../decisions/terms-and-an-arbiter.md), given three domains. With two, `single_failure` names the one that has two voters.
 
-**Seen.** A tester of [the fix that lets one holder run](both-holders-ran-in-a-partition.md) crashed one of three machines, with no leader. Two deployments whose flows never touched
+**Seen.** A check of [the fix that lets one holder run](both-holders-ran-in-a-partition.md) crashed one of three machines, with no leader. Two deployments whose flows never touched
 that machine were stuck until the leader was back.
 
 **Cause.** The two routes between owner and standby were kept apart by switch only, and a holder went on only if both were whole up to the other's own links. A machine that had both relays,

@@ -1,6 +1,6 @@
 # A flip that kept a silent owner wiped what its standby had run
 
-**Seen.** A tester of the receipts paused an owner just before an edit's commit. Twenty packets of the old routes went to the standby and
+**Seen.** A check of the receipts paused an owner just before an edit's commit. Twenty packets of the old routes went to the standby and
 were delivered. The owner woke, and gave out the same counts again: 4 times of 6 with the leader paused, and 1 of 11 with it awake.
 
 **Cause.** A standby's claim and stamps held for one generation. The next had the same owner and no hand-over, so that owner's cells

@@ -1,7 +1,7 @@
 # A standby that stood in for a frozen owner lacked its latest writes
 
 **Seen.** A register counted about 800 packets a second, and its owner was stopped for 1.5 or 4 s. In five of six pauses, 17 to 35 numbers came twice, although
-nothing had crashed. The simulator had shown it first, to the developer of the fix for [pauses](pause-erases-registers.md).
+nothing had crashed. The simulator had shown it first, during work on the fix for [pauses](pause-erases-registers.md).
 
 **Cause.** An owner sent its writes every 50 ms, and packets did not wait for that.
 

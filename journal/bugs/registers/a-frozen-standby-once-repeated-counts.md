@@ -1,6 +1,6 @@
 # A standby that woke from a freeze repeated its owner's counts
 
-**Seen.** A tester of the receipts saw it once in 109 random faults. The standby's machine was frozen for 3.5 s with the leader paused, just
+**Seen.** A check of the receipts saw it once in 109 random faults. The standby's machine was frozen for 3.5 s with the leader paused, just
 after a freeze with an edit in it. 190 packets got a count that another had had, about its rack's backlog, and `register_losses` rose. Thirty forced tries did not
 repeat it.
 

@@ -1,6 +1,6 @@
 # A late receipt shed excess on an idle fabric
 
-**Seen.** A tester of the fix for slow receipts paused a standby for 0.3 s. A deployment with no demand lost 87 of 1,000 packets as
+**Seen.** A check of the fix for slow receipts paused a standby for 0.3 s. A deployment with no demand lost 87 of 1,000 packets as
 `over_demand`, and some on busy cores with no fault. That fix had caused it.
 
 **Cause.** Excess was shed whenever a receipt was 0.1 s late, whatever the reason.

@@ -1,6 +1,6 @@
 # A repeated register write was made twice if the register had moved
 
-**Seen.** Found by the developer of the fix for repeated calls. If the leader died during a controller's write of a register, and the
+**Seen.** Found during work on the fix for repeated calls. If the leader died during a controller's write of a register, and the
 register moved before the call was repeated, the new owner wrote again. That overwrote what packets had written in between.
 
 **Cause.** Only the switch that carried an order out remembered its name.

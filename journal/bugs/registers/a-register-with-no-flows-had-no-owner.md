@@ -1,6 +1,6 @@
 # A register could not be read while no packet could reach it
 
-**Seen.** A tester of the core drained the only rack of a deployment, with leave to drop. Each read of its register got 503, although the
+**Seen.** A check of the core drained the only rack of a deployment, with leave to drop. Each read of its register got 503, although the
 owner was in service.
 
 **Cause.** An entry with no source closes, and only an open one serves controllers.

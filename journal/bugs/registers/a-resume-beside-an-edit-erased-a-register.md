@@ -1,7 +1,7 @@
 # A resume beside an edit erased a register
 
 **Seen.** Under a pause, a version with other presets was held. A third, with none, was being compiled when the resume came. The second served for a moment, and the third
-then began from the first's presets. No loss was reported. A tester of the data plane found it.
+then began from the first's presets. No loss was reported. A check of the data plane found it.
 
 **Cause.** An edit under a pause takes over the registers of the version that serves, since the held ones never will. The resume made that untrue.
 

@@ -1,6 +1,6 @@
 # A switch that became a standby again stood in on the cells of its earlier stint
 
-**Seen.** A tester of the forwarding fixes drained a standby, undid that at once, and paused the owner at the flip. Counts began again from 1, and idle cells fell for good.
+**Seen.** A check of the forwarding fixes drained a standby, undid that at once, and paused the owner at the flip. Counts began again from 1, and idle cells fell for good.
 
 **Cause.** A standby that had yet to get its owner's cells ran on any that an owner had once had. This one still kept those from before the drain. No `Ahead` told it
 otherwise, since the owner had been in touch with another standby.

@@ -2,7 +2,7 @@
 
 > **Mended in 0.5.0** by [a standby that keeps only the cells](../../decisions/a-standby-that-keeps-only-the-cells.md).
 
-**How it showed.** A tester of the data plane applied a deployment, for which the standby of another's register was reprogrammed,
+**How it showed.** A check of the data plane applied a deployment, for which the standby of another's register was reprogrammed,
 and paused that register's owner half a second later. All packets of that deployment were dropped, and counted, for the 14 s of the pause.
 
 **Cause.** A switch may be reprogrammed as long as each of its segments has one other copy. Meanwhile the owner alone has the latest

@@ -1,7 +1,7 @@
 # With no leader, a short pause ended a register's replication
 
 **Seen.** With the orchestrator dead, a standby was paused for 2 s. Then 200 packets were counted, and 10 s later the owner was killed. The next packet got 11, and not 211.
-A tester of the data plane found it.
+A check of the data plane found it.
 
 **Cause.** A route of register writes that had broken stayed broken until a leader laid new routes. Its standby still stood in.
 

@@ -1,6 +1,6 @@
 # A standby that had been away stood in with old cells
 
-**Seen.** Found by the developer of the fix for a dead relay. A standby is paused, its owner goes on and is then paused too, and the standby
+**Seen.** Found during work on the fix for a dead relay. A standby is paused, its owner goes on and is then paused too, and the standby
 wakes. It stood in, or a leader made it the owner, and all that the owner had written alone was lost with no crash.
 
 **Cause.** Neither the standby nor the leader could tell that it had missed anything.

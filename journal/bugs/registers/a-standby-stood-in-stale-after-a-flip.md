@@ -1,7 +1,7 @@
 # A standby that had been away in a flip stood in with old cells
 
-**Seen.** A tester of [the fix for stale standbys](a-stale-standby-stood-in.md) cut a standby off just after the commit of an edit that kept both holders. The owner counted on alone,
-and was then paused. The leader made the standby the owner, and the count went from 104 back to 56. Its developer then found the same loss with a leader that dies before any node
+**Seen.** A check of [the fix for stale standbys](a-stale-standby-stood-in.md) cut a standby off just after the commit of an edit that kept both holders. The owner counted on alone,
+and was then paused. The leader made the standby the owner, and the count went from 104 back to 56. Work on the fix then found the same loss with a leader that dies before any node
 has heard of the commit.
 
 **Causes.**

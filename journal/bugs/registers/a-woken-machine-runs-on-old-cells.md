@@ -1,6 +1,6 @@
 # A frozen machine woke, and its replaced owner ran a backlog on old cells
 
-**Seen.** Found by a tester of the fix that lets only one holder run, in 5 of 20 freezes of 5 s. The old owner delivered some 250 packets
+**Seen.** Found by a check of the fix that lets only one holder run, in 5 of 20 freezes of 5 s. The old owner delivered some 250 packets
 that its rack had taken in meanwhile, and their writes were lost. `register_losses` rose.
 
 **Cause.** The first relay towards the standby was on the same machine, so that session survived. The owner heard of the break only from the

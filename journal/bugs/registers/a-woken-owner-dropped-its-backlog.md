@@ -1,6 +1,6 @@
 # A woken owner ran its whole backlog, and then dropped it
 
-**Seen.** A tester of the receipts found it: in 4 of 5 freezes of a machine, all 250 packets that its rack had taken in were dropped. The
+**Seen.** A check of the receipts found it: in 4 of 5 freezes of a machine, all 250 packets that its rack had taken in were dropped. The
 receipts had caused it.
 
 **Cause.** What an owner runs without a receipt was bounded in ticks, and a backlog is run before the first.

@@ -1,6 +1,6 @@
 # An upgrade ended a register's last holder before its successor had the cells
 
-**Seen.** Found by a tester of the operator's tools. The old holder was ended 0.2 s after its drain, with its hand-over still in a leaf that
+**Seen.** Found by a check of the operator's tools. The old holder was ended 0.2 s after its drain, with its hand-over still in a leaf that
 only forwards. When that leaf was killed, the latest writes were lost, though neither holder had crashed.
 
 **Cause.** A restart asked only whether the switch had closed its routes. A reprogramming also asks whether its cells are confirmed and its

@@ -15,4 +15,4 @@ emptied the register. Now the switch that leaves stays a keeper, and is let go b
 **Cost.** A commit a second for each such deployment whose cells change, and less often for large registers. The switch drains about
 0.1 s later, plus the time to read the register.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -1,6 +1,6 @@
 # Every flip sent each register whole to its standby
 
-**Seen.** A tester of the core edited one entry of a program with two large registers, on slow links. Packets were 24 s late behind the
+**Seen.** A check of the core edited one entry of a program with two large registers, on slow links. Packets were 24 s late behind the
 snapshots. With receipts, every packet would have waited for them.
 
 **Cause.** A new generation's owner could not know that its standby had not gone another way, so it always sent all its cells.

@@ -1,6 +1,6 @@
 # Excess that filled a later link to the standby delayed packets within demand
 
-**Seen.** A tester of the fix for late receipts saw packets within demand take up to 5.7 s, where the owner's links were fast and the
+**Seen.** A check of the fix for late receipts saw packets within demand take up to 5.7 s, where the owner's links were fast and the
 standby's slow. On evenly slow links they took up to 1.2 s, and before receipts 0.2 s. None was lost.
 
 **Cause.** An owner shed excess by the speed of its own first link.

@@ -1,6 +1,6 @@
 # Open: flows wait for an owner that only the leader can reach
 
-**Seen.** The developer of [the fix for stale standbys](a-stale-standby-stood-in.md) noted it as a cost. An owner has writes that its standby lacks, and a partition hides it from the other switches.
+**Seen.** Work on [the fix for stale standbys](a-stale-standby-stood-in.md) noted it as a cost. An owner has writes that its standby lacks, and a partition hides it from the other switches.
 The leader still hears it, and so does not let the standby stand in. The flows wait until the partition heals.
 
 **Why it stays.** To let the standby run them would lose those writes, which is worse. A fix would have the leader carry the cells from the owner to the standby. That has not been tried.

@@ -1,7 +1,7 @@
 # With `copies: 1`, one crash emptied a register
 
 **Seen.** A register counted to 200 and was idle for 10 s. Its one switch was killed and started, and the next packet got 1. The promise about registers lets
-a crash take only the latest writes. A tester of the data plane found it, and so did a review of the fix for
+a crash take only the latest writes. A check of the data plane found it, and so did a review of the fix for
 [a crash beside a reprogramming](crash-beside-reprogramming-empties-register.md).
 
 **Cause.** The leader stored only the registers that should have had a standby.

@@ -1,7 +1,7 @@
 # Slow receipts kept stopping an owner, and excess slowed them
 
 **Seen.** At 1.5 million packets a second, one run of three lost 184,789 as `hold_overflow`, and switches took five cores more than before
-receipts. On slow links, a tester of the receipts saw one port's excess delay the others' packets by up to 5.6 s.
+receipts. On slow links, a check of the receipts saw one port's excess delay the others' packets by up to 5.6 s.
 
 **Cause.** An owner stopped whenever a receipt took over 0.3 s, so on a slow route it ran only for a part of the time. That is the likely
 cause of the loss, which was not traced. It ran excess too, whose writes filled that route. And it exported every 10 ms however busy its

@@ -12,4 +12,4 @@ the saved cells.
 
 **Cost.** None.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -1,6 +1,6 @@
 # With no leader, the crash of an owner's domain stopped every flow
 
-**Seen.** A tester of the fix for a domain's crash found it, on three machines. All 200 packets between the other racks waited until the
+**Seen.** A check of the fix for a domain's crash found it, on three machines. All 200 packets between the other racks waited until the
 leader was back. None was lost.
 
 **Cause.** A switch that loses the owner first tries it from a second side, and turns to the standby only at the owner's neighbour there.

@@ -1,7 +1,7 @@
 # An owner and a standby that woke together both ran
 
 **Seen.** With no leader, both holders were paused for 2 s. Counts were then given out twice in 11 of 17 tries, and the cell ended short. A
-tester of the fixes for flips found it.
+check of the fixes for flips found it.
 
 **Cause.** By reading, each heard of the break at the other's last link before it heard of its mending, and took the other for dead. A
 holder that had stood still doubted only the breaks whose place says nothing.

@@ -11,4 +11,4 @@ stayed a keeper.
 
 **Cost.** None.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

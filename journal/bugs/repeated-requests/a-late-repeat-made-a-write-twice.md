@@ -1,6 +1,6 @@
 # A command made its write twice, and undid a later one
 
-**Seen.** Found by a tester of the clients and connectors. `tasuki entries modify` was committed, and the leader paused before it answered.
+**Seen.** Found by a check of the clients and connectors. `tasuki entries modify` was committed, and the leader paused before it answered.
 Someone set the row again. When the paused leader was killed, 55 s later, the command repeated its key and the first value was back. With a
 paused follower first in its list, a command hung for 6 minutes and failed.
 

@@ -12,4 +12,4 @@ between those two commits leaves a count without the racing writes, so a repeat 
 
 **Cost.** One more commit for a keyed edit that discards racing writes.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

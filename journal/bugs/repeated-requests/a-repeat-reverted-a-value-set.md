@@ -1,6 +1,6 @@
 # A repeated write of a value set undid a later one
 
-**Seen.** Found by a tester of the clients and connectors, from reading the code. A write that was cut short after its version was
+**Seen.** Found by a check of the clients and connectors, from reading the code. A write that was cut short after its version was
 acknowledged made another version when it was repeated.
 
 **Cause.** That version had no idempotency key, and the batch's own receipt comes only at its end.

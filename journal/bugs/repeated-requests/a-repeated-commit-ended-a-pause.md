@@ -1,6 +1,6 @@
 # A repeated commit ended a later pause
 
-**Seen.** Found by a tester of the clients and connectors. A `RECONCILE_AND_COMMIT` was waiting to be live, the operator paused that
+**Seen.** Found by a check of the clients and connectors. A `RECONCILE_AND_COMMIT` was waiting to be live, the operator paused that
 rollout, and the leader was killed. The relay's repeat resumed it.
 
 **Cause.** A commit's step of resuming was not keyed, and progress was noted only at the end.

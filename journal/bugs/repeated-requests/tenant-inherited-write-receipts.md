@@ -1,6 +1,6 @@
 # A tenant that was added again was given its predecessor's answer to a write
 
-**Seen.** A tester of the operator's tools suspected it. A tenant was removed and added again, and deployed under the same name. A write
+**Seen.** A review of the operator's tools suspected it. A tenant was removed and added again, and deployed under the same name. A write
 with a key and a body that the first had used just before was answered as done, and not made.
 
 **Cause.** The receipts of a deleted deployment are kept for a while, by its name. The keys of edits and other requests say which tenant of

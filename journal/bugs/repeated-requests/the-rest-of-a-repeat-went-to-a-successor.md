@@ -1,6 +1,6 @@
 # The rest of a repeated P4Runtime call went to a later deployment of the same name
 
-**Seen.** Found by a developer, reading the fix for repeated writes. A batch whose entries were stored, and whose deployment was then
+**Seen.** Found by reading the fix for repeated writes. A batch whose entries were stored, and whose deployment was then
 deleted and made again, set its registers in the new one when it was repeated. A repeated `SetForwardingPipelineConfig` was carried out
 however old it was.
 

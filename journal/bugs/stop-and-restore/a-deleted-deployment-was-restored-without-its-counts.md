@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

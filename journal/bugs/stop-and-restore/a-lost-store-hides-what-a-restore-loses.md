@@ -13,4 +13,4 @@ So were the program's counters from switches that have been reprogrammed since. 
 
 **Cost.** None.
 
-**Found by.** The developer of [the first fix](a-restore-hid-drops-and-brought-old-cells.md).
+**Found by.** Work on [the first fix](a-restore-hid-drops-and-brought-old-cells.md).

@@ -1,6 +1,6 @@
 # A store that moved to a new cluster file kept the old one's homes and machines
 
-**Seen.** A tester of the fix that ties a store to its cluster followed the guide's move. If the fabric had ever gained a node, the cluster
+**Seen.** A check of the fix that ties a store to its cluster followed the guide's move. If the fabric had ever gained a node, the cluster
 never came up. And every change of model waited for a machine that was gone, which that fix had caused.
 
 **Cause.** A restore kept the topology and the machines of the store that it replaced, whoever's that was.

@@ -1,6 +1,6 @@
 # A new store that had counted further replaced the lost one's backup
 
-**Seen.** By the developer of [the fix for empty stores](empty-store-replaced-a-backup.md). So did a store that was put back from an old
+**Seen.** During work on [the fix for empty stores](empty-store-replaced-a-backup.md). So did a store that was put back from an old
 copy, or restored from an earlier backup.
 
 **Cause.** Only serials were compared, and any store soon has a higher one.

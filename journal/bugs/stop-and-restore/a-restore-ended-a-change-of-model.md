@@ -11,4 +11,4 @@ not fit.
 
 **Cost.** None.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

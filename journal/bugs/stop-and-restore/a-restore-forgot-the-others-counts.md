@@ -1,6 +1,6 @@
 # One deployment that lagged its backup made a restore forget every other's counts
 
-**Seen.** A deleted deployment was restored from Monday's backup, and then from Tuesday's. Another's `entered` fell from 504 to 5. A tester
+**Seen.** A deleted deployment was restored from Monday's backup, and then from Tuesday's. Another's `entered` fell from 504 to 5. A check
 of [the fix for older stores](a-restore-trusted-an-older-store.md), which had caused it, found it.
 
 **Cause.** One count below the backup's had the whole store taken for an old copy.

@@ -1,6 +1,6 @@
 # A restore lost packets uncounted, and brought back old cells
 
-**Seen.** A tester of the operator's tools restored a running cluster five times under traffic: 31 packets were lost, and 18 counted. And a
+**Seen.** A check of the operator's tools restored a running cluster five times under traffic: 31 packets were lost, and 18 counted. And a
 register with one copy came back with the cells that it had at the backup, though registers start afresh.
 
 **Cause.** A restore forgets the running generations, so they never close and their balance is never read. And the store has come to hold

@@ -1,6 +1,6 @@
 # A restore lowered a program's counters, and did not say so
 
-**Seen.** After a restore a counter had the backup's counts and some of the later ones, and `counter_losses` could even fall. A tester of
+**Seen.** After a restore a counter had the backup's counts and some of the later ones, and `counter_losses` could even fall. A check of
 the fixes for restores left it as a lead, and one of
 the operator's tools showed it.
 
@@ -13,5 +13,5 @@ since, which the restore is there to bring back.
 
 **Cost.** None.
 
-**Since.** A tester of this fix showed that it missed the counts that were stored for a stopped or dead switch. They are booked too:
+**Since.** A check of this fix showed that it missed the counts that were stored for a stopped or dead switch. They are booked too:
 `test_a_restore_books_the_counts_that_were_stored_for_a_stopped_or_dead_switch`.

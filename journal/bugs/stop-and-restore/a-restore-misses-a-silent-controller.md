@@ -13,4 +13,4 @@ any epoch of this cluster. A controller that refuses the connection does not run
 
 **Cost.** After such a restore the epoch has ten digits.
 
-**Found by.** The developer of the fixes for the operator's tools.
+**Found by.** Work on the fixes for the operator's tools.

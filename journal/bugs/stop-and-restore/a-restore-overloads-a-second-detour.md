@@ -1,6 +1,6 @@
 # A restore gave away the room of a way round a dead switch
 
-**Seen.** By the developer of [the fix that reserves detours](stop-gave-away-a-detours-room.md). In the test, a link of 3 Mbit/s was
+**Seen.** During work on [the fix that reserves detours](stop-gave-away-a-detours-room.md). In the test, a link of 3 Mbit/s was
 given 4.16. It turned out to need no drain: one dead switch is enough.
 
 **Cause.** Only its routes hold the room that a repair takes. A restore ends those, so another deployment could be admitted onto that link

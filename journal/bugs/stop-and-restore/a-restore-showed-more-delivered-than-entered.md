@@ -1,6 +1,6 @@
 # After a lost store was restored, more packets were delivered than had entered
 
-**Seen.** Found by a tester of the fix that counts a restore's losses. With a backup made under traffic, `delivered` stayed 4 to 18 above
+**Seen.** Found by a check of the fix that counts a restore's losses. With a backup made under traffic, `delivered` stayed 4 to 18 above
 `entered` for good.
 
 **Cause.** A backup has the racks' reports from slightly different moments, and the restore took them for final.

@@ -1,7 +1,7 @@
 # A restore trusted an older store over its backup
 
 **Seen.** A stopped cluster's last backup was restored onto an old copy of its store, or just after an earlier backup. Its register came
-back empty, and `entered` fell from 554 to 53. A tester of the operator's tools found it.
+back empty, and `entered` fell from 554 to 53. A check of the operator's tools found it.
 
 **Cause.** The replaced store was taken for a later state of the backup whenever both had one identity.
 

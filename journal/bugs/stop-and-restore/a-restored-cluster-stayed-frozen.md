@@ -12,4 +12,4 @@ carried, and `status` blamed a node.
 
 **Cost.** A restore waits 1.5 s for a silent controller.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

@@ -1,6 +1,6 @@
 # After a restore with a switch powered off, the leader was never ready
 
-**Seen.** `/readyz` stayed at 503. So `tasuki up` would give a planned stop up after 15 s, however well it went. A tester of the operator's
+**Seen.** `/readyz` stayed at 503. So `tasuki up` would give a planned stop up after 15 s, however well it went. A check of the operator's
 tools left it as a lead.
 
 **Cause.** Being ready takes a stored boot of every node, and a restore forgets those.

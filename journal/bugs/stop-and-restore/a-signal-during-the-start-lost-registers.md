@@ -1,6 +1,6 @@
 # While `tasuki up` still counted as starting, one signal or one death lost every register
 
-**Seen.** A tester of the operator's tools paused one of three orchestrators as a stopped cluster started again. The others loaded the saved
+**Seen.** A check of the operator's tools paused one of three orchestrators as a stopped cluster started again. The others loaded the saved
 cells and carried traffic. One SIGTERM then ended all with exit code 0, and so did the death of the slow one, with 1. The register was empty
 afterwards.
 

@@ -13,4 +13,4 @@ The simulator now checks the accounts after a restore too.
 
 **Cost.** None. A silent rack that had *delivered* packets still makes `switch_failure` too high, which it may be.
 
-**Found by.** The developer of [the first fix](a-restore-hid-drops-and-brought-old-cells.md).
+**Found by.** Work on [the first fix](a-restore-hid-drops-and-brought-old-cells.md).

@@ -1,6 +1,6 @@
 # A planned stop went on asking with a token that a rotation had ended
 
-**Seen.** Found by a tester of the operator's tools. `tasuki up` exited with 1 after 17 s and said that no leader had saved anything, though
+**Seen.** Found by a check of the operator's tools. `tasuki up` exited with 1 after 17 s and said that no leader had saved anything, though
 all was saved.
 
 **Cause.** It took the operator's token once, and took each 401 for there being no leader.

@@ -1,7 +1,7 @@
 # A stop gave up on a moving queue whose rack had failed
 
 **Seen.** A queue of 15 s lay ahead of a register, and the receiving rack was paused for 1.5 s during the stop. That exited with 1, and
-named the register. Its last 200 writes were lost, and reported. A tester of [the fix for such
+named the register. Its last 200 writes were lost, and reported. A check of [the fix for such
 queues](a-stop-saved-registers-too-early.md) found it.
 
 **Cause.** The packets are run and then buffered, which no count shows. So the stop sees no progress for 5 s.

@@ -1,6 +1,6 @@
 # A stop just after every node had restarted was answered, and did not hold
 
-**Seen.** By the developer of [the fix for a signal during the start](a-signal-during-the-start-lost-registers.md). The stop was
+**Seen.** During work on [the fix for a signal during the start](a-signal-during-the-start-lost-registers.md). The stop was
 answered with all saved, and the cluster then started by itself. To shut it down on that word would have lost its registers.
 
 **Cause.** A stop ends once no node in reach has the boot that is stored for it. Just after a restart that is so already.

@@ -1,7 +1,7 @@
 # A stop that began in an owner's pause left packets behind
 
 **Seen.** The owner was paused for 1.5 s. The stop succeeded after 6 s, and 22 packets were lost, and counted, at the restart. Registers and
-counters were right. A tester of the fixes for stops found it.
+counters were right. A check of the fixes for stops found it.
 
 **Cause.** By reading, a stop's empty routes have no `Resume`, so buffered packets get no way on. The answer does not name them.
 

@@ -1,6 +1,6 @@
 # A planned stop was skipped while the only orchestrator restarted
 
-**Seen.** Found by a tester of the operator's tools. A signal came 10 ms after the orchestrator was killed, or as an upgrade restarted it.
+**Seen.** Found by a check of the operator's tools. A signal came 10 ms after the orchestrator was killed, or as an upgrade restarted it.
 `tasuki up` exited with 0 at once, and every register was empty after the next start.
 
 **Cause.** The stop was tried only if an orchestrator was alive at that instant.

@@ -1,6 +1,6 @@
 # A stopped cluster's backup rolled registers back, unreported
 
-**Seen.** A tester of the operator's tools backed up a stopped cluster, ran it on, and restored the backup. A register had its old cells
+**Seen.** A check of the operator's tools backed up a stopped cluster, ran it on, and restored the backup. A register had its old cells
 again, and no loss was reported.
 
 **Cause.** A restore booked and emptied only the registers of the backup's current routes. After a stop there are none. It also set

@@ -1,6 +1,6 @@
 # A move of a store that was cut short kept the old cluster's machines
 
-**Seen.** By reading: the second try of a restore to a new cluster file kept the old one's homes and machines. A tester of the fix for such
+**Seen.** By reading: the second try of a restore to a new cluster file kept the old one's homes and machines. A check of the fix for such
 moves left it as a lead.
 
 **Cause.** The restore claimed the store before it had replaced the content. So the second try did not take it for a move.

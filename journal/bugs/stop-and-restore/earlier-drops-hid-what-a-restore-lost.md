@@ -1,6 +1,6 @@
 # Earlier drops hid the packets that a restore lost
 
-**Seen.** Found by a tester of the fix that counts a restore's losses. After 1,500 unread packet-ins, five restores lost 168 packets and
+**Seen.** Found by a check of the fix that counts a restore's losses. After 1,500 unread packet-ins, five restores lost 168 packets and
 counted 108.
 
 **Cause.** A restore's loss is what has entered and not come out. Drops of packets that never entered, or that also count as delivered, were

@@ -1,6 +1,6 @@
 # The backup of a lost store replaced the good one
 
-**Seen.** A tester of the operator's tools suspected it. After a store was lost, the next `store backup` wrote the new, empty store over the
+**Seen.** A review of the operator's tools suspected it. After a store was lost, the next `store backup` wrote the new, empty store over the
 one file that could restore it.
 
 **Cause.** An empty store is sound, and only soundness was checked.

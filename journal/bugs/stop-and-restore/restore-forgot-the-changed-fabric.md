@@ -1,6 +1,6 @@
 # After a restore into a lost store, a replaced machine kept the first fabric
 
-**Seen.** A tester of the operator's tools added switches, lost the store, restored it, and then replaced a machine. That ran only the nodes
+**Seen.** A check of the operator's tools added switches, lost the store, restored it, and then replaced a machine. That ran only the nodes
 of the cluster file, and the rest stayed down.
 
 **Cause.** A restore keeps the fabric of the store that it replaces. An empty store has none, so the leader had nothing to tell the

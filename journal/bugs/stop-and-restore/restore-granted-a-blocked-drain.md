@@ -1,6 +1,6 @@
 # A restore granted a drain that a deployment's last copy had blocked
 
-**Seen.** A tester of the operator's tools drained one of the two switches that could hold a deployment, and the other was rightly blocked.
+**Seen.** A check of the operator's tools drained one of the two switches that could hold a deployment, and the other was rightly blocked.
 After a restore both were drained, and no packet passed again.
 
 **Cause.** A restore forgets what each switch holds. The rehearsal of a drain counts only the loaded copies of a deployment that cannot

@@ -1,6 +1,6 @@
 # On several machines, the store of a stopped cluster could not be reached
 
-**Seen.** The author of [the fix for one machine](stopped-etcd-cluster.md) left it. `store verify`, `backup` and `restore` needed
+**Seen.** It was left by [the fix for one machine](stopped-etcd-cluster.md). `store verify`, `backup` and `restore` needed
 `tasuki up`, which also starts the switches, and has them carry traffic with the state that is about to be replaced.
 
 **Cause.** The members stop with `tasuki up`, and only that could start them.

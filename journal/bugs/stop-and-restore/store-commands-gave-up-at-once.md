@@ -10,4 +10,4 @@
 
 **Cost.** A command on a store that is down fails 10 s later.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

@@ -1,6 +1,6 @@
 # Two signals at once skipped the planned stop, and `tasuki up` exited with 0
 
-**Seen.** One Ctrl-C to `timeout 300 tasuki up` lost every register in 5 of 6 stops, and three of those said nothing. A tester of the
+**Seen.** One Ctrl-C to `timeout 300 tasuki up` lost every register in 5 of 6 stops, and three of those said nothing. A check of the
 operator's tools found it.
 
 **Cause.** The wrapper passes on the signal that the terminal has sent already, and any second signal ended all at once. If both came in one

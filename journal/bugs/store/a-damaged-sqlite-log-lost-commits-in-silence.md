@@ -13,4 +13,4 @@ for good frames after a bad one lost: it misses a log that was cut short or dele
 
 **Cost.** One more page in each commit, and a small write, which is [now synced](a-loss-of-power-hides-a-damaged-log.md).
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

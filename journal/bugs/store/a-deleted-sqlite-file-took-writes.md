@@ -1,6 +1,6 @@
 # A leader went on acknowledging into a deleted SQLite file
 
-**Seen.** A tester of the operator's tools deleted `store.db` under a running cluster, and restored a backup as the guide says. All that was
+**Seen.** A check of the operator's tools deleted `store.db` under a running cluster, and restored a backup as the guide says. All that was
 acknowledged after that was gone at the next start.
 
 **Cause.** A connection keeps its files, whatever their paths name by now. The restore made a new file and deposed a leader there, while the

@@ -14,4 +14,4 @@ edit names the reason. An abstract socket lost: any user of the machine could se
 **Cost.** Such an orchestrator can still win an election, and leads for about 3 s.
 A full disk [no longer stops workers](../operations/an-only-orchestrator-needs-a-temporary-folder.md).
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

@@ -1,6 +1,6 @@
 # A leader that lost only the store's ports held requests
 
-**Seen.** By reading, by the developer of the fixes for the operator's tools. Another leads after 3.5 s, and the old leader kept its callers until it gave the store up.
+**Seen.** By reading, during work on the fixes for the operator's tools. Another leads after 3.5 s, and the old leader kept its callers until it gave the store up.
 That took up to 16 s in [the cuts that were mended before](a-cut-off-leader-held-requests.md).
 
 **Cause.** While every other orchestrator's machine answers, it took the store's silence for a stall that they share.

@@ -1,6 +1,6 @@
 # A loss of power could hide a damaged SQLite log
 
-**Seen.** The developer of the fix for a damaged log noted it, and a test showed it: if the log is damaged in a loss of power, the last
+**Seen.** Work on the fix for a damaged log noted it, and a test showed it: if the log is damaged in a loss of power, the last
 seconds' commits were gone with no report.
 
 **Cause.** The mark, which has the count of commits, was not synced.

@@ -12,4 +12,4 @@ restore sets the id, which moves a store to a new folder.
 
 **Cost.** The head has `cluster`. A new folder no longer takes over such a store just by starting.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

@@ -13,4 +13,4 @@ start it afresh lost: that needs both others, and one may be waiting for this ve
 
 **Cost.** A cut within the last page that is in use now looks like zeroed bytes, and is left to the audit.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A check of the operator's tools.

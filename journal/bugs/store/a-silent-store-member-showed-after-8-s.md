@@ -1,6 +1,6 @@
 # A silent store member or orchestrator showed as down only after 8 s
 
-**Seen.** Found by a tester of the core. The documents say two seconds. Pauses of 5 s mostly never showed.
+**Seen.** Found by a check of the core. The documents say two seconds. Pauses of 5 s mostly never showed.
 
 **Cause.** It took two looks that each waited 3 s, a second apart.
 

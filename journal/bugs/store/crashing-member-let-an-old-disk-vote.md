@@ -17,4 +17,4 @@ and `test_a_log_that_cannot_be_opened…`. All four failed before.
 longest log. A damaged member's last entries may be committed without its log saying so. If a second disk lost just those at the
 same time, they are gone. That is two bad disks, and the logs look exactly as they do after a power loss with one.
 
-**Found by.** A developer, from the reviews' leads or while mending their finds.
+**Found by.** Following the reviews' leads, or mending their finds.

@@ -1,6 +1,6 @@
 # One flipped bit on one of etcd's disks lost acknowledged versions, or stopped the cluster
 
-**Seen.** A tester of the operator's tools flipped one bit in one member's database. In the head, later versions were acknowledged that only
+**Seen.** A check of the operator's tools flipped one bit in one member's database. In the head, later versions were acknowledged that only
 that member had, and they were gone once its disk was replaced. In a ledger record, no orchestrator could lead, and `store verify` advised a
 restore.
 

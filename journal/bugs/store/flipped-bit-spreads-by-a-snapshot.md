@@ -1,6 +1,6 @@
 # A flipped bit spread to an etcd member that was long away, and the sound one was wiped
 
-**Seen.** The author of [the fix for a flipped bit](flipped-bit-on-one-etcd-disk.md) foresaw it, and a tester of the store's fixes found
+**Seen.** Work on [the fix for a flipped bit](flipped-bit-on-one-etcd-disk.md) foresaw it, and a check of the store's fixes found
 it on a running cluster. One member was stopped for 7,300 entries, and one bit of a blob flipped on the leader. Within a minute of its
 return the sound member was the one that started afresh. All three held the damage, and `GET /versions/1` was 404.
 

@@ -16,7 +16,8 @@ Arrays = Mapping[str, Cells]
 class Elsewhere:
     """What the other nodes of a generation had reported before an endpoint's last report.
 
-    `exits` are the packets that left it there, and `received` those that the switches had from the endpoint.
+    `exits` are the packets that left the generation there, and `received` the packets that the switches had
+    from the endpoint.
     """
 
     exits: int = 0
@@ -45,13 +46,13 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     """The generations of which it gave its final counts as it left, to be restarted."""
     counting: tuple[str, ...] = ()
     is_loss_booked: bool = False
-    """Whether it is known to have died while it was counting, and that has been reported."""
+    """Whether the node is known to have died while it was counting, and that has been reported."""
     strays: Mapping[int, int] = {}
-    """By VNI, what it keeps for unopened ports. They are lost if it restarts."""
+    """By VNI, the packets that the node keeps for unopened ports. They are lost if it restarts."""
     former_users: Mapping[int, str] = {}
-    """As in its report."""
+    """The last user of each VNI, as in the node's report."""
     heard_s: float = 0.0
-    """When a report of it was last taken in. A node with no news sends none."""
+    """When a report of the node was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None
     """When it was last known to be in reach, while it is not. A new leader could not tell that."""
     queued_packet_ins: Mapping[str, int] = {}
@@ -117,7 +118,7 @@ class Totals:
     register_losses: int = 0
     counter_losses: int = 0
     count_gaps: int = 0
-    """How often its packet counts may have missed packets, of which nobody knows how many."""
+    """How often its packet counts may have missed an unknown number of packets."""
     unsettled: Unsettled | None = None
     overestimate: int = 0
     """By how much `switch_failure` exceeded what the other counts explain, when they were last settled."""

@@ -32,9 +32,9 @@ class Version:
     whose traffic had to leave a switch for it.
 
     `file` is the document whose entries the next edit's are compared with: its own, unless a controller made
-    it. `set_aside` names a blob with the writes that it did not keep as writes, for an undo to bring back.
-    One that `lacks_its_entries` kept some that are stored nowhere, and cannot be restored.
-    If an earlier version's settings were added to the request, `as_submitted` names it without those.
+    it. `set_aside` names a blob with the writes that it did not keep as writes, for an undo to bring back. A
+    version that `lacks_its_entries` kept entries that are stored nowhere, and cannot be restored. If an
+    earlier version's settings were added to the request, `as_submitted` names the request without them.
     """
 
     deployment: str
@@ -117,8 +117,8 @@ class Build:
 
     `lineage` names the log of the writes that it meets (see `writes/log.py`). `unused_registers` are still
     declared, though no table uses them any more. They take no room on a switch, and their cells are stored.
-    If any of them has presets, `unused_presets` names a bank with only those. `counter_epoch` names the
-    last clearing of the counters (see `forwarding/epochs.py`).
+    If any of them has presets, `unused_presets` names a bank with only their presets. `counter_epoch` names
+    the last clearing of the counters (see `forwarding/epochs.py`).
     """
 
     chain: Chain
@@ -171,7 +171,7 @@ class Release:
     created_s: float
     detour_load: Load = field(default_factory=dict)
     detour_routes: tuple[Route, ...] = ()
-    """Its way round drained switches, which is reserved if no generation keeps that room for it."""
+    """The release's detour round drained switches, which is reserved if no generation holds that room."""
 
     def with_detour(self, detour: Routing) -> "Release":
         routes = tuple(route for route in detour.routes if route.share)
@@ -199,7 +199,7 @@ class Release:
 
     @property
     def reserved_for_passes(self) -> Load | None:
-        """Return its reserved load if packets may need another pass. Only that records their way back."""
+        """Return the reserved load if packets may need another pass, since only it records their way back."""
         return self.placement.load if self.chain.passes > 1 else None
 
     @property
@@ -264,7 +264,7 @@ Step = tuple[ExplicitRoutes, ...]
 
 @dataclass(frozen=True, slots=True)
 class Deployment:
-    """A tenant's program, and the releases of it that matter now. Those are given by their serials.
+    """A tenant's program, and the releases of it that matter now. The releases are given by their serials.
 
     `serving` has the traffic and `target` is to get it. A deleted deployment has no target. While the
     target is paused or stalled, the serving version may have to move, and `interim` is where it moves to.
@@ -289,7 +289,7 @@ class Deployment:
     interim: int | None = None
     run_state: RunState = RunState.RUNNING
     counter_epoch: int = 0
-    """That of the version that serves. The counts of earlier epochs are dropped."""
+    """The counter epoch of the version that serves. The counts of earlier epochs are dropped."""
     reachable_version: int | None = None
     unreachable_ports: tuple[int, ...] = ()
     """No packet that enters at any other port gets a version older than `reachable_version`."""

@@ -35,13 +35,13 @@ class Generation:
 
     After a stop or a restore, the `load` of such an empty generation keeps room on links for the start.
 
-    `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or
-    links in `missing` is back. `lost` is the packets that it is known so far to have lost to failures, and
-    `doubtful` the registers that may have lost writes. At most `unseen` packets entered it unreported.
-    `waits` are the next-hop groups that lack a route only while a switch is being reprogrammed, and
-    `silent_waits` those that would have one if silent switches woke. `invited` are the endpoints that were
-    silent. They have their entries all the same, and get them from their switches when they answer.
-    `unheard` are the nodes that were out of reach when it was closed, and may still have packets of it.
+    `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or links in
+    `missing` is back. `lost` is the packets that it is known so far to have lost to failures, and `doubtful`
+    the registers that may have lost writes. At most `unseen` packets entered it unreported. `waits` are the
+    next-hop groups that lack a route only while a switch is being reprogrammed, and `silent_waits` the groups
+    that would have a route if silent switches woke. `invited` are the endpoints that were silent. They have
+    their entries all the same, and get them from their switches when they answer. `unheard` are the nodes
+    that were out of reach when it was closed, and may still have packets of it.
     """
 
     number: int
@@ -63,19 +63,19 @@ class Generation:
     restarted: frozenset[str] = frozenset()
     """Its racks and copiers that have restarted since it was committed."""
     has_leave_to_drop: bool = False
-    """It strands flows, and has done so since a drain allowed that."""
+    """The generation strands flows, and has done so since a drain allowed drops."""
     borrows_from: frozenset[int] = frozenset()
-    """It is a detour through room that these releases have reserved, and do not use before their flip."""
+    """The releases whose reserved room this detour uses. They do not need the room before their flip."""
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
     fenced: frozenset[str] = frozenset()
-    """The switches that the operator has given up. One that returns is to drop these routes."""
+    """The switches that the operator has given up. A switch that returns is to drop these routes."""
     awaits_machine_code: bool = False
-    """It has more demand than bytecode can be trusted to carry, and is no repair."""
+    """The generation is no repair, and has more demand than bytecode can be trusted to carry."""
     loading: frozenset[str] = frozenset()
-    """Those of its switches that were being reprogrammed when it was laid. See `early_routes.py`."""
+    """The switches that were being reprogrammed when it was laid. See `early_routes.py`."""
     unswept: frozenset[str] = frozenset()
-    """Those of its nodes that no sweep has reached for long. They drop their stale packets as it wakes."""
+    """The nodes that no sweep has reached for long. They drop their stale packets as the generation wakes."""
 
     @property
     def is_usual(self) -> bool:
@@ -112,7 +112,7 @@ class Generations(IndexedTable[int, Generation]):
 
     @cached_property
     def unusual(self) -> list[Generation]:
-        """Those that are not `is_usual`, oldest first."""
+        """The generations that are not `is_usual`, oldest first."""
         return [self[number] for number in sorted(_unusual_generations(self))]
 
     @cached_property
@@ -121,6 +121,6 @@ class Generations(IndexedTable[int, Generation]):
         return _entries_by_node(self)
 
     def on(self, *nodes: str) -> list[Generation]:
-        """List those with route entries on any of these nodes, oldest first."""
+        """List the generations with route entries on any of these nodes, oldest first."""
         numbers = set[int]().union(*(self.entries_by_node.get(node, ()) for node in nodes))
         return [self[number] for number in sorted(numbers)]

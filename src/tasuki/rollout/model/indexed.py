@@ -66,7 +66,7 @@ class IndexedTable(dict[Key, Record]):
 
     @cached_property
     def stamp(self) -> Stamp:
-        """The same for a table and its copies, until one of them changes."""
+        """A token that a table and its copies share, until one of them changes."""
         return Stamp()
 
     @cached_property
@@ -103,7 +103,7 @@ class IndexedTable(dict[Key, Record]):
         return self.copy()
 
     def put(self, key: Key, record: Record | None) -> None:
-        """Set a record, or delete it for None. The table counts as unchanged if it is so already."""
+        """Set a record, or delete it for None. Setting the same record again is no change."""
         if record is None and key in self:
             del self[key]
         elif record is not None and self.get(key) is not record:
@@ -121,7 +121,7 @@ class IndexedTable(dict[Key, Record]):
 
 
 def differences(old: Mapping[Key, Record], new: Mapping[Key, Record]) -> dict[Key, Record | None]:
-    """Return the records of `new` that are not the very same in `old`, and None for those that are gone."""
+    """Return the records of `new` that are not the same objects in `old`, and None for each deleted key."""
     if isinstance(old, IndexedTable) and isinstance(new, IndexedTable):
         written = _written_between(old.last_write, new.last_write, most=len(new) + len(old))
         if written is not None:
@@ -173,7 +173,7 @@ def derived_by(
 
 
 def mapped(function: Callable[[Record], Result | None]) -> Derived[Any, Record, Any, Result]:
-    """Derive the table of a function's results, by the same keys. Those that are None are left out."""
+    """Derive the table of a function's results, by the same keys. Results that are None are left out."""
 
     def update(results: IndexedTable[Any, Result], key: Any, _: Record | None, new: Record | None) -> None:
         result = None if new is None else function(new)

@@ -34,9 +34,9 @@ _TRANSITIONS = {
     (AdminState.DRAINING, Cause.EMPTY_FOR_RESTART): AdminState.REPROGRAMMING,
     (AdminState.IN_SERVICE, Cause.EMPTY_AFTER_RESTART): AdminState.REPROGRAMMING,
     (AdminState.DRAINING, Cause.EMPTY_AFTER_RESTART): AdminState.REPROGRAMMING,
-    # It is still empty, so if it lacks yet another segment it is loaded again without a second drain.
+    # The switch is still empty, so if it lacks yet another segment it is loaded again without a second drain.
     (AdminState.REPROGRAMMING, Cause.LOADING_ENDED): AdminState.DRAINING,
-    # It fell silent while it was loading.
+    # The switch fell silent while it was loading.
     (AdminState.REPROGRAMMING, Cause.EMPTY_FOR_MAINTENANCE): AdminState.DRAINED,
     (AdminState.DRAINED, Cause.EMPTY_FOR_LOADING): AdminState.REPROGRAMMING,
     (AdminState.DRAINED, Cause.RELEASED): AdminState.IN_SERVICE,
@@ -44,7 +44,7 @@ _TRANSITIONS = {
 
 
 def next_state(state: AdminState, cause: Cause) -> AdminState:
-    """Look up a transition. One that is not in the table is a bug, and nothing of it is saved."""
+    """Look up a transition. A transition that is not in the table is a bug, and nothing of it is saved."""
     if (state, cause) not in _TRANSITIONS:
         raise RuntimeError(f"A switch that is {state.value} cannot change on the grounds that {cause.value}.")
     return _TRANSITIONS[state, cause]

@@ -18,15 +18,15 @@ class Policy:
     save_counts_every_s: float = 1.0
     """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5
-    """While edits queue up, the planner stands back for as long as its last step took, up to this."""
+    """While edits queue up, the planner pauses for as long as its last step took, up to this."""
     slow_step_s: float = 1.0
-    """The step after one that took this long claims no switch."""
+    """After a step that took this long, the next step claims no switch."""
     pause_after_a_slow_claim_s: float = 0.5
-    """If that step tried a switch in vain, none is tried for this long, so that rollouts can go on."""
+    """If a slow step failed to claim a switch, no switch is tried for this long, so that rollouts go on."""
     commits_wait_s: float = 5.0
     """A step that keeps requests waiting this long is dropped for them. The next gets twice as long."""
     answer_within_s: float = 120.0
-    """A request that is not decided by then is turned away, and can no longer be applied."""
+    """A request that is not decided in this time is rejected, and can no longer be applied."""
     renewals_in_a_step: int = 16
     unawaited_renewals_in_a_step: int = 4
     """Routes are ordered and laid this many at a time, so that every step is short. Repairs have no limit."""
@@ -35,7 +35,7 @@ class Policy:
 
     fewest_in_a_burst: int = 8
     burst_s: float = 1.0
-    """That many nodes lost within this time are a mass failure, of which more news is likely to come."""
+    """A burst of nodes lost within this time is a mass failure, of which more reports are likely."""
     lull_s: float = 0.25
     """The news of a mass failure is taken to be complete after this silence."""
     longest_wait_for_a_lull_s: float = 0.75
@@ -44,9 +44,12 @@ class Policy:
     hold_down_s: float = 5.0
     """New routes keep off a link that has broken until its ends reach each other, and at least this long."""
     urgent_hold_down_s: float = 0.5
-    """The same, while flows have no other path."""
+    """The shorter hold-down of a link while flows have no other path."""
     probe_after_s: float = 0.25
-    """Its neighbours probe a node that is out of reach this long. Most often its death is known by then."""
+    """A node that is out of reach this long is probed by its neighbours.
+
+    Usually its death is known by then.
+    """
     suspect_a_cut_after_s: float = 0.4
     """Links that broke this long ago point to a cut. Until then one of their ends may prove to be silent."""
     sweep_every_s: float = 10.0
@@ -54,10 +57,13 @@ class Policy:
     long_absence_s: float = 15.0
     """A node that no sweep could reach for this long drops its oldest buffered packets when it returns."""
     sweep_for_silent_every_s: float = 1.5
-    """The same for those that wait for a silent switch. It may be dead, and they must be counted in time."""
+    """How often packets that wait for a silent switch are swept.
+
+    The switch may be dead, and the packets must be counted in time.
+    """
     first_sweep_for_silent_s: float = 2.25
     probes_answered_within_s: float = 0.5
-    """The first of those are dropped that long after they were seen. Probes get this long after a sweep."""
+    """How long probes get to be answered after a sweep."""
     sweep_after_a_move_s: float = 1.0
     """Once a deployment's packets are being swept, those on a further node are dropped after this long."""
     backlog_unseen_s: float = 2.5
@@ -67,16 +73,19 @@ class Policy:
     short_absence_s: float = 3.0
     """A status, or another tenant's edit, waits this long for a rack or a holder that may soon be back."""
     rebuild_after_s: float = 8.0
-    """Copies move off a switch that is down or isolated this long. One that is back sooner keeps its own."""
+    """Copies move off a switch that is down or isolated this long.
+
+    A switch that is back sooner keeps its copies.
+    """
 
     # Rollouts
 
     install_timeout_s: float = 30.0
     """A generation that its nodes have not all installed by then is laid afresh."""
     same_wave_s: float = 0.05
-    """Early routes may cross others' switches whose outage ends this soon after that of their own."""
+    """Early routes may cross other switches whose outage ends this soon after their own switches' outage."""
     late_after_s: float = 1.0
-    """They are given up once a switch has taken this much longer than its model says."""
+    """Early routes are given up once a switch has taken this much longer than its model says."""
     detour_lasts_s: float = 5.0
     """A harmless detour is kept this long, since the next wave may well need it again."""
     amid_waves_s: float = 60.0
@@ -84,28 +93,37 @@ class Policy:
     wait_for_closing_s: float = 15.0
     """A detour is also kept until the routes before it have closed, for this long at most."""
     waves_to_wait_for_a_copy: int = 2
-    """A release that could run on one copy waits this many reprogrammings for the others."""
+    """A release that could run on one copy waits this many reprogrammings for its other copies."""
     wait_for_a_spare_s: float = 30.0
-    """It waits this long for one whose switch cannot be drained, since a failure may be all that hinders."""
+    """How long a release waits for a spare copy whose switch cannot be drained.
+
+    A passing failure may be the only obstacle.
+    """
     stop_waits_s: float = 5.0
     """A planned stop waits this long for a node that does not answer. For packets it has no limit."""
     strays_reported_within_s: float = 1.0
     """A rack tells within this time of the packets that it keeps for a port that has yet to open."""
     fewest_in_a_crowd: int = 8
-    """So many rollouts at once keep the leader busy, and work that can wait then does."""
+    """This many rollouts at once are a *crowd*. They keep the leader busy, so other work waits."""
     crowd_lull_s: float = 1.0
-    """A crowd of first versions is routed together after such a lull, and one of moves when it has ended."""
+    """A crowd of first versions is routed together after a lull this long.
+
+    A crowd of moves is routed when it has ended.
+    """
     wait_for_a_crowd_s: float = 10.0
     wait_for_each_in_a_crowd_s: float = 0.25
-    """Neither waits for longer than the larger of these."""
+    """No crowd waits longer than this for each of its rollouts, or than the limit above if that is more."""
     detours_ahead_of_a_drain: int = 32
-    """So many at a time are sought, so that no step takes long."""
+    """This many detours are searched at a time, so that no step takes long."""
     crowded_claims_every_s: float = 4.0
     """While a crowd moves, the switches that it has left are claimed this often, and at its end."""
     retry_drain_s: float = 1.0
     """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
     steps_between_retries: int = 4
-    """Nor sooner than so many times what its step took. Slow ones would leave no time for anything else."""
+    """A blocked drain also waits this many times as long as its step took.
+
+    Slow attempts would otherwise leave no time for anything else.
+    """
     wait_for_rest_s: float = 10.0
     """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
     place_again_when_crowded_s: float = 0.75
@@ -128,7 +146,10 @@ class Policy:
 
     edit_search_s: float = 0.3
     first_search_s: float = 3.0
-    """Processor time for the split of an edit and of a first version. One that does not fit takes longer."""
+    """Processor time for the split of an edit and of a first version.
+
+    A split that does not fit takes longer.
+    """
     queue_search_s: float = 3.0
     """However many first versions wait, their searches together should take about this long."""
     edit_hops_per_s: float = 40.0
@@ -143,11 +164,11 @@ class Policy:
     most_carvings: int = 3
     """Of one split on a crowded fabric. Each cuts up the segments that still find no room."""
     bytes_for_idle_switches: int = 1
-    """A first version may add so many more, if its pieces then fit into switches that are in use."""
+    """A first version may add this many more bytes, if its pieces then fit into switches that are in use."""
     most_placements: int = 24
     """Of one split. Each learns from why the last was turned back."""
     races_before_favour: int = 2
-    """A placement whose room others have taken so often is the next to come to the gate."""
+    """A placement that has lost its room to others this often is the next to come to the gate."""
     repeat_within_s: float = 120.0
     """What was worked out for an edit that ran out of time is kept this long, for its repeat."""
     placers: int = 6
@@ -155,9 +176,12 @@ class Policy:
     wait_for_a_vni_s: float = 10.0
     """An edit waits this long for a VNI that its last user is about to release."""
     most_searches_for_room: int = 4
-    """For moves of others, on behalf of one version. Each learns from why the last was turned back."""
+    """The most searches for moves that make room for one version.
+
+    Each learns from the last one's rejection.
+    """
     most_split_to_give_way: int = 3
-    """Of the deployments that such a search could not move, this many are split again."""
+    """Of the deployments that a search for room could not move, this many are split again."""
     wait_for_a_move_s: float = 20.0
     """A version waits this long for each deployment that moves for it, and is then told to try again."""
 
@@ -167,9 +191,12 @@ class Policy:
     """An edit is placed before the moves that came less than this long before it: see `queue.py`."""
     edits_before_busy: int = 3
     busy_within_s: float = 10.0
-    """A tenant with more edits than that within this time lets others' be loaded first, for as long."""
+    """A tenant is busy if it makes too many edits within this time.
+
+    Its switches are then loaded after other tenants', for as long again.
+    """
     stalled_after_s: float = 30.0
-    """Nobody waits for an edit that has been on its way for this long."""
+    """No other work waits for an edit that has been on its way for this long."""
 
     # Upkeep
 
@@ -178,14 +205,17 @@ class Policy:
     tidying_generations_per_s: float = 0.1
     """The budgets of better splits, of shorter routes, and of garbage collection: see `budget.py`."""
     edits_before_upkeep_yields: int = 4
-    """Upkeep begins no rollout while so many edits are on their way, for `stalled_after_s` at most."""
+    """Upkeep begins no rollout while this many edits are on their way, for `stalled_after_s` at most."""
     improve_search_s: float = 12.0
     improve_after_s: float = 10.0
     """A better split is sought once a release is this old."""
     split_again_after_s: float = 30.0
-    """After a failure to replace an earlier compiler's split. It doubles each time."""
+    """The delay after a failure to replace an earlier compiler's split. It doubles each time."""
     searches_of_a_split: int = 3
-    """Each has another seed. They differ by a byte or two on large programs."""
+    """How often each split is searched again, each time with another seed.
+
+    Results differ by a byte or two on large programs.
+    """
     worthwhile_bytes_share: float = 0.04
     worthwhile_segments_share: float = 0.2
     """A better split reprograms most of its switches, so it must save that share of bytes, or this."""
@@ -195,24 +225,24 @@ class Policy:
     """While too few switches are idle, one segment is tried that often for a move into scraps."""
     shorten_every_s: float = 2.5
     shorten_after_s: float = 20.0
-    """One deployment is looked at that often, and moved for shorter routes if its release is this old."""
+    """One deployment is looked at this often, and moved for shorter routes if its release is this old."""
     worthwhile_hops: float = 1.5
     worthwhile_hops_share: float = 0.15
     """Shorter routes must save that many hops, and this share of them."""
     pool_share: float = 0.25
     hops_for_a_freed_switch: float = 0.8
-    """While under that share of the switches carry no route, each that a move frees is worth these hops."""
+    """While too few switches carry no route, each switch that a move frees is worth this many hops."""
 
     # Changes of the fabric, and upgrades
 
     wait_for_flips_s: float = 3.0
     """A change waits this long for versions that are on their way out, before they get it refused."""
     restarts_at_once: int = 64
-    """No switch is drained for a restart while so many are out of service for a moment."""
+    """No switch is drained for a restart while this many switches are out of service for a moment."""
     blocked_after_s: float = 15.0
     """A change is reported as blocked once a switch has been impossible to drain for this long."""
     racks_at_once: int = 4
-    """Of those that have a port, so many restart together."""
+    """How many racks with a port restart together."""
     rack_restarts_within_s: float = 5.0
     """Routes to a rack that was told to restart stay as they are for this long, and buffer its packets."""
     settle_after_restarts_s: float = 15.0
@@ -223,7 +253,7 @@ class Policy:
     stale_kept_for_undo: int = 12
     """The newest are left as they are, since an undo may find its segments there and load nothing."""
     stale_tolerated_share: float = 0.04
-    """Up to this share of the switches that hold anything, none is worth a detour."""
+    """While stale switches are below this share of the switches in use, none is worth a detour."""
     stale_in_a_wave: int = 2
     stale_catch_up_share: float = 0.005
     """A drain leaves many behind at once. Half of the excess may then join a wave, up to this share."""
