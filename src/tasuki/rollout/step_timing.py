@@ -62,7 +62,8 @@ class StepTiming:
     def due_s(self, situation: Situation) -> float:
         policy, now_s = self._policy, situation.now_s
         if situation.observed.is_amid_failures(now_s, policy):
-            # Routes made on half the news of a mass failure cross the other half, and only delay good ones.
+            # Routes laid on half the reports of a mass failure cross the other failed nodes, and only delay
+            # good routes.
             if self._lull_awaited_since_s is None:
                 self._lull_awaited_since_s = now_s
             lull_s = max(situation.observed.down.values()) + policy.lull_s

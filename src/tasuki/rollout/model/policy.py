@@ -14,7 +14,7 @@ class Policy:
     tick_s: float = 0.25
     """The planner looks this often even with no news, so that the other timers can expire."""
     settled_in_a_tick: int = 64
-    """Of the deployments with nothing under way, it then looks at this many, unless something has failed."""
+    """On each tick the planner looks at this many of the settled deployments, unless something has failed."""
     save_counts_every_s: float = 1.0
     """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5
@@ -24,21 +24,23 @@ class Policy:
     pause_after_a_slow_claim_s: float = 0.5
     """If a slow step failed to claim a switch, no switch is tried for this long, so that rollouts go on."""
     commits_wait_s: float = 5.0
-    """A step that keeps requests waiting this long is dropped for them. The next gets twice as long."""
+    """A step that keeps requests waiting this long is dropped for them. The next step gets twice as long."""
     answer_within_s: float = 120.0
     """A request that is not decided in this time is rejected, and can no longer be applied."""
     renewals_in_a_step: int = 16
-    unawaited_renewals_in_a_step: int = 4
     """Routes are ordered and laid this many at a time, so that every step is short. Repairs have no limit."""
+    unawaited_renewals_in_a_step: int = 4
+    """The lower limit that applies to routes for which nobody waits."""
 
     # Failures
 
     fewest_in_a_burst: int = 8
+    """This many nodes lost within `burst_s` are a mass failure, of which more reports are likely."""
     burst_s: float = 1.0
-    """A burst of nodes lost within this time is a mass failure, of which more reports are likely."""
     lull_s: float = 0.25
-    """The news of a mass failure is taken to be complete after this silence."""
+    """The reports of a mass failure are taken to be complete after a pause this long."""
     longest_wait_for_a_lull_s: float = 0.75
+    """The planner waits at most this long for the reports of a mass failure to pause."""
     right_of_way_s: float = 5.0
     """Other work waits this long, at most, for damaged generations to close or stranded flows to flow."""
     hold_down_s: float = 5.0
@@ -62,14 +64,15 @@ class Policy:
     The switch may be dead, and the packets must be counted in time.
     """
     first_sweep_for_silent_s: float = 2.25
+    """The first packets that wait for a silent switch are dropped this long after they were seen."""
     probes_answered_within_s: float = 0.5
     """How long probes get to be answered after a sweep."""
     sweep_after_a_move_s: float = 1.0
-    """Once a deployment's packets are being swept, those on a further node are dropped after this long."""
+    """While a deployment is being swept, its packets on a further node are dropped after this long."""
     backlog_unseen_s: float = 2.5
     """Packets that go from one buffer to another may be in no report this long, while their port waits."""
     give_up_a_holder_after_s: float = 60.0
-    """The operator's word that a switch is off counts once the switch has been silent this long."""
+    """A switch that the operator has declared off is given up once it has been silent this long."""
     short_absence_s: float = 3.0
     """A status, or another tenant's edit, waits this long for a rack or a holder that may soon be back."""
     rebuild_after_s: float = 8.0
@@ -89,7 +92,10 @@ class Policy:
     detour_lasts_s: float = 5.0
     """A harmless detour is kept this long, since the next wave may well need it again."""
     amid_waves_s: float = 60.0
-    """While waves follow one another, it ignores switches that are not its own for this long at most."""
+    """While waves follow one another, a detour ignores the return of switches that are not its own.
+
+    It does so for at most this long.
+    """
     wait_for_closing_s: float = 15.0
     """A detour is also kept until the routes before it have closed, for this long at most."""
     waves_to_wait_for_a_copy: int = 2
@@ -111,8 +117,9 @@ class Policy:
     A crowd of moves is routed when it has ended.
     """
     wait_for_a_crowd_s: float = 10.0
+    """The longest wait for a crowd, unless `wait_for_each_in_a_crowd_s` gives more."""
     wait_for_each_in_a_crowd_s: float = 0.25
-    """No crowd waits longer than this for each of its rollouts, or than the limit above if that is more."""
+    """The longest wait for a large crowd, for each of its rollouts."""
     detours_ahead_of_a_drain: int = 32
     """This many detours are searched at a time, so that no step takes long."""
     crowded_claims_every_s: float = 4.0
@@ -127,9 +134,9 @@ class Policy:
     wait_for_rest_s: float = 10.0
     """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
     place_again_when_crowded_s: float = 0.75
-    """Meanwhile it is placed again this often, on a crowded fabric."""
+    """On a crowded fabric, a release that waits for rest is placed again this often."""
     give_way_s: float = 2.0
-    """A later edit stands back for such an edit this long at most, which is about one rollout."""
+    """A later edit waits at most this long, about one rollout, for an edit that has the right of way."""
     move_after_s: float = 1.0
     """A rollout that has been obstructed for this long is placed again."""
     retry_move_s: float = 5.0
@@ -140,33 +147,36 @@ class Policy:
     """On a crowded fabric a drain waits this long for a move that has found no room. The search goes on."""
     most_compactions_for_a_move: int = 6
     most_versions_behind: int = 3
-    """Once edits have overtaken each other so often, a drain or a rebuild no longer waits for their flip."""
+    """Once edits have overtaken each other this often, no drain or rebuild waits for their flip."""
 
     # Admission
 
     edit_search_s: float = 0.3
+    """Processor time for the split of an edit. A split that does not fit takes longer."""
     first_search_s: float = 3.0
-    """Processor time for the split of an edit and of a first version.
-
-    A split that does not fit takes longer.
-    """
+    """Processor time for the split of a first version."""
     queue_search_s: float = 3.0
     """However many first versions wait, their searches together should take about this long."""
     edit_hops_per_s: float = 40.0
+    """An edit's placement may take this many more hops for each second that it saves its rollout."""
     move_hops_per_s: float = 4.0
-    """A placement may take this many more hops for each second that its rollout is spared."""
+    """A move's placement may take this many more hops for each second that it saves its rollout."""
     frequent_edits: int = 3
+    """Switches are kept for a deployment with this many edits in `frequent_within_s`."""
     frequent_within_s: float = 60.0
-    """Switches are kept for a deployment with that many edits within this time: see `frequent_editors.py`."""
+    """See `frequent_editors.py`."""
     most_splits: int = 8
     arrivals_when_crowded: int = 8
     carving_search_s: float = 0.8
     most_carvings: int = 3
-    """Of one split on a crowded fabric. Each cuts up the segments that still find no room."""
+    """The most carvings of one split on a crowded fabric.
+
+    Each cuts up the segments that still find no room.
+    """
     bytes_for_idle_switches: int = 1
     """A first version may add this many more bytes, if its pieces then fit into switches that are in use."""
     most_placements: int = 24
-    """Of one split. Each learns from why the last was turned back."""
+    """The most placements of one split. Each learns from the last one's rejection."""
     races_before_favour: int = 2
     """A placement that has lost its room to others this often is the next to come to the gate."""
     repeat_within_s: float = 120.0
@@ -190,11 +200,9 @@ class Policy:
     head_start_s: float = 2.0
     """An edit is placed before the moves that came less than this long before it: see `queue.py`."""
     edits_before_busy: int = 3
+    """A tenant with more edits than this within `busy_within_s` is busy."""
     busy_within_s: float = 10.0
-    """A tenant is busy if it makes too many edits within this time.
-
-    Its switches are then loaded after other tenants', for as long again.
-    """
+    """A busy tenant also lets other tenants' edits be loaded first for this long."""
     stalled_after_s: float = 30.0
     """No other work waits for an edit that has been on its way for this long."""
 
@@ -217,21 +225,27 @@ class Policy:
     Results differ by a byte or two on large programs.
     """
     worthwhile_bytes_share: float = 0.04
+    """A better split reprograms most of its switches, so it must save this share of the bytes."""
     worthwhile_segments_share: float = 0.2
-    """A better split reprograms most of its switches, so it must save that share of bytes, or this."""
+    """A better split may instead save this share of the segments."""
     compact_after_edits_s: float = 10.0
+    """Compaction that is not urgent waits this long after the latest edit."""
     compact_every_s: float = 2.0
+    """While too few switches are idle, one segment is tried this often for a move into scraps."""
     compact_again_after_s: float = 300.0
-    """While too few switches are idle, one segment is tried that often for a move into scraps."""
+    """Compaction does not try the same segment again for this long."""
     shorten_every_s: float = 2.5
+    """One deployment is considered for shorter routes this often."""
     shorten_after_s: float = 20.0
-    """One deployment is looked at this often, and moved for shorter routes if its release is this old."""
+    """A deployment is moved for shorter routes only if its release is this old."""
     worthwhile_hops: float = 1.5
+    """Shorter routes must save this many hops."""
     worthwhile_hops_share: float = 0.15
-    """Shorter routes must save that many hops, and this share of them."""
+    """Shorter routes must also save this share of the hops."""
     pool_share: float = 0.25
+    """The pool is short while under this share of the switches carry no route."""
     hops_for_a_freed_switch: float = 0.8
-    """While too few switches carry no route, each switch that a move frees is worth this many hops."""
+    """While the pool is short, each switch that a move frees is worth this many hops."""
 
     # Changes of the fabric, and upgrades
 
@@ -251,12 +265,15 @@ class Policy:
     # Garbage collection of switches that hold only retired segments
 
     stale_kept_for_undo: int = 12
-    """The newest are left as they are, since an undo may find its segments there and load nothing."""
+    """This many of the newest stale switches are kept, since an undo may find its segments there."""
     stale_tolerated_share: float = 0.04
     """While stale switches are below this share of the switches in use, none is worth a detour."""
     stale_in_a_wave: int = 2
     stale_catch_up_share: float = 0.005
-    """A drain leaves many behind at once. Half of the excess may then join a wave, up to this share."""
+    """A drain leaves many stale switches at once.
+
+    Half of the excess may then join a wave, up to this share.
+    """
     calm_after_failure_s: float = 10.0
     troubled_share: float = 0.01
     """Collection stops while more than this share of switches has just failed or is being drained."""
@@ -276,14 +293,17 @@ class Policy:
     longest_wait_for_a_sweep_s: float = 4.0
     """Reads wait this long at most for buffered packets to be dropped, or to get a path."""
     show_counts_every_s: float = 3.0
-    """For the sake of such packets, no counts are withheld for longer than this on end."""
+    """Counts are not withheld for buffered packets for longer than this at a stretch."""
     show_counts_for_s: float = 0.5
-    """They are then shown for this long, so that every reader who waits or polls gets them."""
+    """Withheld counts are then shown for this long, so that every reader who waits or polls gets them."""
     longest_catch_up_s: float = 15.0
-    """After that, a status that says that its counts are stale is better than none at all."""
+    """Counts are withheld for at most this long.
+
+    After that, a status with stale counts is better than none.
+    """
 
     def patience_s(self, crowd: int) -> float:
-        """Say how long work may wait for a crowd of this size, and 0 if those are too few to be one."""
+        """Say how long work may wait for a crowd of this size, and 0 if it is too small to be a crowd."""
         if crowd < self.fewest_in_a_crowd:
             return 0.0
         return max(self.wait_for_a_crowd_s, crowd * self.wait_for_each_in_a_crowd_s)

@@ -28,7 +28,10 @@ class Step(enum.Enum):
 
 @dataclass(frozen=True, slots=True)
 class FabricChange:
-    """It `has_remodelled` once any switch may have restarted with another model, even if it is undone."""
+    """A change of the fabric.
+
+    It `has_remodelled` once any switch may have restarted with another model, even if it is undone.
+    """
 
     wanted: bytes
     step: Step
@@ -59,10 +62,12 @@ class NodeMove:
 
 @dataclass(frozen=True, slots=True)
 class Topology:
-    """The fabric, once it is no longer just the one that the cluster was started with. Both are packed.
+    """The fabric, once it is no longer just the one that the cluster was started with.
 
-    `revision` is the serial at which `planned` last changed. `edition` is that at which anything did that
-    the supervisors go by.
+    The present and the wanted fabric are stored packed.
+
+    `revision` is the serial at which `planned` last changed. `edition` is the serial at which anything that
+    the supervisors use last changed.
     """
 
     present: bytes
@@ -91,7 +96,7 @@ class Topology:
     def planned(self, machines: Mapping[str, str]) -> Fabric:
         """Return the fabric on which deployments are placed and routed.
 
-        Each node is on the one of the `machines` that is given for it, or else at its home.
+        Each node is on the machine that `machines` gives for it, or else at its home.
         """
         fabric = as_planned(unpack(self.present), self.wanted) if self.is_under_way else unpack(self.present)
         fabric = fabric.on_machines({**{node: home.machine for node, home in self.homes.items()}, **machines})
@@ -113,8 +118,9 @@ class Topology:
 class Machine:
     """A supervisor's last report. `edition` is that of the topology which it runs.
 
-    `outdated` has the boot of each process that runs an earlier Tasuki, or an earlier model of switch. If it
-    is the former, the machine `is_upgrading`. Only the machine that `has_turn` may restart them.
+    `outdated` has the boot of each process that runs an earlier Tasuki, or an earlier model of switch. If a
+    process runs an earlier Tasuki, the machine `is_upgrading`. Only the machine that `has_turn` may restart
+    them.
     """
 
     software: Software
@@ -125,7 +131,7 @@ class Machine:
     changed_s: float = 0.0
     secrets: tuple[str, ...] = ()
     has_borrowed_turn: bool = False
-    """It restarts its control plane, while the machine that has the turn waits for its switches."""
+    """The machine may restart its control plane, while the machine with the turn waits for its switches."""
     layout: str = "1"
     """Names the machines that its cluster file has, and where the control plane runs."""
 

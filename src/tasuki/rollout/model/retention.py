@@ -23,6 +23,9 @@ def to_forget(records: Iterable[tuple[Key, Hashable]]) -> list[Key]:
 
 
 def name_prefix(name: str) -> str:
-    """The tenant that a deployment's name begins with. The operator's own mostly have none."""
+    """Return the tenant that a deployment's name begins with.
+
+    The operator's deployments mostly have no prefix.
+    """
     prefix, dot, _ = name.partition(".")
     return prefix if dot else ""

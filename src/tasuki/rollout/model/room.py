@@ -61,7 +61,8 @@ def _joined(by_deployment: Mapping[str, Mapping[str, LoadedSegment]]) -> Mapping
 def wanted_by(serving: Release | None, coming: Release | None) -> list[tuple[str, LoadedSegment]]:
     """List one deployment's copies, with their switches, for as long as `serving` has the traffic.
 
-    Those are the coming release's, but for its late ones, and the serving release's that they do not evict.
+    They are the coming release's copies, except its late ones, and the serving release's copies that are not
+    evicted.
     """
     is_before_flip = serving is not None and serving is not coming
     arriving = []
@@ -84,7 +85,8 @@ def wanted_by(serving: Release | None, coming: Release | None) -> list[tuple[str
 def wanted_when_empty(state: State) -> Wanted:
     """Add to `wanted_segments` the copies of paused releases that take nobody's place.
 
-    No switch is drained for those. But once it carries traffic again, it may be impossible to drain.
+    No switch is drained for such copies. But once an empty switch carries traffic again, it may be impossible
+    to drain.
     """
     wanted, with_more = wanted_segments(state), dict[str, Mapping[str, LoadedSegment]]()
     for plan in unsettled(state):

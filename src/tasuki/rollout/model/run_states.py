@@ -15,17 +15,20 @@ import enum
 
 class RunState(enum.Enum):
     RUNNING = "running"
-    """It has routes, or has yet to get its first."""
+    """The deployment has routes, or has yet to get its first routes."""
     CLOSING = "closing"
     """Its racks let no packet in. The packets inside, queued or buffered, are on their way out."""
     SAVING = "saving"
-    """No node in reach has a packet of it. Its registers or its final counts are not all stored yet."""
+    """No node in reach has a packet of the deployment.
+
+    Its registers or its final counts are not all stored yet.
+    """
     STOPPED = "stopped"
     """The store has all that its switches hold."""
     STARTING = "starting"
-    """It waits for routes."""
+    """The deployment waits for routes."""
     OPENING = "opening"
-    """It has routes again, and some of its racks have yet to let packets into them."""
+    """The deployment has routes again, and some of its racks have yet to let packets into them."""
 
     @property
     def has_routes(self) -> bool:
@@ -51,7 +54,7 @@ class RunCause(enum.Enum):
 _TRANSITIONS = {
     **{(state, RunCause.STOP): RunState.CLOSING for state in RunState},
     (RunState.STOPPED, RunCause.STOP): RunState.STOPPED,
-    # Such routes only take buffered packets on. They are ended in the save that commits them.
+    # Routes laid during a stop only resume buffered packets. They are ended in the save that commits them.
     (RunState.CLOSING, RunCause.ROUTED): RunState.CLOSING,
     (RunState.CLOSING, RunCause.EMPTY): RunState.SAVING,
     (RunState.SAVING, RunCause.NOT_EMPTY): RunState.CLOSING,
@@ -59,7 +62,7 @@ _TRANSITIONS = {
     (RunState.CLOSING, RunCause.START): RunState.STARTING,
     (RunState.SAVING, RunCause.START): RunState.STARTING,
     (RunState.STOPPED, RunCause.START): RunState.STARTING,
-    # It was first submitted during the stop.
+    # The deployment was first submitted during the stop.
     (RunState.RUNNING, RunCause.START): RunState.RUNNING,
     **{(state, RunCause.RESTORE): RunState.STARTING for state in RunState},
     (RunState.STARTING, RunCause.ROUTED): RunState.OPENING,
@@ -70,7 +73,7 @@ _TRANSITIONS = {
 
 
 def next_run_state(state: RunState, cause: RunCause) -> RunState:
-    """Look up a transition. One that is not in the table is a bug, and nothing of it is saved."""
+    """Look up a transition. A transition that is not in the table is a bug, and nothing of it is saved."""
     if (state, cause) not in _TRANSITIONS:
         raise RuntimeError(f"A deployment that is {state.value} cannot change because {cause.value}.")
     return _TRANSITIONS[state, cause]

@@ -31,7 +31,7 @@ class Node:
     """A switch or an endpoint, in one boot. `pipeline` is the last one that it was ordered to load.
 
     `blocked` says why it cannot be drained, and `blocked_s` since when. A switch that is `recalled` is not
-    under maintenance for the time being, although a request names it, and those are the reasons.
+    under maintenance for the time being, although a request names it, and `recalled` has the reasons.
     `sweeps` has the number of the last sweep of each deployment that has packets buffered there. Its machine
     has been told to end `ended_boot`.
     """
@@ -60,7 +60,7 @@ class Node:
 
     @cached_property
     def segments(self) -> frozenset[str]:
-        """The ids of those in its pipeline."""
+        """The ids of the segments in its pipeline."""
         return frozenset(segment.id for segment in self.pipeline.segments)
 
 
@@ -71,17 +71,17 @@ class Maintenance:
     created_s: float
     links: tuple[tuple[str, str], ...] = ()
     claimed_before: tuple[str, ...] = ()
-    """Those of its switches that had been claimed with no leave to drop when it was given that leave."""
+    """The request's switches that had already been claimed without `allow_drops` when drops were allowed."""
     said_off: tuple[str, ...] = ()
     said_off_s: float = 0.0
     """If it allows drops: its switches that were down when it was made, and have not answered since."""
     given_up: tuple[str, ...] = ()
-    """Those of them for which nothing waits any more. See `giving_up.py`."""
+    """The switches in `said_off` for which nothing waits any more. See `giving_up.py`."""
 
 
 @dataclass(frozen=True, slots=True)
 class PlannedStop:
-    """The operator's wish that the cluster carry no traffic. `boots` are the nodes' when that was asked."""
+    """The operator's request that the cluster carry no traffic. `boots` are the nodes' boots at that time."""
 
     asked_s: float
     boots: Mapping[str, str]
@@ -218,7 +218,7 @@ class State:
 
     @property
     def topology(self) -> Topology | None:
-        """The only record of its table. There is none until the fabric first changes."""
+        """The stored topology, or None until the fabric first changes."""
         return self.topologies.get("fabric")
 
     def set_topology(self, topology: Topology) -> None:
@@ -256,7 +256,10 @@ class State:
         return self.nodes.get(name, _NEVER_SEEN)
 
     def named(self, name: str) -> Deployment | None:
-        """Find the deployment that has this name now. Deleted ones keep theirs until they have gone."""
+        """Find the deployment that has this name now.
+
+        A deleted deployment keeps its name until it is gone.
+        """
         namesakes = _deployments_by_name(self.deployments).get(name, {}).values()
         return next((each for each in namesakes if each.target is not None), None)
 

@@ -22,7 +22,10 @@ _SHARE_TO_MERGE = 1 / 8
 
 
 class Sum(Mapping[Key, Amount]):
-    """It never changes. Its successors share the bulk of its totals, and keep their recent ones apart."""
+    """An immutable sum.
+
+    Its successors share the bulk of its totals, and keep their recent changes separately.
+    """
 
     def __init__(self, bulk: Mapping[Key, Amount], recent: Mapping[Key, Amount]) -> None:
         self._bulk: Mapping[Key, Amount] = bulk

@@ -13,7 +13,7 @@ from tasuki.rollout.model.state import State
 
 @dataclass(slots=True)
 class Budget:
-    """One leader's, for one kind of work."""
+    """One leader's budget for one kind of work."""
 
     _paid_at_s: float = -math.inf
 

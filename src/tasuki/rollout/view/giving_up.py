@@ -49,7 +49,7 @@ def with_the_word(situation: Situation, request: Maintenance) -> Maintenance:
 
 
 def advance(situation: Situation) -> None:
-    """End the word for the switches that have answered since, and give up those silent for long enough."""
+    """Clear `said_off` for switches that have answered, and give up switches that were silent long enough."""
     state = situation.state
     for name, request in [(name, each) for name, each in state.maintenance.items() if each.said_off]:
         said_off = tuple(s for s in request.said_off if _has_stayed_silent(situation, s, request.said_off_s))
@@ -67,7 +67,7 @@ def _has_stayed_silent(situation: Situation, switch: str, since_s: float) -> boo
 
 
 def seconds_to_go(situation: Situation, silent: Iterable[str]) -> float:
-    """Say how much longer these switches must stay silent before the operator's word counts for them all."""
+    """Say how much longer these switches must stay silent before they are all given up."""
     last_missed_s = max(missed_since_s(situation, switch) for switch in silent)
     return max(0.0, last_missed_s + situation.policy.give_up_a_holder_after_s - situation.now_s)
 
@@ -81,7 +81,7 @@ def missed_since_s(situation: Situation, node: str) -> float:
 
 
 def is_given_up(situation: Situation, node: str) -> bool:
-    """Say whether a node is a switch that the operator has given up, or a silent rack that has no others."""
+    """Say whether a node is a given-up switch, or a silent rack with only such switches."""
     if situation.up(node):
         return False
     rack = situation.fabric.endpoints.get(node)

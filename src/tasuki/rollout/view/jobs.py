@@ -60,9 +60,12 @@ class CompileJob:
     own_counter_epoch: int | None = None
     """That of the version, if it has been compiled before, or restores one whose clearing a pause holds."""
     own_build: Build | None = None
-    """The one among the `earlier` builds that is of this very version, if that is being split again."""
+    """The build among the `earlier` ones that is of this same version, if it is being split again."""
     room_left: tuple[StageUse, StageUse] | None = field(default=None, compare=False)
-    """What the other deployments leave, of all that the fabric has. One that needs more is not split."""
+    """What the other deployments leave, of all that the fabric has.
+
+    A program that needs more is not split.
+    """
     split_to_carve: bytes = b""
     """The split whose segments `limits.carving` names, unless that is the latest earlier build's."""
     takes_a_draft: bool = field(default=False, compare=False)
@@ -143,7 +146,7 @@ class RoomJob:
 class SituationJob:
     """Call `work`, which must be picklable, on the outline of a situation.
 
-    One that `is_the_planners` waits behind no other, since no decision is made until it has ended.
+    A job that `is_the_planners` waits behind no other job, since no decision is made until it has ended.
     """
 
     outline: Situation
@@ -165,7 +168,7 @@ class ReadCellsJob:
 class CellsRead:
     """The `pages` have every write that any of the switches which `answered` had.
 
-    They `may_change` if packets could still be run on them, at one of those.
+    The cells `may_change` if one of those switches could still run packets on them.
     """
 
     pages: tuple[Page, ...] = ()
@@ -196,7 +199,10 @@ class ForJob:
 
 @dataclass(frozen=True, slots=True)
 class ForBlobs:
-    """Have these stored, and kept until the procedure ends. It goes on at once, and only its commits wait."""
+    """Have these stored, and kept until the procedure ends.
+
+    The procedure goes on at once, and only its commits wait.
+    """
 
     blobs: Mapping[str, bytes]
 
@@ -210,7 +216,7 @@ class ForCommit:
 
 @dataclass(frozen=True, slots=True)
 class ForCondition:
-    """Wait until `holds` says so. No other procedure runs between that and this one's next wait."""
+    """Wait until `holds` is true. No other procedure runs between then and this procedure's next wait."""
 
     holds: Callable[[], bool]
 

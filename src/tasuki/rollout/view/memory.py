@@ -21,8 +21,8 @@ _KEPT_DETOURS = 1024
 class Setback:
     """An attempt that failed: against which facts, why, and when it did so first and last.
 
-    A flip `may_pass` if others' switches were away, or their routes changing, when it was last tried.
-    One that was slow is not repeated for `rest_s` from its start.
+    A flip `may_pass` if others' switches were away, or their routes changing, when it was last tried. An
+    attempt that was slow is not repeated for `rest_s` from its start.
     """
 
     facts: Hashable
@@ -37,8 +37,9 @@ class Setback:
 class Sweep:
     """The number that a node was given, and the time from which the next sweep is due.
 
-    A sweep drops what the one before it found. So the one that was ordered at `ordered_s` drops the packets
-    from before `drops_until_s`. Those from before `dropped_until_s` are gone, by the node's own word.
+    A sweep drops what the sweep before it found. So the sweep that was ordered at `ordered_s` drops the
+    packets from before `drops_until_s`. The node has reported that the packets from before `dropped_until_s`
+    are gone.
     """
 
     order: int
@@ -59,8 +60,8 @@ class Sweep:
 class Backlog:
     """Since when a deployment has had packets held up, on one node or another, and when it last had.
 
-    It is `undecided` while some may well have no path, and no sweep has dropped any of those yet. None of
-    its packets was sent before `uncounted_since_s`.
+    It is `undecided` while some of the packets may have no path, and no sweep has dropped any of them yet.
+    None of its packets was sent before `uncounted_since_s`.
     """
 
     held_up_s: float
@@ -73,7 +74,7 @@ class Backlog:
 
 @dataclass(frozen=True, slots=True)
 class DrainPlan:
-    """Of the `requested` switches, new routes keep off those that are `leaving`. See `drain_plan.py`.
+    """New routes avoid the `leaving` switches, which are among the `requested`. See `drain_plan.py`.
 
     It `is_crowded` if many of them had copies. `claimed_s` is when some were last claimed. The deployments
     `to_detour` are the next to get new routes only for the plan, and the `excepted` have no part in it.
@@ -99,7 +100,7 @@ class Memory:
     """By switch."""
     routes: dict[str, Setback] = field(default_factory=dict)
     moves: dict[str, Setback] = field(default_factory=dict)
-    """Both by deployment."""
+    """The failed moves. Like `routes`, they are by deployment."""
     awaiting_rest: dict[str, float] = field(default_factory=dict)
     """The switches and the deployments that have the right of way (see `rest.py`), and since when."""
     detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
@@ -117,13 +118,13 @@ class Memory:
     are_claims_put_off: bool = False
     """For one step, since the last was slow."""
     slow_to_fail_s: float = -math.inf
-    """When the last slow step ended that had tried a switch in vain."""
+    """When the last slow step ended that had failed to claim a switch."""
     claimed_s: float = -math.inf
     """When a switch was last claimed."""
     could_wait_s: float = -math.inf
     """When a step last had leave to wait for workers."""
     taken_in: tuple[Stamp, int] | None = None
-    """The tallies with this stamp have taken in so many of the `Observed.arrivals`."""
+    """The tallies with this stamp have taken in this many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)
     """By tenant, the first versions that are being admitted."""
     put_off: set[str] = field(default_factory=set)
@@ -136,7 +137,7 @@ class Memory:
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
 
     def put_off_drains(self, tried_s: float, rest_s: float, *, was_slow: bool) -> None:
-        """Have the switches rest that were tried in vain at this time."""
+        """Delay the next attempt for the switches whose drain failed at `tried_s`."""
         for switch, setback in self.drains.items():
             if setback.last_s == tried_s:
                 self.drains[switch] = replace(setback, rest_s=rest_s)

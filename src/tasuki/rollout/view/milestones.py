@@ -13,7 +13,7 @@ from tasuki.rollout.model.state import State
 
 _UNTROUBLED = Progress(Phase.INSTALLED).troubles
 _PHASES_OF_A_FLIP = (Phase.AWAKE, Phase.SUPERSEDED)
-"""These matter only where packets enter."""
+"""These phases matter only where packets enter."""
 
 
 def is_short_of_a_milestone(
@@ -25,7 +25,7 @@ def is_short_of_a_milestone(
     """
     after, generation = reports[node].generations.get(number), state.generations.get(number)
     if node in state.nodes.out_of_service:
-        return False  # It is reprogrammed or handed over as soon as it is empty.
+        return False  # The switch is reprogrammed or handed over as soon as it is empty.
     if after is None:
         return before is not None and before.phase is Phase.CLOSED
     if generation is None or generation.invited or any(node in hosts for hosts in generation.hosts):

@@ -50,7 +50,7 @@ def conflicts_of_edit(state: State, chain: Chain, fabric: Fabric) -> tuple[Reaso
 def is_outdated(state: State, generation: Generation) -> bool:
     """Say whether routes were laid for an earlier fabric. All are laid again, which costs no packet.
 
-    So are those that took registers over from a retired switch, and therefore still name it.
+    Routes are also outdated if they took registers over from a retired switch, and therefore still name it.
     """
     if state.topology is None:
         return False
@@ -130,7 +130,7 @@ def is_outgrown(situation: Situation, deployment: Deployment) -> bool:
 
 
 def _full_switches(state: State, fabric: Fabric, remodelled: frozenset[str]) -> frozenset[str]:
-    """Return those that their deployments' latest releases overfill, or one of whose copies cannot fit."""
+    """Return the switches that the latest releases overfill, or on which some copy cannot fit."""
     uses, route_entries, full = defaultdict(list), Counter[str](), set()
     for deployment in state.deployments.values() if remodelled else ():
         releases = state.releases_of(deployment)
@@ -150,7 +150,7 @@ def _full_switches(state: State, fabric: Fabric, remodelled: frozenset[str]) -> 
 
 
 def crowded_switches(situation: Situation, remodelled: Collection[str]) -> list[str]:
-    """List those whose new model is too small for all releases together, as they are during a rollout."""
+    """List the switches whose new model is too small for all releases together, as during a rollout."""
     state, switches, uses = situation.state, situation.fabric.switches, defaultdict(list)
     for deployment in state.deployments.values() if remodelled else ():
         releases = state.releases_of(deployment)
@@ -183,7 +183,10 @@ def _peak_uses(releases: Sequence[Release], *, in_turns: bool = True) -> dict[st
 
 
 def shrinking_switches(topology: Topology) -> frozenset[str]:
-    """Return those whose new model has less of anything. What fits the others now will fit them then."""
+    """Return the switches whose new model has less of some resource.
+
+    On other switches, what fits now still will.
+    """
     old, new = unpack(topology.present).switches, topology.wanted.switches
     shrinking = set()
     for name in topology.difference.remodelled:

@@ -32,15 +32,18 @@ class Observed:
     down: Mapping[str, float] = field(default_factory=dict)
     """Since when each of these nodes has been out of reach."""
     dead: frozenset[str] = frozenset()
-    """Those of them whose process has ended, by the word of its supervisor. They will come back empty."""
+    """The nodes in `down` whose supervisor says that their process has ended. They will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
     """The last report of each node's previous boot, which the planner may not have seen."""
     is_complete: bool = False
-    """Until every node is heard of, a silent one cannot be told from an empty one, so nothing is planned."""
+    """Whether every node has been heard of.
+
+    Until then nothing is planned, since a silent node cannot be told from an empty one.
+    """
     news: int = 0
-    """Rises with every change but one of counts."""
+    """Rises with every change, except a change of counts."""
     pressing_news: int = 0
     """Rises with those changes that are worth a step of the planner at once."""
     stirred: IndexedTable[str | int, int] = field(default_factory=IndexedTable)
@@ -56,7 +59,7 @@ class Observed:
     troubled: frozenset[int] = frozenset()
     """The generations with a cut link or buffered packets on any node. Most often there are none."""
     troubled_since_s: Mapping[int, float] = field(default_factory=dict)
-    """When each of those was first reported so."""
+    """When each generation in `troubled` was first reported as troubled."""
     held_up_since_s: Mapping[int, float] = field(default_factory=dict)
     """For each generation with buffered packets, when the first sign came of what holds them up."""
     latest_revision: int = 0
@@ -66,16 +69,19 @@ class Observed:
     outlines: IndexedTable[str, NodeReport] = field(default_factory=IndexedTable)
     """The `reports`, with nothing but their pipelines."""
     sram_blocks: IndexedTable[str, int] = field(default_factory=IndexedTable)
-    """What each switch's pipeline takes, by its own word."""
+    """The SRAM blocks that each switch reports for its pipeline."""
     mishaps: int = 0
     """Rises with all news that is not of a rollout going well."""
     arrivals: int = 0
     """How many reports have come."""
     senders: tuple[int, Sequence[str]] = (0, ())
-    """How many of them are forgotten, and the nodes that sent the others. Later ones may follow those."""
+    """The number of forgotten `arrivals`, and the nodes that sent the rest.
+
+    The list may also have later senders.
+    """
 
     def reported_since(self, arrivals: int) -> Collection[str]:
-        """Return at least the nodes that have reported after so many `arrivals`."""
+        """Return at least the nodes that have reported after this many `arrivals`."""
         forgotten, senders = self.senders
         if arrivals < forgotten:
             return self.reports
@@ -165,7 +171,7 @@ class Observer:
     def hear(self, node: str, report: NodeReport | None, now_s: float, state: State | None = None) -> bool:
         """Take in a report, or None for a node out of reach. Say whether the planner should look at once.
 
-        Given the `state` in force, it knows which reports are short of a milestone: see `milestones.py`.
+        Given the `state` in force, it knows which reports do not complete a milestone: see `milestones.py`.
         """
         self._snapshot = None
         self._unheard.discard(node)

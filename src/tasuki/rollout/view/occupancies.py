@@ -110,7 +110,7 @@ def _counted(by_deployment: Mapping[str, bool]) -> int:
 
 @cached_while_alive
 def _stage_uses(*releases: Release) -> Mapping[str, Stages]:
-    """Add up what the copies take of each switch. One that several releases share counts once."""
+    """Add up what the copies take of each switch. A copy that several releases share counts once."""
     distinct: dict[str, dict[str, tuple[Layout, Needs]]] = defaultdict(dict)
     for release in releases:
         for segment, copy in release.copies():
@@ -135,7 +135,7 @@ def _primary_switches(release: Release) -> frozenset[str]:
 
 
 def _busy(situation: Situation) -> set[str]:
-    """Return the switches that are being loaded or soon will be, and those that must stand in for them."""
+    """Return the switches that are being loaded or soon will be, and their stand-ins."""
     state, fabric = situation.state, situation.fabric
     loading = set(situation.reprogramming())
     for plan in unsettled(state):

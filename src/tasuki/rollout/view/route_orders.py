@@ -70,7 +70,7 @@ class Order:
 
 
 class RouteOrders:
-    """One leader's, with one at most for each deployment. Unless it `is_open`, steps search and wait.
+    """One leader's orders, at most one for each deployment. Unless it `is_open`, steps search and wait.
 
     Each of the `waves` has switches that are to be claimed together, once their detours have come.
     """
@@ -120,7 +120,10 @@ class RouteOrders:
         return unsent
 
     def forget(self, deployments: Iterable[str]) -> None:
-        """They have had their decision. An order that is under way ends unheard."""
+        """Forget the orders of deployments that have been decided.
+
+        The result of a running order is ignored.
+        """
         for deployment in deployments:
             self._orders.pop(deployment, None)
 

@@ -27,7 +27,7 @@ from tasuki.rollout.view.observed import (
 
 @dataclass(frozen=True, slots=True)
 class Counted:
-    """What the stored counts lack: later reports, and by deployment, undecided packets of such an age.
+    """What the stored counts lack: later reports, and by deployment, undecided packets of a given age.
 
     `basis` is all that was known when they were taken in, if this leader has taken any in.
     """
@@ -81,7 +81,7 @@ class Situation:
         return self.up(node) and self.state.node(node).admin_state is AdminState.IN_SERVICE
 
     def switches_in(self, *states: AdminState) -> list[str]:
-        """List the switches in any of these states, of which none may be that of being in service."""
+        """List the switches in any of these states, which must not include `IN_SERVICE`."""
         return sorted(
             name for name, node in self.state.nodes.out_of_service.items() if node.admin_state in states
         )
@@ -117,7 +117,7 @@ class Situation:
         return self.switches_to_avoid().union(self.state.deployments)
 
     def dead_links(self) -> frozenset[frozenset[str]]:
-        """Return the links in hold-down that an end has probed in vain. They may be out for good."""
+        """Return the links in hold-down whose probes have failed. They may never come back."""
         dead = set()
         for a, b in map(link_ends, self.state.hold_downs):
             for end, other in ((a, b), (b, a)):
@@ -135,7 +135,7 @@ class Situation:
         return isolated
 
     def _useless_island(self, start: str, broken: Collection[frozenset[str]]) -> set[str]:
-        """Return the switches that are joined to this one, or none once they prove to be of some use."""
+        """Return the switches that are connected to `start`, or nothing if they prove to be of some use."""
         island, ahead, has_a_rack = {start}, [start], False
         while ahead:
             switch = ahead.pop()
@@ -169,7 +169,10 @@ class Situation:
     # Generations and releases
 
     def progress(self, node: str, generation: Generation) -> Progress | None:
-        """Return a node's last word on a generation. All report one before its commit, so None is a loss."""
+        """Return a node's last report on a generation.
+
+        Every node reports a generation before its commit, so None means that it was lost.
+        """
         report = self.observed.reports.get(node)
         return report.generations.get(generation.number) if report else None
 
@@ -231,7 +234,7 @@ class Situation:
     # What has been tried
 
     def facts(self) -> Hashable:
-        """Sum up all that the outcome of a drain, of routing or of a move can depend on, but the time."""
+        """Summarise everything except the time that a drain, a routing or a move can depend on."""
         state = self.state
         return (
             self.observed.news,
@@ -259,7 +262,7 @@ class Situation:
 
     @contextlib.contextmanager
     def containing_faults(self, deployment: str | None) -> Iterator[None]:
-        """Let a bug that one deployment runs into stop the work for that one, and for no other."""
+        """Catch a bug that one deployment runs into, so that it stops the work for that deployment only."""
         try:
             yield
         except Exception as error:
