@@ -58,7 +58,7 @@ class CompileJob:
     new_counter_epoch: int = 0
     """The store's serial, if it clears them. Unlike a version's number, no restore winds that back."""
     own_counter_epoch: int | None = None
-    """That of the version, if it has been compiled before, or restores one whose clearing a pause holds."""
+    """The version's counter epoch, if it was compiled before or restores one with a paused clearing."""
     own_build: Build | None = None
     """The build among the `earlier` ones that is of this same version, if it is being split again."""
     room_left: tuple[StageUse, StageUse] | None = field(default=None, compare=False)
