@@ -19,7 +19,10 @@ from tasuki.entries.timed import TimedWrites
 from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, TableEntry, Verb
 
 MOST_BYTES = 1 << 30
-"""Of one deployment's items. Tables' sizes alone would not bound them, since they do not count groups."""
+"""The most bytes of one deployment's items.
+
+Tables' sizes alone would not bound them, since they do not count groups.
+"""
 MOST_BYTES_IN_A_WRITE = 256 << 20
 
 _TAKEN_BACK_IN_A_STEP = 500

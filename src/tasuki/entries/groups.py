@@ -11,10 +11,10 @@ from tasuki import p4
 from tasuki.errors import InputError
 
 MOST_CALLS = 4096
-"""Of one row or group, counting each member as often as its weight says."""
+"""The most calls of one row or group, counting each member as often as its weight says."""
 LARGEST_GROUP_BYTES = 1 << 20
 MOST_GROUPS_BYTES = 64 << 20
-"""Of all a deployment's groups."""
+"""The most bytes of all a deployment's groups."""
 TOO_MANY_GROUPS = f"a deployment's groups may take {MOST_GROUPS_BYTES >> 20} MiB of a switch"
 
 _WORD_BITS, _WORD_BYTES = 64, 8

@@ -167,7 +167,7 @@ def encode_body(body: Body | ShallowBody) -> bytes:
 
 
 def value_of(order: int, body: bytes) -> bytes:
-    """Join an encoded body to its order. Of two rows with one priority, that of lower order wins."""
+    """Join an encoded body to its order. Of two rows with one priority, the row of lower order wins."""
     return order.to_bytes(_ORDER_BYTES) + body
 
 

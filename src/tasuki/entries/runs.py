@@ -21,7 +21,7 @@ from tasuki.p4.faults import names_ending_in
 from tasuki.p4.limits import MAX_MATCH_WORDS
 
 MOST_UPDATES = 100_000
-"""Of one write."""
+"""The most updates in one write."""
 MOST_ROWS_IN_A_RUN = 2000
 """This many rows are decided in about 2 ms."""
 MATCH_KINDS = ("exact", "lpm", "ternary", "range", "optional")

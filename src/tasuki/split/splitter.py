@@ -186,7 +186,7 @@ def sharding_for(
 
 
 class _Judge:
-    """Holds the limits against segments as they are written and loaded, and not against any estimate."""
+    """Checks the limits on segments as they are written and loaded, and not on any estimate."""
 
     def __init__(
         self, limits: Limits, previous: Split | None, try_segment: Callable[[Segment, p4.Program], object]
@@ -225,7 +225,10 @@ class _Judge:
         return self.loaded(written, replays_the_parser=replays_the_parser)
 
     def loaded(self, written: Split, *, replays_the_parser: bool) -> Split | Refusal:
-        """A switch would find a fault only once it has been emptied, and the version acknowledged."""
+        """Check that each segment loads.
+
+        A switch would find a fault only once it has been emptied, and the version acknowledged.
+        """
         for number, segment in enumerate(written.segments):
             if segment.program in self._passed:
                 continue
@@ -305,7 +308,10 @@ def _for_jumbo_frames(program: p4.Program, judge: _Judge, found: Split) -> Split
 def _no_worse_than_plain(
     program: p4.Program, judge: _Judge, compiled: _Proposal | Refusal, usual_bytes: int
 ) -> Split | Refusal:
-    """An edit that has added no byte keeps its segments, since the plain split would replace them all."""
+    """Return the compiler's split, or the plain split if that carries less.
+
+    An edit that has added no byte keeps its segments, since the plain split would replace them all.
+    """
     budget_bytes = judge.limits.carried_budget_bytes
 
     def plainly(below_bytes: int) -> Split | Refusal:
@@ -326,7 +332,7 @@ def _no_worse_than_plain(
 
 
 def _or_refusal(compile_cleverly: Callable[[], T | Refusal]) -> T | Refusal:
-    """Whatever goes wrong in the compiler is only a refusal, so that the plain split still has its turn."""
+    """Turn any error in the compiler into a refusal, so that the plain split is still tried."""
     try:
         return compile_cleverly()
     except UnsupportedError as error:
@@ -341,9 +347,10 @@ def _propose_compiled(
     memo: _Memo,
     budget_bytes: int,
 ) -> _Proposal | Refusal:
-    """Where headers come and go, parking brings many points, among which the search can lose its way.
+    """Propose the compiler's split, with or without the pass that parks values in the frame.
 
-    So a small program gets a second search without, if there is time to spare or the first went badly. An
+    Where headers come and go, parking brings many points, among which the search can get lost. So a small
+    program gets a second search without parking, if there is time to spare or the first search went badly. An
     edit keeps to the way that won.
     """
     if memo.start and not memo.parks and "park" in passes:
@@ -432,7 +439,7 @@ class _Compiler:
         )
 
     def _measure(self, solution: search.Solution) -> int:
-        """Lay the cuts out, and note the worst packet of each that is dearer than any was thought to be."""
+        """Lay the cuts out, and note the worst packet of each cut that costs more than any estimate."""
         layouts = [part.incoming for part in self._parts(solution.segments)]
         for layout in layouts:
             if layout.worst_packet and layout.bytes > solution.worst_bytes + 1:
@@ -546,7 +553,7 @@ def _fingerprints(abstraction: Abstraction) -> dict[str, int]:
 
 
 def _memo_of(previous: Split | None) -> _Memo:
-    """A memo that an older release wrote in another form is only a start that is lost."""
+    """Decode the last split's memo. An older release's memo is ignored, which only loses a starting point."""
     with suppress(msgspec.DecodeError):
         if previous and previous.memo:
             return msgspec.msgpack.decode(previous.memo, type=_Memo)

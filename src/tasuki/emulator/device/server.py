@@ -297,6 +297,6 @@ async def _next_request(call: _Call) -> Any:
 
 
 async def _send(call: _Call, message: object) -> None:
-    # uvloop's word for a connection that has just closed. grpclib is about to cancel the call.
+    # uvloop raises this for a connection that has just closed. grpclib is about to cancel the call.
     with contextlib.suppress(RuntimeError):
         await call.send_message(message)

@@ -88,7 +88,7 @@ class Parsed(dict[p4.Field, Term]):
         return content
 
     def length_bytes(self, code: Term) -> Term:
-        """Of a varbit, where the parser has been made to note that."""
+        """Return a varbit's length, where the parser has been made to record it."""
         terms, bits = self._terms, self._terms.false
         for field in self.varbits:
             own = self.initial(field).value

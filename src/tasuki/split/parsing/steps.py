@@ -3,7 +3,7 @@
 from tasuki import p4
 
 PREFIX = "tasuki_"
-"""Of every name that the compiler adds to a program."""
+"""The prefix of every name that the compiler adds to a program."""
 
 SWITCH_HEADERS = (p4.STANDARD_METADATA, "intrinsic_metadata", "queueing_metadata")
 

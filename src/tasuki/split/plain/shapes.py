@@ -49,7 +49,7 @@ class Shapes:
         return not self._arrived or not self._always[place] & self._bit[header]
 
     def bulge_bytes(self, place: int) -> int:
-        """Of a packet that waits at this place."""
+        """Return the bulge of a packet that waits at this place."""
         return self._bulges[place] + self._copied_varbit_bytes
 
     @cached_property

@@ -73,7 +73,9 @@ class Cut:
         self._carried = numbers[network.carried]
 
     def cheapest(self, value_bits: Floats, after_gains: Floats, late_gains: Floats) -> Flags:
-        """Say for each unit whether it runs after the cheapest cut. Of equal cuts, that with the fewest does.
+        """Say for each unit whether it runs after the cheapest cut.
+
+        Ties go to the cut with the fewest such units.
 
         The gains are in bits, for each unit that runs after the cut or is late, and may be negative.
         """

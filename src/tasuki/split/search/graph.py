@@ -147,7 +147,7 @@ class Graph:
 
     @cached_property
     def whole_needs(self) -> Needs:
-        """Of a segment that runs every unit."""
+        """The needs of a segment that runs every unit."""
         return self.needs(range(len(self.units)))
 
     def fingerprint(self, units: Iterable[int]) -> int:

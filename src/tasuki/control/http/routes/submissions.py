@@ -102,7 +102,7 @@ async def restore_version(
             restores=number,
             of=deployment.id,
         )
-    # To restore the oldest version that is kept pushes it out, and the request must still be safe to repeat.
+    # Restoring the oldest kept version evicts that version, and the request must still be safe to repeat.
     key = _own_key(context, idempotency_key) if 0 < number < deployment.version else None
     receipt = intent.earlier_answer(context.state, deployment.name, key, document=None, restores=number)
     if receipt is None:
@@ -150,7 +150,7 @@ async def plan_deployments(request: Request, context: Context) -> list[api.Plan]
         raise InputError(f"The deployment {name} is given {count} times.")
     plans, earlier = [], list[Proposal]()
     for name, body in zip(names, bodies, strict=True):
-        # Each gets as long as a request of its own would.
+        # Each deployment gets as long as a request of its own would.
         plans.append(
             await _plan(
                 replace(context, arrived_s=context.leader.situation().now_s), name, bytes(body), earlier
@@ -256,7 +256,7 @@ async def trace_document(
 
 
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
-    """Raise what submitting this would raise, and change nothing."""
+    """Raise what submitting this body would raise, and change nothing."""
     await _unless_refused(context, *await _read(context, name, body, is_sent=False))
 
 
@@ -305,7 +305,7 @@ async def _read(
 
 
 def _own_key(context: RequestContext, key: str | None) -> str | None:
-    """Receipts outlive a tenant, and its name may be given to another."""
+    """Scope an idempotency key to its tenant, since receipts outlive a tenant and its name may be reused."""
     return f"{context.state.tenants[context.tenant].created_s}/{key}" if key and context.tenant else key
 
 

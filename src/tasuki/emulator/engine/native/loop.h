@@ -49,7 +49,7 @@ typedef struct {
     Mark mark;
 } Expected;
 
-/* That by tag, for each direction of a link. Either is NULL until there has been a marker. */
+/* The state of markers by tag, for each direction of a link. Either is NULL until there has been a marker. */
 typedef struct {
     Expected *sent, *received;
 } Markers;

@@ -133,7 +133,7 @@ static void drop_rule(Rule **place) {
     PyMem_Free(rule);
 }
 
-/* Its counts would go with it, so all counts are taken first, and returned. */
+/* Removes a rule. Its counts would be lost with it, so all counts are taken first, and returned. */
 static PyObject *loop_remove(Loop *self, PyObject *key) {
     i64 number = PyLong_AsLongLong(key);
     PyObject *counts = PyErr_Occurred() ? NULL : loop_take_counts(self, NULL);

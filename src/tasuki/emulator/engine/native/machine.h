@@ -127,7 +127,7 @@ struct Machine {
     MachineCode *machine_code;
     Table *tables;
     Region *regions;
-    u16 variable_count; /* so many slots are zeroed for each packet */
+    u16 variable_count; /* this many slots are zeroed for each packet */
     size_t table_count, region_count;
     PyObject *escapes;
     u64 random;

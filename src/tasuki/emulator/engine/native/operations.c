@@ -9,7 +9,7 @@ typedef struct {
     u64 *bits;
 } Output;
 
-/* The 64 bits from `position` on, which must lie inside the frame. Those past its end are 0. */
+/* The 64 bits from `position` on, which must lie inside the frame. Bits past its end are 0. */
 static inline u64 peek(Frame frame, u64 position) {
     const u8 *at = frame.bytes + position / 8;
     size_t left = frame.length - position / 8;

@@ -61,7 +61,7 @@ typedef struct {
     double bytes_per_s, rests_until, tick_at; /* `tick_at` is 0 while there is nothing to time. */
     unsigned lag_ticks;
     bool has_run;    /* since the last export */
-    bool is_stalled; /* It has asked Python to reclaim it. */
+    bool is_stalled; /* The holder has asked Python to reclaim it. */
 } Holder;
 
 /* streams.c */

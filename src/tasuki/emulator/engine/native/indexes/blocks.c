@@ -9,7 +9,7 @@
 
 enum { ROWS_IN_ORDER = 4 * BLOCK_MEMBERS, TIER_GROWTH = 32, FEWEST_MEMBERS = BLOCK_MEMBERS / 4 };
 enum { MOST_NIBBLES_TRIED = 128, SAMPLES = 64, FEWEST_SAMPLES_DIVIDED = 3 };
-/* A filter costs about a thirtieth of what it costs to try a row in vain. */
+/* A filter costs about a thirtieth of what it costs to try a row that does not match. */
 enum { MEMBERS_A_FILTER_MUST_SAVE = SAMPLES / 32 };
 
 /* A row, or a block of rows, with the values that it allows at each of the builder's positions. */

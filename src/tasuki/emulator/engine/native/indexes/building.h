@@ -8,7 +8,7 @@ bool build_trie(Table *, Buffer *index);
 void build_blocks(Table *, Buffer *index, u64 seed);
 PyObject *build_index(PyObject *module, PyObject *arguments);
 
-/* Appends so many copies of one byte, and returns where they are until the buffer next grows. */
+/* Appends `length` copies of one byte, and returns where they are until the buffer next grows. */
 static inline void *append_filled(Buffer *self, u8 byte, size_t length) {
     void *added = memset(reserve(self, length), byte, length);
     self->used += length;

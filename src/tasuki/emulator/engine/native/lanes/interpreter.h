@@ -5,7 +5,8 @@
 /* Bounds a loop whatever the code is. The compiler ends parser loops long before. */
 enum { MOST_SCHEDULINGS = 1 << 24 };
 
-/* Lanes that are at one address. Lanes part at jumps. Those furthest behind run first, and so meet the others. */
+/* Lanes that are at one address. Lanes diverge at jumps. The lanes furthest behind run first, and so catch up
+ * with the rest. */
 typedef struct {
     u32 address, lanes;
 } Party;
