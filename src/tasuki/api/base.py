@@ -12,7 +12,7 @@ HEX_PATTERN = r"^([0-9a-fA-F]{2})*$"
 
 
 class Document(BaseModel):
-    """An answer. A reader passes over keys that it does not know, since later servers may add some."""
+    """An answer. A reader ignores keys that it does not know, since later servers may add some."""
 
     model_config = ConfigDict(
         frozen=True,

@@ -12,7 +12,7 @@ class ResourceCapacity(Use):
     charged: int
     """Each table and array, once for each copy that its deployment asks for."""
     held_back: int
-    """For maintenance and for a lost domain."""
+    """The room that is reserved for maintenance and for a lost domain."""
     left: int
 
 

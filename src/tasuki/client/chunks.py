@@ -6,7 +6,7 @@ from tasuki import api
 from tasuki.digests import chunk_name
 
 _MOST_VAIN_SEARCHES = 8
-"""Each reads the rest of the document."""
+"""Each failed search reads the rest of the document."""
 
 
 def with_chunks_named(body: bytes, chunks: Iterable[api.RowChunk]) -> bytes:

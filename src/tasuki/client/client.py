@@ -391,7 +391,7 @@ class Client:
         return self._ask(api.Machine, Request("PUT", _path("machines", name, "off"), SOLVE_TIMEOUT_S))
 
     def wait_until_off(self, name: str, *, timeout_s: float = 300.0) -> api.Machine:
-        """Until the operator's word counts, or the machine answers after all."""
+        """Wait until a machine that was declared off is given up, or answers after all."""
         deadline_s = time.monotonic() + timeout_s
         while (machine := self.machine(name)).off_in_s:
             if time.monotonic() > deadline_s:

@@ -21,7 +21,7 @@ from tasuki.fabric.topology import Cabling, Endpoint, Fabric, Link, RiskGroup, S
 
 TAG_BYTES = 2
 CARRIED_HEADER_PREFIX = "tasuki_out"
-"""A segment emits its carried values in headers named so, which is how a switch measures them."""
+"""A segment emits its carried values in headers with this prefix, so a switch can measure them."""
 
 __all__ = [
     "CARRIED_HEADER_PREFIX",

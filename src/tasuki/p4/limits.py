@@ -24,7 +24,7 @@ MAX_MATCH_WORDS_IN_A_ROW = 16  # on average, in a file that has more than MAX_MA
 MAX_PARTS = 2_000_000  # operands and statements, counting what is shared once for each use
 MAX_VALUE_BITS = 1 << 15  # a product or a left shift keeps this many low bits
 MAX_PARSER_STEPS = 1 << 14  # states and their steps for one packet, after which the error is ParserTimeout
-MAX_PACKET_OPERATIONS = 1 << 18  # on the dearest way through a program, as `work` counts them
+MAX_PACKET_OPERATIONS = 1 << 18  # on the costliest path through a program, as `work` counts them
 
 
 def words(bits: int) -> int:

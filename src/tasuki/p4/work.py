@@ -61,7 +61,7 @@ FRAME_BYTES = 1514
 _WORD_BITS = 64
 _LOOKUP = 16
 _MOST_STATES_TIMES_EDGES = 20_000
-"""Past this, a loop is not searched for its dearest cycle, and gets a coarser bound."""
+"""Past this, a loop is not searched for its costliest cycle, and gets a coarser bound."""
 
 # An operation with no instruction runs in software: rare hashes, and some arithmetic on wide values.
 _SOFTWARE_CALL = 400
@@ -86,7 +86,7 @@ class Work(Record, frozen=True):
 
 
 def worst_case(program: Program) -> list[Work]:
-    """The places on the dearest way through the program, with what each costs."""
+    """The places on the costliest path through the program, with what each costs."""
     prices = _Prices(program)
     state_costs = {name: prices.state(state) for name, state in program.parser.states.items()}
     places = _parser_work(program, state_costs, FRAME_BYTES)
@@ -151,7 +151,7 @@ def _parser_work(program: Program, costs: Mapping[str, int], frame_bytes: int) -
 
 
 def _until_timeout(states: Iterable[ParserState], costs: Mapping[str, int]) -> int:
-    """The timeout counts states and their steps, so the worst is to stay where steps are dearest."""
+    """The timeout counts states and their steps, so the worst is to stay where steps cost most."""
     return max(costs[state.name] * MAX_PARSER_STEPS // state.counted_steps for state in states)
 
 

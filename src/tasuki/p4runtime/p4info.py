@@ -34,7 +34,7 @@ _WORD = (1 << 32) - 1
 
 
 def read_p4info(text: str) -> p4i.P4Info:
-    """Parse any of the forms that p4c writes. Fields of later versions are passed over."""
+    """Parse any of the forms that p4c writes. Fields of later versions are ignored."""
     info = p4i.P4Info()
     info.CopyFrom(recall("p4info", text, (), partial(_parsed, text), size_bytes=4 * len(text)))
     return info

@@ -266,5 +266,5 @@ async def _compress_all(contents: Mapping[str, bytes]) -> dict[str, bytes]:
 
 
 def _keys_of(name: str) -> KeyRange:
-    """In either form. No digest is the start of another."""
+    """Return the keys of a blob, stored whole or as a difference. No digest is a prefix of another."""
     return KeyRange.under(PREFIX + name)

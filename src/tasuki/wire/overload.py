@@ -94,7 +94,7 @@ def _send(directory: Directory, nodes: Iterable[str], datagram: bytes) -> None:
 
 
 def tell_relay(directory: Directory, node: str, stood_s: float) -> None:
-    """Says that a node is behind for want of a core."""
+    """Says that a node is behind for lack of a core."""
     if machine := directory.nodes[node].process_probe:
         datagram = _encode(directory, EVERY_DEPLOYMENT.encode(), Severity.EXCESS, stood_s)
         with contextlib.suppress(OSError):

@@ -46,7 +46,8 @@ class ProcessState(enum.IntEnum):
     GONE = 3
 
 
-# By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, so it gets no word.
+# By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, so it is not reported
+# as working.
 _STATES = dict.fromkeys("RD", ProcessState.WORKING) | dict.fromkeys("TtZX", ProcessState.STOPPED)
 
 

@@ -26,7 +26,7 @@ from tasuki.writes.sharded import ShardedLog
 
 LONGEST_WAIT_S = 30.0
 _LOOK_AT_ALL_EVERY_S = 0.2
-"""For retries, garbage and compaction."""
+"""How often all deployments are checked for retries, garbage and compaction."""
 _AGE_MARGIN_S = 3.0
 """A repeat's age is rounded, and does not count its way here."""
 HISTORY_S = 30.0

@@ -217,7 +217,10 @@ async def hold_until(
 
 
 class GuardedRoute(APIRoute):
-    """For the operator and the tenants. FastAPI would read a body of any size before it ran a dependency."""
+    """A route for the operator and tenants, authenticated before its body is read.
+
+    FastAPI would read a body of any size before it ran a dependency.
+    """
 
     for_tenants: ClassVar[bool] = True
     largest_body_bytes: ClassVar[int] = LARGEST_BODY_BYTES
@@ -298,7 +301,7 @@ class SubmissionRoute(GuardedRoute):
 
 
 class DeploymentRoute(SubmissionRoute):
-    """A long body goes to a file as it comes, and only a worker reads that. See `sent_deployment`."""
+    """A route whose long body is streamed to a file, which only a worker reads. See `sent_deployment`."""
 
     largest_body_bytes = MAX_DEPLOYMENT_BYTES
 

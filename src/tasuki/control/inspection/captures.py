@@ -52,7 +52,7 @@ async def capture(leader: Leader, wanted: api.CaptureRequest) -> list[api.Captur
 
 
 async def _meanings(leader: Leader, state: State, ends: tuple[str, str]) -> dict[tuple[str, int], _Meaning]:
-    """By the node that receives a tag, and that tag."""
+    """Return what each tag on a link means, keyed by the receiving node and the tag."""
     meanings = {}
     with leader.blobs.reading(state):
         for generation in state.generations.values():

@@ -346,7 +346,7 @@ async def _ask_owner(
 ) -> Answer:
     """Wait while the register has no owner: it is being handed over, repaired or rolled out.
 
-    `ask` is given the owner, and the generation of which it is that.
+    `ask` is given the owner, and the generation in which it is the owner.
     """
     deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
     while time.monotonic() < deadline_s:

@@ -235,7 +235,7 @@ async def _rows(reader: Reader, table: Table, wanted: p4r.TableEntry) -> AsyncIt
     for row in await reader.pick(pick):
         if isinstance(row, TableEntry | DefaultAction) and is_wanted(row):
             yield row
-        await reader.pace.step()  # A million may be passed over.
+        await reader.pace.step()  # A million rows may be skipped.
 
 
 def _require_counter(table: Table, entry: p4r.TableEntry) -> str:

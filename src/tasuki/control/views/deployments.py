@@ -132,7 +132,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
 def _of_routes(situation: Situation, shown: Deployment) -> list[Reason]:
     """Give the placement's warnings, but name the single failures that would stop its present routes.
 
-    Routes that go round a switch only while it is reprogrammed end within seconds, and are passed over.
+    Routes that go round a switch only while it is reprogrammed end within seconds, and are ignored.
     """
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)

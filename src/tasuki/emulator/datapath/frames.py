@@ -15,7 +15,7 @@ from tasuki.forwarding.terms import Stamp
 PACKETS, MESSAGE, PROBE, ALIVE, STREAM = range(5)
 """A `STREAM` frame has `Writes` or a `Receipt`. Packets may overtake it, and a datapath may serve it."""
 FENCED = b"\xfffenced"
-"""The last bytes of a session that is ended because the neighbour was silent. No frame begins so."""
+"""The last bytes of a session that is ended because the neighbour was silent. No frame begins with them."""
 
 HEADER = struct.Struct("<BI")
 STREAM_HEAD = struct.Struct("<HQ??")

@@ -135,7 +135,7 @@ class Assembler:
         return effort
 
     def only_one_of(self, alternatives: Iterable[T]) -> Iterator[T]:
-        """Yield alternatives of which a packet runs one at most, so that only the dearest adds effort."""
+        """Yield alternatives of which a packet runs one at most, so that only the costliest adds effort."""
         before = dearest = self.effort
         for alternative in alternatives:
             self.effort = before
@@ -203,7 +203,7 @@ class Assembler:
             self.move(target, source)
 
     def jump(self, to: Label, opcode: Opcode = Opcode.JUMP_EQUAL, a: int = ZERO, b: int = ZERO) -> None:
-        """With no condition given, always."""
+        """Emits a jump, which is unconditional unless a condition is given."""
         self._jumps.append((len(self._code), to))
         self.emit(opcode, 0, a, b)
 

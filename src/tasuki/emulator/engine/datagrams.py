@@ -23,9 +23,9 @@ def listening_socket(
     shared: bool = False,
     guard: Callable[[socket.socket], None] | None = None,
 ) -> socket.socket:
-    """With as large a buffer as this user may have. Read it with `receive_datagrams`, which undoes trains.
+    """Opens a socket with the largest buffer allowed. Read it with `receive_datagrams`, which splits trains.
 
-    Several that are `shared` can have one address. `guard` is given it before anything can arrive.
+    Several `shared` sockets can have one address. `guard` is given the socket before anything can arrive.
     """
     sock = socket.socket(
         socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK

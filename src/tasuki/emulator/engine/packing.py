@@ -30,7 +30,7 @@ class LaidOut(NamedTuple):
 
 
 class Packer:
-    """For one table."""
+    """Lays out one table's rows."""
 
     def __init__(self, form: RowFormat) -> None:
         self._form = form

@@ -30,7 +30,7 @@ class Flow:
 
 
 def make_flows(tenants: Sequence[Tenant]) -> list[Flow]:
-    """In the order of their numbers."""
+    """Returns all tenants' flows, in the order of their numbers."""
     flows: list[Flow] = []
     for tenant in sorted(tenants, key=lambda tenant: tenant.name):
         flows += _flows_of(tenant, len(flows))

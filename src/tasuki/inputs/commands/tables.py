@@ -65,7 +65,7 @@ class _Table:
         self._by_key: dict[object, Row] = {}
 
     def add(self, match_words: Sequence[str], priority: int, calls: list[Call]) -> None:
-        """simple_switch turns down a second row with the same key. If it is the same row, nothing is lost."""
+        """simple_switch rejects a second row with the same key. If it is the same row, nothing is lost."""
         keys = self.signature.keys
         if len(match_words) != len(keys):
             names = ", ".join(key.name for key in keys) or "none"

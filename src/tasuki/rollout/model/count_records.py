@@ -54,7 +54,7 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     heard_s: float = 0.0
     """When a report of the node was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None
-    """When it was last known to be in reach, while it is not. A new leader could not tell that."""
+    """For a node that is out of reach, when it was last in reach. A new leader could not know this."""
     queued_packet_ins: Mapping[str, int] = {}
     queued_digests: Mapping[str, int] = {}
     """What waits here for a controller, by each deployment that can queue any. A restart loses it."""

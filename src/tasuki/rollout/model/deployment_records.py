@@ -146,7 +146,7 @@ class Build:
 
     @property
     def registers(self) -> list[Register]:
-        """All whose cells it keeps, in use or not."""
+        """All registers whose cells it keeps, in use or not."""
         used = [register for segment in self.chain.segments for register in segment.registers]
         return [*used, *self.unused_registers]
 

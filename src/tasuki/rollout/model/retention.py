@@ -11,7 +11,7 @@ from typing import TypeVar
 Key = TypeVar("Key")
 
 _FORGOTTEN_AT_ONCE = 32
-"""Choosing takes a walk of the whole table, which is too dear to repeat for every new record."""
+"""Choosing takes a walk of the whole table, which is too slow to repeat for every new record."""
 
 
 def to_forget(records: Iterable[tuple[Key, Hashable]]) -> list[Key]:

@@ -186,11 +186,11 @@ class Versions(IndexedTable[str, Version]):
 class State:
     """Tables of immutable records. A published state never changes: a decision edits a `draft`.
 
-    `serial` is the last number given to anything, and the revision of every node's config.
-    `hold_downs` has the links that broke between two live nodes, by `link_name`, and when they did.
-    `saved_cells` has the registers that were saved by a planned stop, or for want of a standby.
-    `strings` has, by deployment, the numbers of its controllers' strings: see `p4runtime/strings.py`.
-    `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
+    `serial` is the last number given to anything, and the revision of every node's config. `hold_downs` has
+    the links that broke between two live nodes, by `link_name`, and when they did. `saved_cells` has the
+    registers that were saved by a planned stop, or for lack of a standby. `strings` has, by deployment, the
+    numbers of its controllers' strings: see `p4runtime/strings.py`. `steps` and `resting` are the schedule of
+    the unfinished rollouts: see `schedule.py`.
     """
 
     serial: int = 0
@@ -350,7 +350,7 @@ class State:
         return frozenset(switches)
 
     def given_up(self) -> frozenset[str]:
-        """Return the switches that are off by the operator's word."""
+        """Return the switches that the operator has declared off, and that are given up."""
         return frozenset[str]().union(*(request.given_up for request in self.maintenance.values()))
 
 

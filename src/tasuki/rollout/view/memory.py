@@ -97,7 +97,7 @@ class Memory:
     """
 
     drains: dict[str, Setback] = field(default_factory=dict)
-    """By switch."""
+    """The failed drains, by switch."""
     routes: dict[str, Setback] = field(default_factory=dict)
     moves: dict[str, Setback] = field(default_factory=dict)
     """The failed moves. Like `routes`, they are by deployment."""
@@ -112,17 +112,17 @@ class Memory:
     backlogs: dict[str, Backlog] = field(default_factory=dict)
     """By deployment."""
     giving_way_since_s: float | None = None
-    """Since when drains, loads and flips have been standing back for repairs."""
+    """Since when drains, loads and flips have been waiting for repairs."""
     clock_s: float = -math.inf
     """The time of the leader's latest event. A step's `Situation.now_s` stays at when the step began."""
     are_claims_put_off: bool = False
-    """For one step, since the last was slow."""
+    """Whether claims are put off for one step, because the last step was slow."""
     slow_to_fail_s: float = -math.inf
     """When the last slow step ended that had failed to claim a switch."""
     claimed_s: float = -math.inf
     """When a switch was last claimed."""
     could_wait_s: float = -math.inf
-    """When a step last had leave to wait for workers."""
+    """When a step was last allowed to wait for workers."""
     taken_in: tuple[Stamp, int] | None = None
     """The tallies with this stamp have taken in this many of the `Observed.arrivals`."""
     newcomers: Counter[str] = field(default_factory=Counter)

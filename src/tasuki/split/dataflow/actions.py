@@ -84,7 +84,7 @@ class Fields:
         self.assumed_valid: dict[str, bool] = {}
 
     def before(self, of: p4.Field) -> Term:
-        """For any packet."""
+        """Return a field's term before this action, which is valid for any packet."""
         if (term := self._written.get(of)) is not None:
             return term
         return self.terms.false if of.header.startswith("$") else self._parsed.initial(of)

@@ -250,7 +250,8 @@ def parse(kind: type[Parsed], encoded: bytes) -> Parsed:
 async def send(call: Call, message: bytes | Message) -> None:
     try:
         await call.send_message(message if isinstance(message, bytes) else message.SerializeToString())
-    except RuntimeError:  # uvloop's word for a connection that has just closed. grpclib cancels the call.
+    # uvloop raises this for a connection that has just closed. grpclib cancels the call.
+    except RuntimeError:
         await asyncio.sleep(0)
 
 

@@ -61,7 +61,7 @@ class Vector(NamedTuple):
 
 ADD, SUBTRACT, MULTIPLY_HALVES = Vector(1, 0xD4), Vector(1, 0xFB), Vector(1, 0xF4)
 AND, OR, XOR = Vector(1, 0xDB), Vector(1, 0xEB), Vector(1, 0xEF)
-SHIFT_LEFT, SHIFT_RIGHT = Vector(2, 0x47, vex_w=1), Vector(2, 0x45, vex_w=1)  # By 64 or more they give 0.
+SHIFT_LEFT, SHIFT_RIGHT = Vector(2, 0x47, vex_w=1), Vector(2, 0x45, vex_w=1)  # A shift by 64 or more gives 0.
 EQUAL, GREATER_SIGNED = Vector(2, 0x29), Vector(2, 0x37)
 LOAD, STORE, BROADCAST = Vector(1, 0x10), Vector(1, 0x11), Vector(2, 0x59)
 LOAD_WORD, STORE_WORD = Vector(1, 0x6E, vex_w=1), Vector(1, 0x7E, vex_w=1)
