@@ -32,7 +32,7 @@ def promtool(*arguments, text=""):
 
 @pytest.fixture
 def metrics(rig):
-    """Of a cluster in which a little of everything has happened."""
+    """The metrics of a cluster in which a little of everything has happened."""
     rig.deploy("watched", vni := rig.vni())
     rig.http().put("/v1/deployments/watched", content=body(vni, size=1 << 26))
     rig.client.drain("m", api.MaintenanceRequest(switches=[]))

@@ -142,7 +142,7 @@ def test_the_port_of_an_orchestrator_that_is_down_is_not_free(tmp_path, host):
 
 
 def test_a_stranger_cannot_hide_a_connection_behind_our_listener():
-    """It binds to a device, takes a connection, and gives the port back before it is asked about."""
+    """The stranger binds to a device, takes a connection, and frees the port before we look it up."""
     with as_stranger(), socket.socket() as theirs:
         theirs.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
         theirs.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
@@ -174,7 +174,7 @@ def test_the_listener_is_known_where_netlink_is_barred(monkeypatch, host, is_acc
 
 
 def test_a_process_that_cannot_ask_who_listens_sends_no_secret():
-    """It has run out of descriptors, and so can neither use netlink nor read /proc."""
+    """The process has run out of descriptors, and so can neither use netlink nor read /proc."""
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     with impostor() as (port, _), socket.create_connection((LOOPBACK, port)) as connection:
         script = (

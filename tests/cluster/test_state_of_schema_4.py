@@ -37,7 +37,7 @@ def expect_the_written_rows(rig: Rig) -> None:
 
 
 def takes_rows_for_its_initial_entries(client: Client) -> bool:
-    """Those are const for as long as the old split serves."""
+    """The initial entries are const for as long as the old split serves."""
     try:
         client.write("language", modify=[language.kind_row(1, 9)], insert=[language.kind_row(3, 3)])
     except (InputError, RefusedError):

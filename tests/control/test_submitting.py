@@ -127,7 +127,7 @@ async def app(tmp_path):
 
 
 def cloning(wide_bits: int, **keys) -> dict:
-    """Return a program whose clone from ingress must keep so many bits, and whose ingress must be cut."""
+    """Return a program whose clone from ingress must keep `wide_bits` bits, and whose ingress must be cut."""
     wide = p4.Field("wide", "bits")
     ingress = [p4.Assign(p4.EGRESS_SPEC, p4.Const(2)), replicating.request(replicating.CLONE)]
     egress = [p4.Assign(samples.OUT, wide), replicating.request(replicating.CLONE)]

@@ -96,7 +96,7 @@ async def test_a_worker_that_hangs_is_killed_and_its_job_fails():
 
 
 class InPlace(Workers):
-    """It starts no process, and a job that is `endless` runs until it is closed."""
+    """A fake worker that starts no process. A job that is `endless` runs until it is closed."""
 
     def __init__(self) -> None:
         super().__init__(detours(30)[0].fabric, preload=[], splitters=2)

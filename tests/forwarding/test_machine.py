@@ -223,7 +223,7 @@ def test_a_new_generation_waits_for_a_stuck_one_until_it_is_fenced_or_briefly_if
 
 
 def with_no_route(packets):
-    """They have run on a, which has lost both its ways on. Only c can still reach b, and the port."""
+    """The packets have run on a, which has lost both its ways on. Only c can still reach b, and the port."""
     scene = Scene(stateless(1))
     scene.kill("d")
     scene.cut("a", "b")

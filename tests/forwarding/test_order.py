@@ -280,7 +280,7 @@ def test_a_rack_that_has_restarted_gets_what_its_switch_had_buffered_for_it():
 
 
 def test_a_flip_with_a_resume_delivers_all_once_the_old_routes_close():
-    """They stay open for long, since their switch is short of a core."""
+    """The old routes stay open for long, since their switch is short of a core."""
     scene, graph = Scene(stateless(1)), without_backups(2, "c", "d")
     graph.add("d", Resume(1, 0, 0), {0: (graph.add("east", Deliver(2)),)})
     scene.cut("d", "east")

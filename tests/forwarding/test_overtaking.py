@@ -194,7 +194,7 @@ def test_what_the_backups_link_never_took_stays_ahead_of_the_packets_that_wait()
 
 
 def test_packets_that_wait_do_not_pass_those_that_a_later_generation_resumes():
-    """They wait on a, whose backup is by d."""
+    """The packets wait on a, whose backup is by d."""
     first = Graph(1, registers=(COUNT,))
     run = first.add("b", Run(0, 1), {2: (first.add("east", Deliver(2)),)})
     backup = first.add("d", Forward(), {0: (run,)})

@@ -309,7 +309,7 @@ def test_an_owner_that_wakes_into_a_flip_lets_nothing_out_that_its_standby_has_o
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_an_owner_that_binds_new_routes_as_it_wakes_lets_nothing_out_that_was_overtaken(seed):
-    """They reach its standby then."""
+    """The new routes reach its standby."""
     scene, second = Scene(stateful(1, "b"), seed), stateful(2, "b")
     send(scene, 10)
     send_unheard(scene, 10, "bd", "bc")
@@ -450,7 +450,7 @@ def test_a_standby_replaces_a_dead_owner_after_a_link_between_them_has_broken(se
 
 
 def tick_with_a_slow_route(scene, in_flight, lag_ticks, link=("b", "d")):
-    """What the owner sends to its standby arrives so many ticks later."""
+    """What the owner sends to its standby arrives `lag_ticks` ticks later."""
     scene.tick("b")
     while link[0] != "b" and ("b", link[0]) in scene.queues:
         scene.step("b", link[0])
@@ -734,7 +734,7 @@ def test_a_generation_that_is_removed_just_as_its_routes_break_is_left_alone():
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_packets_that_never_left_for_the_standby_run_at_their_own_entry_once_the_owner_runs_again(seed):
-    """They bore the next hop's tag, and that number names another entry on the owner."""
+    """The packets bore the next hop's tag, and that number names another entry on the owner."""
     graph = Graph(1, registers=(COUNT,))
     deliver = graph.add("east", Deliver(2))
     spare = graph.add("d", Run(0, 1, standby=True), {2: (graph.add("b", Forward(), {0: (deliver,)}),)})

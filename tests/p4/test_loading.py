@@ -220,7 +220,8 @@ def test_a_masked_key_of_no_bits_can_be_written_and_read_again():
 def test_a_control_cannot_take_the_name_of_what_the_loader_adds(name, counter):
     table = p4.Table(name, (p4.Key("a", A, "exact"),), (p4.Action("go"),), None, None, direct_counter=counter)
     document = p4.dump_program(samples.program([table]))
-    assert name in p4.load_program(document).tables()  # One that is deployed already can still be shown.
+    # A program that is deployed already can still be shown.
+    assert name in p4.load_program(document).tables()
     with pytest.raises(UnsupportedError, match="reserved"):
         p4.load_program(document, is_new=True)
 

@@ -156,6 +156,6 @@ def test_a_packet_out_is_kept_no_larger_than_its_frame():
 
 
 def test_tables_that_share_an_action_share_its_parameters():
-    """Or a short P4Info would make the leader hold a copy for each table."""
+    """Otherwise a short P4Info would make the leader hold a copy for each table."""
     bound = [action for table in pipeline(P4INFO_TEXT).tables.values() for action in table.actions.values()]
     assert len({id(each.parameters) for each in bound}) == len({each.id for each in bound}) < len(bound)

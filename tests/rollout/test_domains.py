@@ -134,7 +134,7 @@ def test_an_owner_with_one_way_out_outlasts_the_crash_of_any_switch_beyond_it(vi
 
 
 def test_an_owner_whose_one_way_out_crashes_loses_no_write():
-    """It is a minority of one, so it may not go on."""
+    """The owner is a minority of one, so it may not go on."""
     cluster = with_one_way_out_of_a_pod()
     way_out = f"{holders(cluster)[0][0]}-agg2"
     with cluster.stalled():

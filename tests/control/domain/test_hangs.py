@@ -16,7 +16,7 @@ from tests.support.waiting import until
 
 
 def spinning_program():
-    """One that admission refuses. Here it is loaded straight into a switch."""
+    """A program that admission refuses. Here it is loaded straight into a switch."""
     target = p4.Field("ethernet", "target")
     inputs = (*[p4.Literal(1, 16384)] * 60, target)
     hashing = p4.Hash(target, p4.Const(0), p4.Calculation("crc8_custom", inputs), p4.Const(256))

@@ -16,7 +16,10 @@ TENTH_OF_A_SECOND = Batch(bytes(100_000), bytes(ORIGIN_BYTES))
 
 
 def worst_complaints(outbox, tenths, *, arriving):
-    """Runs the link, while so many pieces arrive for each that it takes. Gives the longest of each kind."""
+    """Runs the link, while `arriving` pieces arrive for each that it takes.
+
+    Gives the longest of each kind.
+    """
     backlog, worst = Backlog(), {}
     for tenth in range(tenths):
         for _ in range(round(arriving * (tenth + 1)) - round(arriving * tenth)):

@@ -187,7 +187,7 @@ def forwarding(fabric, deliver_to):
 
 @pytest.fixture
 def spare_port():
-    """One that the kernel will give to nobody else before the generator binds it."""
+    """A port that the kernel will give to no other process before the generator binds it."""
     with closing(PortClaims()) as ports:
         yield ports.take()
 

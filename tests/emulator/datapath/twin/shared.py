@@ -23,7 +23,7 @@ class Shared:
         self.moved = self.wants_python = False
         self.overloaded_at: dict[bytes, float] = {}  # By source.
         self.upcalls: list[tuple[int, int, bytes]] = []
-        self.dead_links: list[int] = []  # Those that Python has yet to hear of.
+        self.dead_links: list[int] = []  # The dead links that Python has yet to hear of.
         self._upcall_bytes = 0
 
     def read_clock(self) -> None:
@@ -38,7 +38,7 @@ class Shared:
         del self.handlers[socket]
 
     def upcall(self, kind: Upcall, subject: int, body: bytes = b"") -> None:
-        """Those that only count packets wait until Python looks for another reason."""
+        """Upcalls that only count packets wait until Python looks for another reason."""
         self.upcalls.append((kind, subject, body))
         self._upcall_bytes += len(body)
         can_wait = kind in (Upcall.SHED, Upcall.UNREACHABLE)
