@@ -14,6 +14,7 @@ from .faults import DEFAULT_PHASES, MACHINES_PHASES, PHASES
 from .machines import HOSTS, Machines
 from .record import Recorder, read_record
 from .run import Run, Settings
+from .sharded import RESERVE_PERCENT
 from .verdicts import report
 from .workload import read_json, with_a_quiet_rack
 
@@ -29,6 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="fresh unless given")
     add("--phases", nargs="+", choices=PHASES, help=f"in turn; by default {DEFAULT_PHASES}")
     add("--machines", action="store_true", help=f"six network namespaces; by default {MACHINES_PHASES}")
+    add("--large", action="store_true", help="add a sharded table with a large file, and hold room back")
     add("--pps", type=int, default=2000, help="packets a second, in all")
     add("--gap-s", type=float, default=2, help="the mean time between the workload's requests")
     add("--attach", type=Path, help="the cluster.json of a running, empty cluster; no faults are injected")
@@ -42,11 +44,13 @@ def make_record(given: argparse.Namespace) -> None:
     phases = given.phases or (MACHINES_PHASES if given.machines else DEFAULT_PHASES)
     phases, listen = ["calm"] if given.attach else phases, HOSTS if given.machines else given.listen
     settings = Settings(
-        given.workload, given.seed, given.minutes, phases, given.pps, given.gap_s, listen, commit
+        given.workload, given.seed, given.minutes, phases, given.pps, given.gap_s, listen, commit, given.large
     )
     print(settings, flush=True)
     given.record.mkdir(parents=True)
     fabric, file = read_json(given.workload / "fabric.json"), given.record / "fabric.json"
+    if given.large:
+        fabric["reserve_percent"] = RESERVE_PERCENT
     file.write_text(json.dumps(fabric if given.attach else with_a_quiet_rack(fabric)))
     rig = Machines if given.machines else Processes
     with (

@@ -4,13 +4,11 @@ import itertools
 import random
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from benchmarks.writes import probe
-
 from .cluster import Answer, Api
-from .probes import WRITTEN
 from .record import Note, Recorder
 from .workload import TENANT, TENANT_VNIS, Stream, Version
 
@@ -126,7 +124,7 @@ class Writer:
     def _put(self, body: Note, key: str, query: str = "") -> Answer:
         return self.api.call("PUT", self._path + query, body, key=key, token=self.token)
 
-    def _note(self, action: str, answer: Answer, version: Version | None, key: str, **more: float) -> None:
+    def _note(self, action: str, answer: Answer, version: Version | None, key: str, **more: object) -> None:
         self.recorder.note(
             "write",
             name=self.stream.name,
@@ -140,27 +138,37 @@ class Writer:
         )
 
 
-def write_entries(api: Api, recorder: Recorder, depth: int, stop: threading.Event) -> None:
+def write_entries(
+    api: Api,
+    recorder: Recorder,
+    name: str,
+    rows_for: Callable[[int], list[Note]],
+    stop: threading.Event,
+    *,
+    gap_s: float = 0.05,
+    other_rows: int = 0,
+) -> None:
     """Write n makes every step of the written program give n. The entries are read back now and then."""
-    path, value = f"/v1/deployments/{WRITTEN}/entries", 1
-    while not stop.wait(0.05):
-        first, *rest = probe.steps(depth, value + 1)
-        body = {"modify": [first], "insert": rest, "delete": probe.steps(depth, value)[1:]}
-        answer = api.call("POST", path, body, key=f"{WRITTEN}-{value}")
-        recorder.note(
-            "entry_write", name=WRITTEN, status=answer.status, answer=answer.document, **answer.times
-        )
+    path, value = f"/v1/deployments/{name}/entries", 1
+    while not stop.wait(gap_s):
+        first, *rest = rows_for(value + 1)
+        body = {"modify": [first], "insert": rest, "delete": rows_for(value)[1:]}
+        answer = api.call("POST", path, body, key=f"{name}-{value}")
+        recorder.note("entry_write", name=name, status=answer.status, answer=answer.document, **answer.times)
         if answer.status not in (200, 202):
             return
         value += 1
         if value % 10 == 0:
-            read_entries(api, recorder, WRITTEN, depth, value)
-    read_entries(api, recorder, WRITTEN, depth, value)
+            read_entries(api, recorder, name, value, rows_for(value), other_rows)
+    read_entries(api, recorder, name, value, rows_for(value), other_rows)
 
 
-def read_entries(api: Api, recorder: Recorder, name: str, depth: int, value: int) -> None:
-    held, expected = api.get(f"/v1/deployments/{name}/entries"), probe.steps(depth, value)
-    are_same = len(held["table_entries"]) == depth and all(row in held["table_entries"] for row in expected)
+def read_entries(
+    api: Api, recorder: Recorder, name: str, value: int, written: list[Note], other_rows: int = 0
+) -> None:
+    held = api.get(f"/v1/deployments/{name}/entries")
+    rows = held["table_entries"]
+    are_same = len(rows) == len(written) + other_rows and all(row in rows for row in written)
     read = {"revision": held["revision"], "are_the_last_written": are_same}
     recorder.note("entries", name=name, writes=value - 1, at=time.time(), **read)
 

@@ -111,7 +111,7 @@ class Controllers:
                 self.recorder.note("controller", role="", what="no_start", at=time.time(), detail=repr(error))
                 if stop.wait(1):
                     return
-        read_entries(self.api, self.recorder, CONTROLLED, self.depth, self._value)
+        read_entries(self.api, self.recorder, CONTROLLED, self._value, probe.steps(self.depth, self._value))
 
     def _session(self, primary: Controller, backup: Controller, stop: threading.Event) -> None:
         harmless = [("MODIFY", probe.steps(self.depth, 0xFFFFFF)[1])]  # There is no such row.
@@ -166,7 +166,9 @@ class Controllers:
         times = {"began": began, "ended": ended if code == "OK" else None}
         self.recorder.note("entry_write", name=CONTROLLED, status=200, answer={}, **times)
         if self._value % 10 == 0:
-            read_entries(self.api, self.recorder, CONTROLLED, self.depth, self._value)
+            read_entries(
+                self.api, self.recorder, CONTROLLED, self._value, probe.steps(self.depth, self._value)
+            )
         return True
 
     @contextlib.contextmanager

@@ -859,13 +859,51 @@ def _hold_a_write_behind_an_undo(record: Record) -> None:
     record.notes["fault"] = []
 
 
+def _call_counts_fresh(record: Record) -> None:
+    for reading in record.notes["statuses"]:
+        reading["rows"].get("probe.pulse", {})["counts_age_s"] = 0.1
+
+
+def _flag_no_gap(record: Record) -> None:
+    racks, at = [rack["name"] for rack in record.setup["fabric"]["endpoints"]], record.sent["at"][0] + 6
+    record.notes["fault"] = [{"role": "endpoint", "how": "kill", "names": racks, "at": at, "until": at + 1}]
+    for reading in record.notes["statuses"]:
+        reading["rows"].get("probe.pulse", {})["count_gaps"] = 0
+
+
+def _undo_a_write_and_report_it(record: Record) -> None:
+    """One of two holders crashed, and a count is given twice."""
+    _repeat_count(1)(record)
+    _place(record, "probe.pulse", hosts=[_switches(record)[:2]])
+    _pulse(record)["register_losses"] += 1
+
+
+def _lose_the_digests_of_a_paused_host(record: Record) -> None:
+    digest = next(
+        (each for each in record.notes["errand_arrival"] if each["serial"] in _digested(record)), None
+    )
+    if digest is None:
+        raise NothingToDoctorError("the record has no digest")
+    span = {"at": digest["at"], "struck": digest["at"], "until": digest["at"] + 5}
+    record.notes["fault"] = [{"role": "switch", "how": "pause", "names": _switches(record), **span}]
+    record.notes["errand_digest"] = [{"serial": each} for each in _digested(record) - {digest["serial"]}]
+
+
+def _digested(record: Record) -> set[int]:
+    return {digest["serial"] for digest in record.notes["errand_digest"]}
+
+
 def _overload(name: str, **counts: object) -> Lie:
     truth = {"name": name, "sent": 100, "arrived": 10, "rounds": 10, "drops": {"over_demand": 90}}
     return lambda r: r.notes["overload"].append(truth | {"at": r.setup["at"]} | counts)
 
 
 LIES: dict[str, Lie] = {
-    "leaders_are_replaced": _succeed_late("kill", 0.4),
+    "leaders_are_replaced": _succeed_late("kill", 5.6),
+    "ages_are_true": _call_counts_fresh,
+    "gaps_are_flagged": _flag_no_gap,
+    "one_failure_undoes_no_write": _undo_a_write_and_report_it,
+    "digests_wait": _lose_the_digests_of_a_paused_host,
     "excess_goes_first": _overload(MODEST, sent=10, arrived=9, drops={"over_demand": 1}),
     "flows_keep_order": overtake("control", "stop", -3, -1),
     "woken_nodes_carry": _hold_up_after_a_return,
@@ -942,7 +980,9 @@ LIES: dict[str, Lie] = {
 }
 # Where a check makes an allowance, more lies try to hide behind it.
 MORE_LIES: dict[str, list[Lie]] = {
-    "leaders_are_replaced": [_succeed_late("pause", 3.6)],
+    "ages_are_true": [_count_late(9, is_cut_off=True, says_so=False)],
+    "misfits_are_refused": [lambda r: _first(r, "write", action="misfit").update(code="another_reason")],
+    "leaders_are_replaced": [_succeed_late("pause", 8.8)],
     "excess_goes_first": [
         _overload(GREEDY, drops={"link_overload": 90}),
         _overload(GREEDY, drops={"over_demand": 89}),

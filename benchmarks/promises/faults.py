@@ -21,6 +21,7 @@ PHASES = {
     "calm": (),
     "control": ("control", "drains"),
     "leader": ("leader",),
+    "paused-leader": ("paused-leader",),
     "switches": ("switches",),
     "together": ("control", "nodes", "drains"),
     "leaderless": ("leaderless",),
@@ -70,6 +71,7 @@ class Saboteur:
     def _lanes(self) -> dict[str, list[Callable[[], None]]]:
         return {
             "leader": [lambda: self._leader("kill")],
+            "paused-leader": [self._pause_the_leader_for_long],
             "control": [
                 lambda: self._leader("kill"),
                 lambda: self._leader("pause"),
@@ -148,6 +150,11 @@ class Saboteur:
         hold_s = 10 if how == "kill" else self.rng.uniform(1, 6)
         with self._succession() as leader:
             self._fail("leader", how, [leader], hold_s)
+
+    def _pause_the_leader_for_long(self) -> None:
+        """The pause outlasts the time in which a successor is due."""
+        with self._succession() as leader:
+            self._fail("leader", "pause", [leader], 12)
 
     @contextlib.contextmanager
     def _succession(self) -> Iterator[str]:
@@ -291,6 +298,7 @@ class Saboteur:
         while, and its cut heals.
         """
         machine, everyone = self.rng.choice(NODE_MACHINES), CONTROL_MACHINES + NODE_MACHINES
+        operations.call_a_running_machine_off(self.api, self.recorder, machine)
         nodes, at = self.processes.nodes_on(machine), time.time()
         self.processes.cut(machine, everyone, resets=False)
         if is_lost:

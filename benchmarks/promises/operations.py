@@ -130,6 +130,13 @@ def _note_stop(recorder: Recorder, flaws: list[str], at: float, until: float) ->
     recorder.note("operation", what="stop", names=[], flaws=flaws, at=at, until=until)
 
 
+def call_a_running_machine_off(api: Api, recorder: Recorder, machine: str) -> None:
+    """The operator's word must be refused while the machine answers."""
+    word = api.call("PUT", f"/v1/machines/{machine}/off")
+    flaws = [f"it got {word.status} {word.document}"] * (word.status != 412)
+    recorder.note("operation", what="a false word", names=[], flaws=flaws, at=word.began, until=word.ended)
+
+
 def rotate(api: Api, recorder: Recorder, state: Path) -> None:
     at, old_token = time.time(), read_json(api.cluster_file)["token"]
     code = subprocess.call([command(), "cluster", "rotate", "--state", state])

@@ -13,7 +13,9 @@ from dataclasses import dataclass
 from functools import cached_property, partial
 from pathlib import Path
 
-from . import backups, overload, traffic
+from benchmarks.writes import probe
+
+from . import backups, overload, sharded, traffic
 from .clients import Writer, admit_tenant, trespass, write_entries
 from .cluster import PATIENCE_S, Api, Processes
 from .controller import Controllers
@@ -22,7 +24,7 @@ from .faults import PHASES, Saboteur
 from .ledger import LEDGER, Ledger, race_deletions
 from .observer import Observer
 from .poller import Poller, polling
-from .probes import depth_of, probe_streams
+from .probes import WRITTEN, depth_of, probe_streams
 from .record import Note, Recorder
 from .workload import TENANT, Stream, read_json, read_streams
 
@@ -41,6 +43,7 @@ class Settings:
     gap_s: float
     listen: str
     commit: str
+    is_large: bool
 
 
 @dataclass(frozen=True)
@@ -55,7 +58,10 @@ class Run:
         return read_json(self.recorder.folder / "fabric.json")
 
     def play(self) -> None:
-        streams = read_streams(self.settings.workload, probe_streams(self._fabric))
+        probes = probe_streams(self._fabric)
+        if self.settings.is_large:
+            probes.append(sharded.stream(self._fabric))
+        streams = read_streams(self.settings.workload, probes)
         folder = self.recorder.folder
         self._note_setup(streams)
         names = [stream.name for stream in streams]
@@ -112,8 +118,9 @@ class Run:
 
     def _writers(self, streams: list[Stream], deliver_to: str) -> list[Writer]:
         token = admit_tenant(self.api)
+        kinds = {sharded.SHARDED: partial(sharded.ShardedWriter, fabric=self._fabric)}
         return [
-            Writer(
+            kinds.get(s.name, Writer)(
                 self.api, self.recorder, s, deliver_to, self._rng(s.name), token * s.name.startswith(TENANT)
             )
             for s in streams
@@ -130,10 +137,17 @@ class Run:
             pulse.pulse,
             partial(scratch.work, 4),
             partial(trespass, scratch, others[0].stream),
-            partial(write_entries, self.api, self.recorder, depth_of(self._fabric)),
+            *self._entry_writers(),
             Controllers(self.api, self.recorder, depth_of(self._fabric)).work,
             partial(race_deletions, self.api, self.recorder, self._fabric, self._rng("races")),
         ]
+
+    def _entry_writers(self) -> Iterator[Job]:
+        write, depth = partial(write_entries, self.api, self.recorder), depth_of(self._fabric)
+        yield partial(write, WRITTEN, partial(probe.steps, depth))
+        if self.settings.is_large:
+            rows_for, others = partial(sharded.written_rows, depth), sharded.unwritten_rows(self._fabric)
+            yield partial(write, sharded.SHARDED, rows_for, gap_s=sharded.WRITE_EVERY_S, other_rows=others)
 
     def _watches(self, observer: Observer) -> list[Job]:
         periods_s = {observer.events: 2, observer.switches: 3, observer.capture: 2, observer.arrays: 1}

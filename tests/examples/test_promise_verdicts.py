@@ -20,6 +20,10 @@ TRAFFIC_FROM_S, TRAFFIC_UNTIL_S, END_S, FLIGHT_S = 10, 70, 80, 0.01
 # Each check, and how many of its lies need no fault and no deletion in the record.
 LIES_TOLD = {
     "leaders_are_replaced": 2,
+    "ages_are_true": 2,
+    "gaps_are_flagged": 1,
+    "one_failure_undoes_no_write": 1,
+    "digests_wait": 1,
     "excess_goes_first": 4,
     "rollouts_end": 3,
     "writes_end": 4,

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from ..record import Record
 from . import (
+    ages,
     arrays,
     controllers,
     entries,
@@ -61,10 +62,13 @@ PROMISES: tuple[Check, ...] = (
     packets.overestimates_have_a_cause,
     packets.accounts_balance,
     packets.counts_keep_up,
+    ages.ages_are_true,
     packets.counts_never_run_ahead,
     packets.counts_are_shown,
     packets.endpoint_gaps_are_reported,
+    ages.gaps_are_flagged,
     packets.registers_keep_count,
+    arrays.one_failure_undoes_no_write,
     packets.lost_writes_are_reported,
     arrays.old_writes_survive,
     arrays.registers_read_true,
@@ -84,6 +88,7 @@ PROMISES: tuple[Check, ...] = (
     errands.written_cells_last,
     errands.pipelines_clear_or_keep,
     errands.primaries_hear_everything,
+    errands.digests_wait,
     errands.meters_keep_their_rates,
     errands.dead_ends_are_counted,
     errands.errands_lose_nothing,

@@ -136,6 +136,20 @@ def presets_hold(seen: Evidence) -> Finding:
     return Finding(len(reads), breaches)
 
 
+def one_failure_undoes_no_write(seen: Evidence) -> Finding:
+    """The loss of one switch or one machine sets no count back. To report that it did does not excuse it."""
+    setbacks, cases, allowed = [], 0, seen.excuses
+    for life in (life for life in counted_lives(seen) if seen.streams[life.stream]["copies"] > 1):
+        for crash in allowed.crashes_around(life.live, life.end):
+            took_a_holder = not allowed.hosts(life.name, crash, stateful=True).isdisjoint(crash["names"])
+            cases += took_a_holder and allowed.is_one_failure(life.name, crash)
+        for serial, before, at in register_slips(seen, life):
+            crashes = [each for each in allowed.crashes_around(before, at) if allowed.hits(life.name, each)]
+            if crashes and all(allowed.is_one_failure(life.name, crash) for crash in crashes):
+                setbacks.append(serial)
+    return Finding(cases, seen.bunches(setbacks, "broke their flow's count, after only one failure"))
+
+
 def old_writes_survive(seen: Evidence) -> Finding:
     """One failure costs a register its latest writes at most. To report a greater loss does not excuse it.
 

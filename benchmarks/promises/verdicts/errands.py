@@ -16,7 +16,7 @@ from .evidence import FLIGHT_S, Evidence, Finding
 GREEN = 0
 METER_WINDOW_S = 10  # Shorter than a bucket takes to fill, and long enough to show a rate that is wrong.
 METER_SLACK = 2  # A part of a token, and what a standby may lack.
-KEPT_FOR_A_LEADER_S = 3  # So long a digest waits to be fetched, and a packet-in less.
+KEPT_FOR_A_LEADER_S = 3  # With a leader in reach, a digest or a packet-in is fetched within this time.
 _REFUSALS = ("RESOURCE_EXHAUSTED", "INVALID_ARGUMENT", "FAILED_PRECONDITION", "PERMISSION_DENIED")
 _CLEARING, _KEEPING = "VERIFY_AND_COMMIT", "RECONCILE_AND_COMMIT"
 
@@ -109,7 +109,7 @@ def primaries_hear_everything(seen: Evidence) -> Finding:
     """With its stream open, it gets each packet-in, and the digest of each packet that arrives.
 
     A packet-in may be lost with its deployment's nodes. It may also outwait a fault of the control plane, and
-    must then be counted. A digest may be lost with a host, or if no leader comes while it is kept.
+    must then be counted. Digests that meet a failed host, or no leader, are left to `digests_wait`.
     """
     notes, packet_ins = seen.record.notes, _sent(seen, errands.PACKET_IN)
     sessions = [session for session in notes["errand_session"] if session["name"] == METERED]
@@ -146,6 +146,28 @@ def primaries_hear_everything(seen: Evidence) -> Finding:
     return Finding(len(digests) + sum(map(is_owed, packet_ins)), breaches, f"{counted} were cpu_unread")
 
 
+def digests_wait(seen: Evidence) -> Finding:
+    """A digest outlasts pauses, cuts and changes of leader. Only a host's crash or a stop may lose one."""
+    notes, allowed = seen.record.notes, seen.excuses
+    sessions = [session for session in notes["errand_session"] if session["name"] == METERED]
+    delays = sorted([*((f["at"], f["back"]) for f in allowed.failures + allowed.cuts), *allowed.outages])
+
+    def is_owed(packet: Note) -> bool:
+        start, end = packet["at"], packet["arrivals"][0]["at"] + KEPT_FOR_A_LEADER_S
+        for since, until in delays:
+            if since < end and start < until:
+                end = max(end, until + KEPT_FOR_A_LEADER_S)
+        has_crashed = any(
+            allowed.hosts(METERED, f) & set(f["names"]) for f in allowed.crashes_around(start, end)
+        )
+        is_open = any(session["at"] < start and end < session["until"] for session in sessions)
+        return is_open and not has_crashed and not allowed.is_stopped(start, end)
+
+    digested = {digest["serial"] for digest in notes["errand_digest"]}
+    owed = [packet for packet in _sent(seen, errands.DIGEST) if packet["arrivals"] and is_owed(packet)]
+    return Finding(len(owed), _tell(seen, [p for p in owed if p["serial"] not in digested], "made no digest"))
+
+
 @dataclass
 class Slot:
     """A cell or a row: the values that it has had, each with when its write was answered."""
@@ -174,6 +196,8 @@ def _lost_since(seen: Evidence, start: float, end: float) -> float:
     if not (
         crashes := [f for f in crashes if seen.excuses.hosts(STEERED, f, stateful=True) & set(f["names"])]
     ):
+        return math.inf
+    if all(seen.excuses.is_one_failure(STEERED, crash) for crash in crashes):
         return math.inf
     first = min(crash["at"] for crash in crashes)
     reports = (event for event in seen.record.notes["event"] if event["what"] == "register_writes_lost")

@@ -170,6 +170,12 @@ class Excuses:
         crashes = self.crashes_around(start, end)
         return {s for f in crashes for s in self.hosts(name, f, stateful=True).intersection(f["names"])}
 
+    def is_one_failure(self, name: str, crash: Note) -> bool:
+        """Whether it took one node or one machine, while the deployment had got over every other failure."""
+        others = self.failures_around(crash["at"], _due_back(crash["at"], self.silences))
+        is_one_unit = len(crash["names"]) == 1 or "cut" in crash
+        return is_one_unit and not any(other is not crash and self.hits(name, other) for other in others)
+
     def may_lose_of(self, name: str, start: float, end: float) -> bool:
         """Whether a failure in this span hit the deployment, or all nodes were stopped."""
         return any(self.hits(name, f) for f in self.failures_around(start, end)) or self.is_stopped(

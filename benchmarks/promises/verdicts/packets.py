@@ -362,11 +362,23 @@ def counts_keep_up(seen: Evidence) -> Finding:
     """Of drops, and of deliveries until a rack crashes. To say that they are stale does not excuse it."""
     breaches = []
     for life in seen.lives:
-        due = _set_out(seen, life.stream, _must_be_counted(seen, life))
-        breaches += _behind(seen, life, "drops", due, [sum(row["drops"].values()) for row in life.readings])
-        due = _deliveries_due(seen, life)
-        breaches += _behind(seen, life, "deliveries", due, [row["delivered"] or 0 for row in life.readings])
+        for what, lags_s in count_lags(seen, life).items():
+            breaches += _behind(seen, life, what, lags_s)
     return Finding(len(seen.readings), breaches)
+
+
+def count_lags(seen: Evidence, life: Life) -> dict[str, list[float]]:
+    """For drops and for deliveries: at each reading, how long ago the first that it lacks was due."""
+
+    def lags_s(due: np.ndarray, counts: list[int]) -> list[float]:
+        rows = zip(life.readings, counts, strict=True)
+        return [row["asked"] - due[counted] if counted < len(due) else 0 for row, counted in rows]
+
+    drops_due = _set_out(seen, life.stream, _must_be_counted(seen, life))
+    return {
+        "drops": lags_s(drops_due, [sum(row["drops"].values()) for row in life.readings]),
+        "deliveries": lags_s(_deliveries_due(seen, life), [row["delivered"] or 0 for row in life.readings]),
+    }
 
 
 def _deliveries_due(seen: Evidence, life: Life) -> np.ndarray:
@@ -384,10 +396,10 @@ def _deliveries_due(seen: Evidence, life: Life) -> np.ndarray:
     return np.sort(due[due < last])
 
 
-def _behind(seen: Evidence, life: Life, what: str, due: np.ndarray, counts: list[int]) -> list[str]:
+def _behind(seen: Evidence, life: Life, what: str, lags_s: list[float]) -> list[str]:
     lines, behind = [], defaultdict(list)
-    for row, counted in zip(life.readings, counts, strict=True):
-        if counted < len(due) and (lag_s := row["asked"] - due[counted]) > COUNTS_LAG_S:
+    for row, lag_s in zip(life.readings, lags_s, strict=True):
+        if lag_s > COUNTS_LAG_S:
             behind["said so" if row.get("stale_counts_s") else "did not say so"].append((lag_s, row["asked"]))
     for honesty, lags in behind.items():
         first = (

@@ -56,6 +56,8 @@ def misfits_are_refused(seen: Evidence) -> Finding:
         explained = (
             write["status"] == 409 and reasons and all(r.get("code") and r.get("message") for r in reasons)
         )
+        if explained and write.get("code"):
+            explained = any(reason["code"] == write["code"] for reason in reasons)
         turned_down = write["status"] in (400, 404, 412, 422) and write["answer"].get("detail")
         if not (explained if write["action"] == "misfit" else turned_down):
             breaches.append(f"{write['name']}: {write['action']} got {write['status']} {write['answer']}")

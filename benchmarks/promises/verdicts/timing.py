@@ -9,7 +9,10 @@ from .evidence import Evidence, Finding, spread
 
 TRAFFIC_BACK_S = 0.2
 COPIES_BACK_S = 30
-SUCCESSOR_AFTER_A_KILL_S, SUCCESSOR_AFTER_A_PAUSE_S = 0.3, 3.5
+SILENCE_BEFORE_A_BID_S = {"kill": 0.3, "pause": 3.5, "cut": 3.5}
+POLLS_S = 0.2  # One to see the leader's last write, and one to see that the silence is over.
+STORE_ELECTION_S = 1  # A cut may take etcd's leader too.
+REPORTS_DUE_S = 5  # A new leader answers once the nodes have reported, or after this long.
 
 
 def _within(seen: Evidence, waits: list[tuple[Note, float]], limit_s: float) -> Finding:
@@ -26,6 +29,11 @@ def _lone_kills(seen: Evidence) -> list[Note]:
     return [kill for kill in kills if len(kill["names"]) == 1]
 
 
+def _successor_due_s(how: str) -> float:
+    """The sum of the waits that the design allows, from a leader's failure until another answers."""
+    return SILENCE_BEFORE_A_BID_S[how] + POLLS_S + STORE_ELECTION_S * (how == "cut") + REPORTS_DUE_S
+
+
 def leaders_are_replaced(seen: Evidence) -> Finding:
     """By when the successor was last asked and did not lead, or a second before it first answered."""
     breaches, waits_s = [], defaultdict(list)
@@ -36,7 +44,7 @@ def leaders_are_replaced(seen: Evidence) -> Finding:
             continue
         waited_until = max(note["refused"], min(note["succeeded"], fault["until"]) - excuses.CRASH_S)
         waits_s[fault["how"]].append(wait_s := waited_until - fault["struck"])
-        if wait_s > (SUCCESSOR_AFTER_A_KILL_S if fault["how"] == "kill" else SUCCESSOR_AFTER_A_PAUSE_S):
+        if wait_s > _successor_due_s(fault["how"]):
             when = seen.record.when(fault["at"])
             breaches.append(f"no other led for {wait_s:.2f} s after the {fault['how']} at {when}")
     remark = "; ".join(f"{how}: {spread(waits)}" for how, waits in waits_s.items())
