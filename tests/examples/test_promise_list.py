@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from benchmarks.promises.doctor import LIES
+from benchmarks.promises.lies import LIES
 from benchmarks.promises.verdicts import PROMISES, TARGETS
 
 DOCS = Path(__file__).parents[2] / "docs"

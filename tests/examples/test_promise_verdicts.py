@@ -8,6 +8,10 @@ import numpy as np
 import pytest
 
 from benchmarks.promises import doctor, errands
+from benchmarks.promises.lies import LIES
+from benchmarks.promises.lies.arrays import lose_counts_between_readings
+from benchmarks.promises.lies.packets import overtake
+from benchmarks.promises.lies.planting import NothingToDoctorError
 from benchmarks.promises.probes import TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
 from benchmarks.promises.verdicts import PROMISES, arrays, entries, order
@@ -130,21 +134,21 @@ def faultless_record():
 def test_a_verdict_passes_a_correct_record_and_finds_each_planted_fault(name):
     check, record, found = next(c for c in PROMISES if c.__name__ == name), faultless_record(), []
     assert check(Evidence(record)).breaches == []
-    for lie in doctor.lies_for(check):
-        with contextlib.suppress(doctor.NothingToDoctorError):
+    for lie in LIES[name]:
+        with contextlib.suppress(NothingToDoctorError):
             found.append(bool(doctor.exposed(check, lie, record, set())))
     assert found == [True] * LIES_TOLD[name]
 
 
 def test_a_flow_may_reach_its_port_out_of_order_after_a_failure():
     record = faultless_record()
-    doctor.overtake("switch", "kill", -3, 40)(record)
+    overtake("switch", "kill", -3, 40)(record)
     assert order.flows_keep_order(Evidence(record)).breaches == []
 
 
 def test_a_host_that_no_reading_showed_may_lose_counts_if_that_is_reported():
     record = faultless_record()
-    doctor.lose_counts_between_readings(record, is_a_host=True, is_named=True)
+    lose_counts_between_readings(record, is_a_host=True, is_named=True)
     assert arrays.counters_keep_count(Evidence(record)).breaches == []
 
 
