@@ -56,6 +56,11 @@ def unwritten_rows(fabric: Note) -> int:
 class ShardedWriter(Writer):
     fabric: Note = field(kw_only=True)
 
+    def edit(self, version: Version | None = None) -> None:
+        """Each edit is followed by refusals, so that even a short run has some."""
+        super().edit(version)
+        self.overreach()
+
     def overreach(self) -> None:
         """Submit the next version with a flaw that is found late, when switches may be loading its draft."""
         version = self._upcoming()

@@ -4,6 +4,7 @@ import numpy as np
 
 from ..probes import CONTROLLED
 from ..record import Note
+from ..sharded import SHARDED
 from .evidence import Evidence, Finding, spread
 from .reach import wrongly_named_ports
 
@@ -55,6 +56,11 @@ def writes_are_live(seen: Evidence) -> Finding:
     return Finding(cases, breaches)
 
 
+def _is_numbered(name: str, revision: int, expected: int) -> bool:
+    """Each attempt at an edit that changes its file's rows may take a revision. Only `SHARDED` has those."""
+    return revision >= expected if name == SHARDED else revision == expected
+
+
 def writes_last(seen: Evidence) -> Finding:
     """Each write deletes the rows of the one before, so it is refused after a loss or a repeat.
 
@@ -62,16 +68,19 @@ def writes_last(seen: Evidence) -> Finding:
     """
     breaches, took_s = [], []
     for name in _arrivals(seen):
-        for revision, write in enumerate(seen.entry_writes(name), 1):
-            if not _is_live_at(write, None) or write["answer"].get("revision", revision) != revision:
+        last = 0
+        for number, write in enumerate(seen.entry_writes(name), 1):
+            revision = write["answer"].get("revision", number)
+            if not _is_live_at(write, None) or not _is_numbered(name, revision, last + 1):
                 when = seen.record.when(write["began"])
-                breaches.append(
-                    f"{name}: write {revision}, at {when}, got {write['status']} {write['answer']}"
-                )
+                breaches.append(f"{name}: write {number}, at {when}, got {write['status']} {write['answer']}")
                 break
+            last = revision
             took_s.append(write["ended"] - write["began"])
     for held in seen.record.notes["entries"]:
-        if not held["are_the_last_written"] or held["revision"] != held["writes"]:
+        if not held["are_the_last_written"] or not _is_numbered(
+            held["name"], held["revision"], held["writes"]
+        ):
             breaches.append(f"at {seen.record.when(held['at'])} the entries were others: {held}")
     return Finding(len(took_s), breaches, spread(took_s))
 
