@@ -1,5 +1,7 @@
 """Gathers the groups of commands, and turns their errors into messages and exit codes."""
 
+import io
+import sys
 from typing import Annotated, Any, NoReturn
 
 import typer
@@ -63,6 +65,8 @@ def _root(
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):  # A locale's own encoding may lack the arrows in a status.
+        sys.stdout.reconfigure(encoding="utf-8", errors=sys.stdout.errors)
     try:
         app()
     except (TasukiError, OSError) as error:
