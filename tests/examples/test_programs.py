@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+import yaml
 from scapy.layers.inet import ICMP, IP, TCP, UDP
 from scapy.layers.l2 import ARP, Ether
 
@@ -96,3 +97,10 @@ def test_telemetry_numbers_a_flows_packets_and_removes_its_own_stamp():
     stamped = [telemetry.process(1, frame).frame for _ in range(3)]
     assert [int.from_bytes(one[14:18]) for one in stamped] == [1, 2, 3]
     assert telemetry.process(3, stamped[0]).frame == frame
+
+
+def test_all_examples_can_run_together_since_none_share_a_vni():
+    patterns = ("deployments/*.json", "extras/*.json", "*/deployment.yaml")
+    deployments = [yaml.safe_load(file.read_text()) for each in patterns for file in EXAMPLES.glob(each)]
+    vnis = [port["vni"] for keys in deployments for port in keys["ports"]]
+    assert len(set(vnis)) == len(vnis) > 0
