@@ -94,3 +94,17 @@ def test_values_that_only_yaml_1_1_would_convert_stay_text(text):
 def test_yaml_has_its_usual_numbers_and_words():
     values = parse_document(b"key: [0, -7, 1_000, 0x1F, 0o17, 0b11, 0.5, 1.0e+3, true, null]\nnone:", "It")
     assert values == {"key": [0, -7, 1000, 31, 15, 3, 0.5, 1000.0, True, None], "none": None}
+
+
+@pytest.mark.parametrize(
+    ("text", "complaint"),
+    [
+        ("", "It is empty."),
+        ("# To do\n", "It is empty."),
+        ("copies: 2\nname:\N{NO-BREAK SPACE}a\nports: []\n", "Line 2 has a no-break space."),
+        ("name:\N{NO-BREAK SPACE}a\nports: []\n", "Line 1 has a no-break space."),
+    ],
+)
+def test_a_fault_that_cannot_be_seen_in_the_text_is_named(text, complaint):
+    with pytest.raises(InputError, match=complaint):
+        parse_document(text.encode(), "It")

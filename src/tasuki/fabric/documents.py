@@ -119,6 +119,8 @@ def parse_value(text: bytes, what: str) -> Any:
 def parse_document(text: bytes, what: str) -> Mapping[str, Any]:
     """Reads a JSON or YAML object. `what` names it in errors."""
     document = parse_value(text, what)
+    if document is None:
+        raise InputError(f"{what} is empty.")
     if not isinstance(document, dict):
         raise InputError(f"{what} must be an object with keys.")
     return document

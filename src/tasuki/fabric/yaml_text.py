@@ -63,6 +63,13 @@ _Loader.add_constructor(f"{_TAG}int", _integer)
 _Loader.add_constructor(f"{_TAG}float", _number)
 
 
+def _note_on_no_break_spaces(text: bytes) -> str:
+    """Text that was copied from a web page often has them. PyYAML then blames a later line."""
+    before, found, _ = text.partition("\N{NO-BREAK SPACE}".encode())
+    number = before.count(b"\n") + 1
+    return f" Line {number} has a no-break space. YAML needs an ordinary one." if found else ""
+
+
 def parse_yaml(text: bytes, what: str) -> Any:
     """`what` names the text in errors."""
     try:
@@ -76,6 +83,7 @@ def parse_yaml(text: bytes, what: str) -> Any:
         line = b"".join(text.splitlines()[number : number + 1]).decode(errors="replace")[:80]
         raise InputError(
             f"{what} is neither JSON nor YAML: {fault}, in line {number + 1}: {line!r}."
+            + _note_on_no_break_spaces(text)
         ) from error
     except (yaml.YAMLError, ValueError, RecursionError) as error:
         raise InputError(f"{what} is neither JSON nor YAML: {error}.") from error
