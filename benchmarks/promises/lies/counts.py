@@ -161,6 +161,7 @@ def _freeze_deliveries(record: Record) -> None:
 
 
 def _call_counts_fresh(record: Record) -> None:
+    record.notes["fault"] = []
     for reading in record.notes["statuses"]:
         reading["rows"].get("probe.pulse", {})["counts_age_s"] = 0.1
 

@@ -85,18 +85,12 @@ def _steer(action: str, **read: object) -> Lie:
 
 
 def _lose_the_digests_of_a_paused_host(record: Record) -> None:
-    digest = next(
-        (each for each in record.notes["errand_arrival"] if each["serial"] in _digested(record)), None
-    )
-    if digest is None:
+    if not (digests := record.notes["errand_digest"]):
         raise NothingToDoctorError("the record has no digest")
+    digest = first_note(record, "errand", serial=digests[len(digests) // 2]["serial"])
     span = {"at": digest["at"], "struck": digest["at"], "until": digest["at"] + 5}
     record.notes["fault"] = [{"role": "switch", "how": "pause", "names": switch_names(record), **span}]
-    record.notes["errand_digest"] = [{"serial": each} for each in _digested(record) - {digest["serial"]}]
-
-
-def _digested(record: Record) -> set[int]:
-    return {digest["serial"] for digest in record.notes["errand_digest"]}
+    record.notes["errand_digest"] = [each for each in digests if each["serial"] != digest["serial"]]
 
 
 LIES: dict[str, list[Lie]] = {
