@@ -74,3 +74,18 @@ The latest packet came after 14.8 s, and not 99 s. With no leader nothing expire
 | Each edit made packets wait on other switches, and each switch began with the grace of 2.25 s that is meant for a short pause. | A deployment gets that grace once. | Drops were 3.3 s behind and not 4.9 s, in the simulator with an edit every 3 s. |
 
 Edits were refused between the operator's word and the minute after which it counts: the rehearsal took the machine's switches for drained, and no longer for failed.
+
+## A VNI that changed hands meanwhile
+
+A deployment that was deleted and made again during the cut lost 52 packets, over 3.2 s after the healing, and its counts showed none of them. The guess was that its rack had kept them as strays, and barred them.
+The simulator showed otherwise. The deleted deployment's superseded `Ingress` kept the port until new routes took it, and counted all that came as its own `no_path`, although the rack's first config had named the new user.
+
+A config now settles whose a VNI is. The rack first reads what is in its sockets, which may be the last user's. Later packets are kept as the new user's strays, and enter with its routes.
+
+Packets from between the healing and that config are still lost. To hand the old `Ingress`'s buffer over would save them, but a rack cannot tell when they were sent, and one tenant could get another's packets.
+
+## What is left after a healing
+
+In 120 simulated cuts of a pod, of 1.2 to 5 s and beside an edit, 13 lost packets that were sent after the healing, all within 0.3 s of it. The 1.5 s of the real runs did not show.
+With no register, a host had run them under routes that were gone. In the one case with a register that was traced, an owner ran packets again as its links came back, and dropped them at its gate 0.1 s later.
+Neither is mended.

@@ -17,6 +17,6 @@ In another, 356 packets from a cut's first seconds arrived after later ones, wit
 
 **Fix.** None tried for these. To void such routes would save only their commit, and nodes that come and go could then keep any from being committed.
 
-**Test.** None. `test_a_rack_keeps_its_packets…` in `tests/rollout/test_healing.py` has the cases that are mended.
+**Test.** `tests/rollout/test_returning_machines.py` shows the loss of the first 0.2 s. `test_a_rack_keeps_its_packets…` in `tests/rollout/test_healing.py` has the cases that are mended.
 
 **Cost.** None.

@@ -7,6 +7,7 @@ import socket
 import struct
 import threading
 from collections import Counter
+from dataclasses import replace
 from functools import partial
 
 import pytest
@@ -17,7 +18,7 @@ from scapy.layers.l2 import Dot1Q, Ether
 from tasuki.emulator.engine import connected_socket, send_datagrams
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
-from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
+from tasuki.forwarding import NO_DEPLOYMENT, Phase, SenderRule
 from tasuki.forwarding.packets import record
 from tasuki.wire.socket_keeper import SocketKeeper
 from tests.emulator.node.rig import Packet, directory_of
@@ -354,3 +355,23 @@ async def test_datagrams_that_were_in_a_ports_socket_as_it_went_stay_ahead_of_la
 def _dealt_with(rig) -> int:
     counts = rig.counts() + rig.counts(NO_DEPLOYMENT)
     return counts.total() - counts["entered"]
+
+
+async def test_a_vnis_new_user_gets_what_came_after_its_rack_heard_of_it_and_nothing_earlier(start_rig):
+    rig = await start_rig()
+    west = rig.nodes["west"]
+    await rig.flip(stateless(1))
+    with rig.stopped("west"):
+        rig.send(Packet(0, 0).frame())
+        await until(lambda: select.select(west._hosts._intake.sockets, [], [], 0)[0])
+        west.commit("tenant", (1, 2))
+        west.await_ports({VNI: "heir"})
+    rig.send(Packet(0, 1).frame())
+    await until(lambda: rig.counts()["no_path"] + west.strays().get(VNI, 0) == 2)
+    assert rig.counts() == {"entered": 1, "no_path": 1}
+    routes = stateless(3, deliver_to=rig.deliver_to)
+    rig.install({node: replace(share, deployment="heir") for node, share in routes.items()})
+    await rig.reach(3, Phase.READY)
+    west.commit("heir", (3,))
+    await until(lambda: rig.received)
+    assert rig.received[0].endswith(Packet(0, 1, generation=3, count=1).frame())

@@ -240,6 +240,8 @@ class Node:
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         with self.exclusive():
+            if self._hosts and ports:
+                self._hosts.read_before_a_change_of_hands(ports)
             self._machine.await_ports(ports)
 
     def probe(self, neighbours: frozenset[str]) -> None:

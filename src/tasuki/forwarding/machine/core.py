@@ -220,8 +220,7 @@ class NodeMachine(Inspection):
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         """Has an endpoint keep strays. `ports` has its VNIs' deployments, or is None until a config comes."""
         if self._name in self._traffic.links.endpoints:
-            self._traffic.sort_output()
-            self._traffic.ports.strays.announce(ports)
+            self._traffic.ports.announce(ports)
             for vni in self._uncommitted_vnis().difference(ports or ()):
                 if packets := self._traffic.ports.strays.start_afresh(vni):
                     self._traffic.ports.count_strays(None, packets)

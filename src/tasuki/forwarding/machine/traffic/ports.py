@@ -8,7 +8,7 @@ they may be numbered anew.
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
@@ -53,7 +53,7 @@ class Ports:
     def forget(self, entrance: Vertex) -> None:
         deployment = entrance.generation.routes.deployment
         if entrance.vni is not None and self._rules.entrances.get(entrance.vni) is entrance:
-            self.strays.note_closed_port(entrance.vni, deployment)
+            self.strays.note_user(entrance.vni, deployment)
         if others := [
             each for each in self._awake.pop((deployment, entrance.vni), ()) if each is not entrance
         ]:
@@ -129,6 +129,16 @@ class Ports:
         return True
 
     # Strays
+
+    def announce(self, users: Mapping[int, str] | None) -> None:
+        """Takes a config's word on whose each VNI is. What comes on one from now on is that deployment's."""
+        self._sort_output()
+        self._rules.announced_users = users or {}
+        for vni, entrance in list(self._rules.entrances.items()):
+            if isinstance(vni, int) and self._rules.has_lost_its_vni(entrance):
+                self.strays.note_user(vni, entrance.generation.routes.deployment)
+                self._rules.release_port(entrance)
+        self.strays.announce(users)
 
     def enter_strays(self) -> None:
         """Gives the ports that have opened what came for them before."""

@@ -1,5 +1,7 @@
 """Turns each entry, as it is at present, into a rule of the packet loop."""
 
+from collections.abc import Mapping
+
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import TO_STANDBY, Arbiter, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
@@ -33,12 +35,13 @@ class Rules:
     """`deliveries` has the port of each outlet that leads to a host.
 
     `entrances` has the `Ingress` that takes each VNI's packets. A CPU port, which has no VNI, is listed
-    under its deployment.
+    under its deployment. `announced_users` has the deployment that the last config named for each VNI.
     """
 
     def __init__(self, loop: Loop, links: Links, buffer: PacketBuffer, marks: Marks) -> None:
         self.deliveries: dict[int, Port] = {}
         self.entrances: dict[int | str, Vertex] = {}
+        self.announced_users: Mapping[int, str] = {}
         self._loop, self._links, self._buffer, self._marks = loop, links, buffer, marks
 
     def open(self, vertex: Vertex) -> None:
@@ -65,10 +68,21 @@ class Rules:
     def forget(self, vertex: Vertex) -> None:
         self._loop.set_rule(vertex.tag, None)
         self.deliveries.pop(HOST_OUTLETS + vertex.tag, None)
-        if isinstance(vertex.entry.action, Ingress) and self.entrances.get(vertex.entrance_key) is vertex:
-            del self.entrances[vertex.entrance_key]
-            if vertex.vni is not None:
-                self._loop.set_ingress(vertex.vni, None)
+        if isinstance(vertex.entry.action, Ingress):
+            self.release_port(vertex)
+
+    def release_port(self, entrance: Vertex) -> None:
+        """Takes an `Ingress` off its port, if it has it. What comes on its VNI is then a stray."""
+        if self.entrances.get(entrance.entrance_key) is entrance:
+            del self.entrances[entrance.entrance_key]
+            if entrance.vni is not None:
+                self._loop.set_ingress(entrance.vni, None)
+
+    def has_lost_its_vni(self, entrance: Vertex) -> bool:
+        """Whether an `Ingress` is superseded, and its VNI has been announced for another deployment."""
+        if entrance.has_input or entrance.vni is None:
+            return False
+        return self.announced_users.get(entrance.vni) not in (None, entrance.generation.routes.deployment)
 
     def exit(self, vertex: Vertex, group: int) -> Exit:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
@@ -125,8 +139,12 @@ class Rules:
     def _set_entrance(self, vertex: Vertex) -> None:
         """Gives a port to an entry, unless a newer one has it.
 
-        A superseded entry keeps its port until another takes it, so as to count its tenant's drops.
+        A superseded entry keeps its port, so as to count its tenant's drops, until another entry takes it or
+        its VNI changes hands.
         """
+        if self.has_lost_its_vni(vertex):
+            self.release_port(vertex)
+            return
         holder = self.entrances.get(vertex.entrance_key, vertex)
         if holder.has_input and (not vertex.has_input or holder.generation.number > vertex.generation.number):
             return

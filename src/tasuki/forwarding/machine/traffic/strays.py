@@ -5,7 +5,8 @@ So it keeps such *strays*: all of them until its first config, those of a port t
 until its routes have come, and any others for a moment. When the port opens they enter, ahead of later ones.
 
 But they must not reach a deployment that they were not sent to. So those that are here before their port has
-even been committed are given up, and those of a VNI that has changed hands unseen are only counted.
+even been committed are given up, and those that came before the endpoint heard that their VNI has changed
+hands are only counted.
 A VNI's last user is forgotten once its hosts have fallen quiet. The VNI is then like one that nobody has had.
 
 Time is counted in the node's retries, so a pause ages nothing.
@@ -82,14 +83,19 @@ class Strays:
         self._overflow: Counter[int | None] = Counter()
         self._retries = 0
         self.arrivals = 0
-        # By VNI, the deployment whose port has left it and at which retry, the latest last.
+        # By VNI, the last deployment known to have had it and at which retry, the latest last.
         self._last_users: dict[int, tuple[str, int]] = {}
 
     def announce(self, ports: Mapping[int, str] | None) -> None:
+        """Of a VNI that has changed hands, what is here may be its last user's. What follows is not."""
         self.ports = ports
         self.unclaimed.clear()
+        for vni, last_user in self.last_users().items():
+            if (user := (ports or {}).get(vni, last_user)) != last_user:
+                self.bar(vni)
+                self.note_user(vni, user)
 
-    def note_closed_port(self, vni: int, deployment: str) -> None:
+    def note_user(self, vni: int, deployment: str) -> None:
         self._last_users.pop(vni, None)
         self._last_users[vni] = deployment, self._retries
         if len(self._last_users) > _MOST_REMEMBERED_VNIS:
@@ -109,7 +115,7 @@ class Strays:
     def take_for(self, vni: int, deployment: str) -> deque[Lot]:
         """Takes a port's lots as it opens. They are barred if they may have been meant for another."""
         last_user, _ = self._last_users.pop(vni, (deployment, 0))
-        if last_user != deployment and vni in self.lots:
+        if last_user != deployment:
             self.bar(vni)
         return self.take(vni)
 
@@ -161,7 +167,7 @@ class Strays:
 
     def bar(self, vni: int) -> None:
         """The VNI has other senders now, and nobody knows any more who sent these."""
-        for lot in self.lots[vni]:
+        for lot in self.lots.get(vni, ()):
             lot.is_barred = True
 
     def age(self) -> Iterator[tuple[str | None, int]]:

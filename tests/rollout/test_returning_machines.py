@@ -1,0 +1,99 @@
+"""Packets that are sent once a cut has healed have a path, whatever the leader and their rack have missed."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.fabric import Port
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_partitions import cut_off, heal, idle, is_live
+from tests.rollout.test_silent_machines import skip, with_a_machine_said_off
+from tests.simulator.promises import Packet
+
+
+def with_a_new_port_on_a_given_up_machine(*, had_another_user: bool) -> tuple[Scenario, Port]:
+    """Deployment "b" is live, and its rack on the silent machine has never heard of it."""
+    cluster = with_a_machine_said_off(racks=(4, 0), no_hosts="z")
+    build = cluster.build("b", "x", racks=(4, 0))
+    if had_another_user:
+        service = cluster.build("a", "x", racks=(4, 0)).chain.service
+        build = replace(build, chain=replace(build.chain, service=service))
+        cluster.change(cluster.delete, cluster.leader, "a")
+    skip(cluster, 55)
+    cluster.send_version("b", build)
+    idle(cluster, 4)
+    if not is_live(cluster, "b"):
+        pytest.fail("The deployment did not go live.")
+    return cluster, build.chain.service.ports[0]
+
+
+def send_from(cluster: Scenario, port: Port) -> list[Packet]:
+    for _ in range(5):
+        cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("b", port, 2))
+    return cluster.promises.packets[-5:]
+
+
+def send_busily(cluster: Scenario, seconds: float) -> list[Packet]:
+    first = len(cluster.promises.packets)
+    for _ in range(round(seconds / cluster.tick_s)):
+        cluster.tick(lambda: [cluster.send_packets() for _ in range(40)])
+    return cluster.promises.packets[first:]
+
+
+@pytest.mark.parametrize("had_another_user", [False, True])
+def test_a_rack_that_is_back_in_reach_keeps_a_new_ports_packets_until_it_has_routes(had_another_user):
+    cluster, port = with_a_new_port_on_a_given_up_machine(had_another_user=had_another_user)
+    cluster.wiring.cut.clear()
+    cluster.out_of_reach.remove(port.endpoint)
+    with cluster.stalled():
+        idle(cluster, 0.2)
+        sent = send_from(cluster, port)
+        heal(cluster)
+        idle(cluster, 3)
+    idle(cluster, 4)
+    assert all(packet.delivered for packet in sent)
+
+
+@pytest.mark.xfail(
+    reason="Only a config tells a rack that a VNI has changed hands.", raises=AssertionError, strict=True
+)
+def test_a_vnis_new_user_loses_nothing_between_the_healing_and_its_racks_first_config():
+    cluster, port = with_a_new_port_on_a_given_up_machine(had_another_user=True)
+    cluster.wiring.cut.clear()
+    idle(cluster, 0.5)
+    sent = send_from(cluster, port)
+    idle(cluster, 0.5)
+    heal(cluster)
+    idle(cluster, 4)
+    assert all(packet.delivered for packet in sent)
+
+
+def with_a_host_given_up() -> Scenario:
+    cluster = with_a_machine_said_off(racks=(4, 0), no_hosts="wxy")
+    skip(cluster, 55)
+    cluster.wait(4)
+    return cluster
+
+
+def with_a_host_that_has_missed_an_edit() -> Scenario:
+    cluster = Scenario(small_clos(pods=3, racks=1))
+    cluster.deploy("a", "x", racks=(0, 2))
+    cut_off(cluster, {node for node in cluster.fabric.neighbours if node.startswith("pod0")})
+    cluster.send_version("a", cluster.build("a", "x", racks=(0, 2), entries="new"))
+    send_busily(cluster, 3)
+    return cluster
+
+
+@pytest.mark.xfail(
+    reason="A switch runs packets until it hears that its routes are gone.",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("with_a_host_cut_off", [with_a_host_given_up, with_a_host_that_has_missed_an_edit])
+def test_a_host_that_was_cut_off_with_its_rack_loses_no_packet_sent_after_the_healing(with_a_host_cut_off):
+    cluster = with_a_host_cut_off()
+    cluster.wiring.cut.clear()
+    sent = send_busily(cluster, 0.5)
+    heal(cluster)
+    idle(cluster, 5)
+    assert all(packet.delivered for packet in sent)
