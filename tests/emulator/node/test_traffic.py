@@ -12,7 +12,7 @@ from collections import Counter
 
 import pytest
 
-from tasuki.emulator.datapath.frames import FENCED
+from tasuki.emulator.datapath.frames import ALIVE, FENCED, HEADER
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
@@ -158,6 +158,22 @@ async def test_a_starved_switch_keeps_its_other_links_when_a_neighbour_is_reprog
         os.kill(rig.owner_pid, signal.SIGCONT)
         assert counts_are_exact(await rig.all_delivered())
     assert not any("b" in progress.cut for progress in rig.progress(1).values())
+
+
+@pytest.mark.xfail(
+    reason="An ended session with a backlog is taken for a fence.", raises=AssertionError, strict=True
+)
+async def test_a_starved_switch_keeps_its_other_links_when_a_neighbour_crashes_with_much_unread(start_rig):
+    rig = await start_rig(fence_s=2)
+    with process_probe_of(rig.directory):
+        await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+        rig.nodes["b"].probe(frozenset({"a"}))
+        with rig.stopped("b"):
+            rig.nodes["c"]._links.by_neighbour["b"].session.sendall(HEADER.pack(ALIVE, 0) * 8000)
+            rig.kill("c")
+            time.sleep(2.2)  # noqa: ASYNC251
+        await until(lambda: "c" in rig.progress(1)["b"].cut)
+    assert rig.progress(1)["b"].cut == {"c"}
 
 
 @pytest.mark.parametrize("one_machine", [True, False])
