@@ -50,3 +50,29 @@ With 25% lost each way, `benchmarks.congestion` still fenced nobody and lost non
 TCP's own signs do not serve: an acknowledged probe says nothing of the way back, and a firewall looks like loss.
 With 60 tenants on 64 switches and two cores, one of two runs lost packets before the change. The one run after it, which also had other changes, lost none of 92,158.
 The simulator's nodes still take any live neighbour's ended session for a fence. 84 fresh seeds passed with the new rule in its place.
+
+## Prompt datagrams do not show that a session could have answered
+
+[Four real machines](../runs/kestrel-on-eleven-machines.md) fenced six neighbours with no fault. The first guess was that nothing had passed between two machines for a second. But that would have fenced far more
+sessions, and both ways. The nodes' logs were not kept, so the cause there is not proved. Two holes in the rule were reproduced, and either would look the same:
+
+- A full queue that counts bytes drops large segments, and has room for small datagrams. TCP then backs off for longer than the fence time. The neighbour has nothing to read, so it sleeps, like one that hangs.
+- A supervisor that has no core answers nothing, and that was taken for a cut.
+
+A node now greets a silent neighbour on a new connection, 0.3 s into the silence. It leaves the handshake before its own proof, so the session stays, and the protocol is unchanged.
+The runs are `benchmarks.congestion examples --mbps 30`, with its random loss replaced by the load below. Each sent about 150,000 packets, and was run once.
+
+| load | before: fenced, `switch_failure` | after |
+|---|---|---|
+| five floods of 1.2 s, of other 1,400-byte datagrams | 1, 257 | 0, 0 |
+| TCP segments over 200 bytes dropped, three times for 0.8 s | 3, 163 | 0, 0 |
+| one machine's nodes and supervisor at idle priority beside six spinning processes, three times for 5 s | 7, 7,311 | 0, 0 |
+
+The first tries fenced nobody. The host was full, and a node on a full machine waits 3.6 s anyway, where the real ones were 66% to 85% busy. So the first two rows have that rule turned off, before and after.
+The runs after the change shared their cores with a test suite. In the last two rows, controllers still took nodes for out of reach, 20 and 58 times. That lost nothing.
+
+| option | why, or why not |
+|---|---|
+| Be patient whenever the machine answers, as at first | A hang or a cut of TCP would take 7.2 s again, and a starved supervisor would still look like a cut. |
+| Make the datagrams large | It adds to a full queue, and says nothing of a session that is still backing off. |
+| **Greet on a new connection** | Chosen. It costs one connection for each silence. A node that is paused while its supervisor is silent too is now fenced after 7.2 s, and not 0.9 s. |

@@ -28,6 +28,7 @@ At 6592c82d eight machines had carried 1 Mpps with none lost, and 2.26 of 3. A p
 At 2 Mpps on four machines, one machine's nodes fenced six neighbours, all on one other machine and within 0.2 s. **7,335 packets were counted as `switch_failure`, with no failure injected.**
 Tenants saw gaps of up to 2.4 s in that step. My guess is that nothing at all passed between the two for a second, which is a cut by any sign. The logs cannot rule out
 [the stricter test for congestion](../decisions/signs-that-a-neighbour-runs.md#a-network-that-answers-at-once-is-not-full). No other run without a fault had any `switch_failure`.
+Two likely causes were [reproduced and mended](../decisions/signs-that-a-neighbour-runs.md#prompt-datagrams-do-not-show-that-a-session-could-have-answered) later.
 
 ### 3 Mpps for five minutes, with 100 edits and a drain: missed
 

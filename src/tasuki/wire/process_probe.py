@@ -126,8 +126,12 @@ class ProcessStates:
         for _ in range(_QUESTIONS_IN_A_SAMPLE):
             unanswered.add(asked_at := time.monotonic())
             self._ask(node, asked_at)
-        is_in_reach = 0 <= now - self._answered_at.get(addresses.device_id, -math.inf) < _IN_REACH_FOR_S
-        return is_in_reach and now - self._strained_at.get(machine, -math.inf) < _STRAINED_FOR_S
+        return self.has_answered(node) and now - self._strained_at.get(machine, -math.inf) < _STRAINED_FOR_S
+
+    def has_answered(self, node: str) -> bool:
+        """Say whether the answers read so far include one to a recent question about a node."""
+        answered_at = self._answered_at.get(self.directory.nodes[node].device_id, -math.inf)
+        return 0 <= time.monotonic() - answered_at < _IN_REACH_FOR_S
 
     def has_died(self, node: str, *, after_s: float) -> bool:
         """Say whether a node was found with no process, when asked after that time on the monotonic clock."""

@@ -49,6 +49,21 @@ class Handshake:
 
     async def dial(self, neighbour: str, on_connect: Callable[[], None] = lambda: None) -> socket.socket:
         """`on_connect` is called once the neighbour's kernel is known to be in reach."""
+        connection, nonces = await self._challenge(neighbour, on_connect)
+        with contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(connection)
+            proof = self._proof(self._name, neighbour, nonces, b"dials")
+            await asyncio.get_running_loop().sock_sendall(connection, proof)
+            on_failure.pop_all()
+        return connection
+
+    async def greet(self, neighbour: str, on_connect: Callable[[], None]) -> None:
+        """Returns once the neighbour has answered. It gets no proof back, so it keeps its present session."""
+        connection, _ = await self._challenge(neighbour, on_connect)
+        connection.close()
+
+    async def _challenge(self, neighbour: str, on_connect: Callable[[], None]) -> tuple[socket.socket, bytes]:
+        """Returns a new connection on which the neighbour has proved itself, and both ends' nonces."""
         here, there = self._directory.nodes[self._name], self._directory.nodes[neighbour]
         loop, local = asyncio.get_running_loop(), here.link.host == there.link.host
         with contextlib.ExitStack() as on_failure:
@@ -64,9 +79,8 @@ class Handshake:
             await loop.sock_sendall(connection, _HELLO.pack(here.device_id, nonce))
             nonces = nonce + await _read(connection, _NONCE_BYTES)
             await self._expect_proof(connection, neighbour, nonces, b"answers")
-            await loop.sock_sendall(connection, self._proof(self._name, neighbour, nonces, b"dials"))
             on_failure.pop_all()
-        return connection
+        return connection, nonces
 
     async def answer(self, connection: socket.socket) -> str:
         """Gives the neighbour who dialled."""

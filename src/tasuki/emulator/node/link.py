@@ -42,6 +42,11 @@ class Link:
         self._backlog, self._state = Backlog(), LinkState()
         datapath.add_link(self.number, capacity.bytes_per_s, capacity.depth_bytes, capacity.reserve_bytes)
 
+    @property
+    def is_remote(self) -> bool:
+        """Whether it has a session, and that leads to another machine."""
+        return self.session is not None and self.session.family != socket.AF_UNIX
+
     def resize(self, capacity: Capacity) -> None:
         if capacity != self._capacity:
             self._capacity = capacity

@@ -16,6 +16,7 @@ import structlog
 from tasuki import tcp
 from tasuki.emulator.datapath import Datapath, Upcall, frames
 from tasuki.emulator.node.capacity import capacity_of
+from tasuki.emulator.node.greeting import Greeting
 from tasuki.emulator.node.handshake import Handshake, listen, prepare
 from tasuki.emulator.node.link import Link
 from tasuki.emulator.node.load import MachineLoad
@@ -38,8 +39,8 @@ _FENCES_WHEN_FULL = 4
 _FENCES_FOR_A_SECOND_SYN = 2
 # Its own machine says that it only waits for a core. Or else it spins, so even this dead interval must end.
 _FENCES_WHEN_WORKING = 60
-# Only some datagrams come back in time, so the network is full. TCP tries five times in this time.
-_FENCES_WHEN_CONGESTED = 8
+# Another machine, or the network to it, is only busy. TCP tries five times in this time.
+_FENCES_WHEN_BUSY = 8
 MOST_STRANGERS = 512  # Neighbours on other machines are among them, and all may dial at once.
 _SHORTEST_WAIT_S = 0.001
 
@@ -78,6 +79,7 @@ class Links:
         self._watched: frozenset[str] = frozenset()
         # For how many checks this process has watched a probe or a dial go unanswered.
         self._silent_checks: dict[Link, int] = {}
+        self._greetings: dict[Link, Greeting] = {}
         self._next_check: asyncio.TimerHandle | None = None
         self._next_credit: asyncio.TimerHandle | None = None
         sockets = listen(directory.nodes[name].link)
@@ -119,7 +121,7 @@ class Links:
             dial.cancel()
         link = self.by_neighbour[neighbour]
         link.end()
-        self._silent_checks.pop(link, None)
+        self._end_silence(link)
 
     def backlogs(self) -> dict[str, tuple[int, int]]:
         """Returns, by neighbour, how many bytes of its session are unread, and how many have been read."""
@@ -146,7 +148,7 @@ class Links:
             self._silent_checks[link] = 1
             self._dead_interval(link)  # This asks the neighbour's machine, which needs time to answer.
         elif kind == Upcall.HEARD:
-            self._silent_checks.pop(link, None)
+            self._end_silence(link)
             self._machine.suspect(link.neighbour, is_suspect=False)
 
     def _receive(self, link: Link, decode: Callable[[bytes], Message | Goodbye], body: bytes) -> None:
@@ -215,6 +217,8 @@ class Links:
             self._next_check = None
             for link in list(self._silent_checks):
                 self._silent_checks[link] += 1
+                if link.is_remote and link not in self._greetings:
+                    self._greetings[link] = Greeting(self._handshake, link.neighbour)
                 fence_checks = _CHECKS_PER_FENCE * self._dead_interval(link)
                 if self._silent_checks[link] >= fence_checks:
                     if link.session:  # A dial to a lost machine fails every second while it is away.
@@ -224,6 +228,11 @@ class Links:
                 elif link.session and 3 * self._silent_checks[link] >= fence_checks:
                     self._machine.suspect(link.neighbour, is_suspect=True)
 
+    def _end_silence(self, link: Link) -> None:
+        self._silent_checks.pop(link, None)
+        if greeting := self._greetings.pop(link, None):
+            greeting.cancel()
+
     def _dead_interval(self, link: Link) -> int:
         """In fence times."""
         process_state = self._process_states.of(link.neighbour)
@@ -231,10 +240,8 @@ class Links:
         is_unacknowledged = link.session and tcp.is_unacknowledged(link.session)
         if process_state is ProcessState.WORKING and not is_unacknowledged:
             return _FENCES_WHEN_WORKING
-        is_remote = link.session and link.session.family != socket.AF_UNIX
-        may_run = process_state < ProcessState.STOPPED
-        if is_remote and may_run and self._process_states.is_behind_congestion(link.neighbour):
-            return _FENCES_WHEN_CONGESTED
+        if link.is_remote and self._is_only_busy(link, process_state):
+            return _FENCES_WHEN_BUSY
         if is_unacknowledged:
             return 1
         full = process_state is ProcessState.UNKNOWN and self._load.is_full(time.monotonic())
@@ -242,6 +249,21 @@ class Links:
         if not link.session and link.neighbour in self._unconnected:
             return _FENCES_FOR_A_SECOND_SYN if full else 1
         return (_FENCES_WHEN_FULL if full else 1) * (1 if link.session else _FENCES_PER_DIAL)
+
+    def _is_only_busy(self, link: Link, process_state: ProcessState) -> bool:
+        """Says whether a neighbour on another machine is in reach, and nothing shows it stopped or hung."""
+        if process_state >= ProcessState.STOPPED:
+            return False
+        if self._process_states.is_behind_congestion(link.neighbour):
+            return True
+        greeting = self._greetings.get(link)
+        if greeting is None or not greeting.has_reached_the_kernel:
+            return False
+        # A supervisor that is silent while its kernel answers is short of a core, as its nodes will be.
+        is_asleep = process_state is ProcessState.UNKNOWN and self._process_states.has_answered(
+            link.neighbour
+        )
+        return greeting.has_reached_the_process or not is_asleep
 
     # Opening sessions
 
