@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 
 import uvloop
 
-from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
+from tasuki.emulator.device import Device, LoaderSlots, P4RuntimeServer, use_one_heap
 from tasuki.emulator.hangs import dying_if_hung
 from tasuki.emulator.node import FENCE_S
 from tasuki.errors import NotFoundError
@@ -34,6 +34,7 @@ def run_switch(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     boot: str | None = None,
+    loader_slots: LoaderSlots | None = None,
 ) -> None:
     """Runs a switch, which starts empty, until it is killed, hangs or is told to leave.
 
@@ -46,7 +47,7 @@ def run_switch(
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader_slots))
 
 
 def run_endpoint(
@@ -73,6 +74,7 @@ async def serving(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     boot: str | None = None,
+    loader_slots: LoaderSlots | None = None,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
     with contextlib.closing(
@@ -83,6 +85,7 @@ async def serving(
             fence_s=fence_s,
             exact_timing=exact_timing,
             boot=boot,
+            loader_slots=loader_slots,
         )
     ) as device:
         await device.node.start(awaits_ports=True)
@@ -105,6 +108,7 @@ async def _serve_for_ever(
     fence_s: float,
     exact_timing: bool,
     boot: str | None,
+    loader_slots: LoaderSlots | None = None,
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     async with serving(
@@ -114,6 +118,7 @@ async def _serve_for_ever(
         fence_s=fence_s,
         exact_timing=exact_timing,
         boot=boot,
+        loader_slots=loader_slots,
     ) as device:
         with dying_if_hung(device.node.exclusive):
             told_to_leave = asyncio.Event()

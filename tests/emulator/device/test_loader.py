@@ -1,14 +1,17 @@
 """The fork in which a switch parses: it answers, holds nothing of the switch's, and goes."""
 
+import multiprocessing
 import os
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 
 from tasuki import priorities
+from tasuki.emulator import LoaderSlots
 from tasuki.emulator.device import loading
 from tasuki.emulator.device.worker import Loader
 from tasuki.errors import InputError, UnavailableError
@@ -62,6 +65,33 @@ def test_an_idle_loader_leaves_no_process():
     process = Path("/proc", str(Loader(0).run(os.getpid)))
     while process.exists():
         time.sleep(0.01)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("ending", ["it takes another step", "it is killed"])
+def test_a_switch_waits_for_the_last_slot_until_its_holder_is_done(ending):
+    slots, (near, far) = LoaderSlots(1), multiprocessing.Pipe()
+
+    def hold() -> None:
+        loader = Loader(LONG_S, slots=slots)
+        far.send(loader.run(abs, -1))
+        far.recv()
+        while True:
+            loader.run(abs, -1)
+            time.sleep(2)
+
+    holder = multiprocessing.get_context("fork").Process(target=hold, daemon=True)
+    holder.start()
+    with ThreadPoolExecutor(1) as pool, near, far:
+        try:
+            assert near.recv() == 1
+            waiting = pool.submit(Loader(0, slots=slots).run, abs, -2)
+            assert wait([waiting], timeout=1).not_done
+            holder.kill() if ending == "it is killed" else near.send(None)
+            assert waiting.result(timeout=30) == 2
+        finally:
+            holder.kill()
+            holder.join()
 
 
 _open_when_it_stepped_back: list[str] = []

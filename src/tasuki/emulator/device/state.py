@@ -19,6 +19,7 @@ from tasuki.emulator import engine
 from tasuki.emulator.device.compiling import BackgroundCompiler
 from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
+from tasuki.emulator.device.loader_slots import LoaderSlots
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
@@ -52,6 +53,7 @@ class Device:
         fence_s: float,
         exact_timing: bool,
         boot: str | None = None,
+        loader_slots: LoaderSlots | None = None,
     ) -> None:
         self.name = name
         self.reporter = Reporter(lambda: self.node.count_drops(), self._is_a_source)
@@ -74,7 +76,8 @@ class Device:
         self.replicas = Replicas(self.node)
         self._digests = DigestCollector(self.node)
         self._model = fabric.switches[name].model if name in fabric.switches else None
-        self._loader = Loader(_LINGER_S + (self._model.reprogram_ms / 1000 if self._model else 0))
+        outage_s = self._model.reprogram_ms / 1000 if self._model else 0
+        self._loader = Loader(_LINGER_S + outage_s, slots=loader_slots)
         self._compiler = BackgroundCompiler()
         self._neighbours = fabric.neighbours[name]
         self._boot = boot or secrets.token_hex(8)

@@ -21,6 +21,7 @@ from multiprocessing.connection import Connection, Pipe
 from typing import Any, Generic, NamedTuple, NoReturn, TypeVar, TypeVarTuple, cast
 
 from tasuki import priorities
+from tasuki.emulator.device.loader_slots import LoaderSlots
 from tasuki.emulator.engine.memory import WORD_BYTES, room_to_wrap
 from tasuki.errors import UnavailableError
 
@@ -31,6 +32,8 @@ Arguments = TypeVarTuple("Arguments")
 _RECURSION_LIMIT = 5000
 # A switch takes no other change meanwhile. Too short a wait would keep a large program from ever loading.
 _LONGEST_STEP_S = 120.0
+# While other switches wait for its slot, a loader stays only for the next step of the same change.
+_LINGER_WHILE_AWAITED_S = 0.3
 
 
 async def in_worker(work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
@@ -83,7 +86,11 @@ class Loader:
     The steps of one change thus find in its caches what the earlier ones parsed.
     """
 
-    def __init__(self, linger_s: float, longest_step_s: float = _LONGEST_STEP_S) -> None:
+    def __init__(
+        self, linger_s: float, longest_step_s: float = _LONGEST_STEP_S, slots: LoaderSlots | None = None
+    ) -> None:
+        self._slots = slots
+        self._slot = contextlib.ExitStack()
         self._linger_s = linger_s
         self._longest_step_s = longest_step_s
         self._in_use = threading.RLock()
@@ -96,23 +103,31 @@ class Loader:
             if self._dismissal:
                 self._dismissal.cancel()
             try:
-                self._fork = self._fork or _start()
+                self._fork = self._fork or self._start_in_a_slot()
                 with _killed_after(self._longest_step_s, self._fork.pid):
                     self._fork.connection.send((work, arguments))
                     outcome = _receive(self._fork.connection)
             except (EOFError, OSError) as error:
                 self._dismiss()
                 raise UnavailableError(f"The switch's loader failed: {error!r}.") from error
-            self._dismissal = threading.Timer(self._linger_s, self._dismiss)
+            is_awaited = self._slots and self._slots.are_awaited()
+            linger_s = _LINGER_WHILE_AWAITED_S if is_awaited else self._linger_s
+            self._dismissal = threading.Timer(linger_s, self._dismiss)
             self._dismissal.daemon = True
             self._dismissal.start()
         if isinstance(outcome, Exception):
             raise outcome
         return cast(T, outcome)
 
+    def _start_in_a_slot(self) -> _Fork:
+        if self._slots:
+            self._slot.callback(self._slots.give_back, self._slots.take())
+        return _start()
+
     def _dismiss(self) -> None:
         with self._in_use:
             fork, self._fork = self._fork, None
+            self._slot.close()
         if fork:
             os.kill(fork.pid, signal.SIGKILL)
             os.waitpid(fork.pid, 0)
