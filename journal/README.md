@@ -156,6 +156,8 @@ One that is *superseded in part* says at its top by what.
 - [A family nobody had seen](runs/a-family-nobody-had-seen.md)
 - [A review of the fault tests that 0.5.0 changed](runs/a-review-of-changed-fault-tests.md)
 - [A second review of changed fault tests, of staged commits and of learners](runs/a-second-review-of-changed-fault-tests.md)
+- [A third review of changed fault tests](runs/a-third-review-of-changed-fault-tests.md)
+- [Opening the state of earlier releases](runs/opening-the-state-of-earlier-releases.md)
 - [A stricter promise check](runs/a-stricter-promise-check.md)
 - [A wider promise check](runs/a-wider-promise-check.md)
 - [Fabrics nobody had seen](runs/fabrics-nobody-had-seen.md)
