@@ -42,3 +42,16 @@ At d0be89cf, on three cores, with stricter checks. Domains are now shared out by
 | `several_failures_cost_a_second` | held | 52 packets | A deployment was deleted and made again during the cut, and lost its packets until its first routes. Most likely its rack took the VNI for the old one's. |
 
 A run at 7a6aafcc, before the last change to sweeps, had also broken `writes_end`: a controller's write timed out 0.4 s before the word counted, and its client took 14 s to connect again.
+
+## With a VNI that changes hands at the rack's first config
+
+Seed 4107 again, at f1ec5558, once, on four cores. **It does not pass.**
+
+| broken | what was seen |
+|---|---|
+| `several_failures_cost_a_second` | 9 packets of the deployment that was made again, where there had been 52. The last was sent about 0.5 s after the healing, and not 3.6 s. That fits [the time before the rack's first config](../decisions/a-given-up-machine-returns.md#a-vni-that-changed-hands-meanwhile). |
+| `woken_nodes_carry` | 2.9 s |
+| `overestimates_have_a_cause` | 1,158 against 640 |
+
+The same seed at 420b0626 shared its cores with a second cluster, and packets waited up to 7.8 s after a return. Writes and counts were late, and it also broke `edits_reach_what_they_can`. A first version waited 69 s for one leaf to drain.
+That drain began four times, and ended only once the machine was back. It was not traced.
