@@ -6,27 +6,29 @@ A switch is claimed only together with new routes for all that cross it, and onl
 import enum
 import math
 from collections.abc import Mapping
+from dataclasses import replace
 from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
-from tasuki.rollout.draining import rehearsal
+from tasuki.rollout.draining import patience, rehearsal
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
-from tasuki.rollout.draining.necessities import needs_by_switch, outlasts_the_drains
+from tasuki.rollout.draining.necessities import needs_by_switch
 from tasuki.rollout.draining.recalls import end_recalls, recall_before_first_routes, recall_for_edits
 from tasuki.rollout.draining.switches import (
     are_flows_waiting,
+    await_rest,
     has_waited,
     lacks_a_segment,
     mark_blocked,
     reserve_detours,
 )
 from tasuki.rollout.hardware import restarts
-from tasuki.rollout.model.indexed import inverted, keys_where
+from tasuki.rollout.model.indexed import keys_where
 from tasuki.rollout.model.lifecycle import AdminState, Cause
-from tasuki.rollout.model.plans import Plan, plans_of, unsettled, unsettled_deployments
-from tasuki.rollout.model.room import releases_by_host, wanted_segments
+from tasuki.rollout.model.plans import unsettled, unsettled_deployments
+from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.model.state import Node, State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.routing.flips import lent_releases
@@ -78,15 +80,14 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
 
     ready, worthwhile = _ready_to_drain(situation), fairness.without_waiting(situation, wanted)
     lacking = [switch for switch in lacking if lacks_a_segment(situation, switch, worthwhile)]
-    for switch in _awaiting_rest(situation):
-        if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in (*ready, *lacking):
-            del situation.memory.awaiting_rest[switch]
+    _update_right_of_way(situation, [*ready, *lacking])
     _forget_unexplained_setbacks(situation, [*ready, *lacking])
     to_drain = _due(situation, ready) if claims is Claims.ALL else []
     if situation.reprogramming():
         # One that needs its leave to drop must be due at the moment when none is away, however short that is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
+    to_drain = _least_decided(situation, to_drain)
     if to_drain and lent_releases(situation):
         # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
         return situation
@@ -109,6 +110,10 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         # Drops are allowed only once all that are away for a moment are back, so no more may leave.
         return situation
 
+    if to_drain and _has_taken_long(situation):
+        return situation
+    if claims is not Claims.ALL and _awaits_leave_to_drop(situation, ready):
+        return situation
     if are_flows_waiting(situation):
         # They have no routes yet, so nothing would show that they need the next switch too.
         return situation
@@ -134,6 +139,18 @@ def _longest_awaited_first(state: State, switches: list[str]) -> list[str]:
     return sorted(switches, key=lambda switch: oldest.get(switch, state.serial))
 
 
+def _update_right_of_way(situation: Situation, awaited: list[str]) -> None:
+    """Take up the stored waits for rest, and end the wait of each switch that is claimed or not wanted."""
+    awaiting, hindered = situation.memory.awaiting_rest, situation.state.nodes.hindered
+    for switch in sorted(hindered, key=lambda each: hindered[each].hindered_s):
+        awaiting.setdefault(switch, hindered[switch].hindered_s)
+    for switch in {*_awaiting_rest(situation), *hindered}:
+        if situation.admin_state(switch) is not AdminState.IN_SERVICE or switch not in awaited:
+            del awaiting[switch]
+            if switch in hindered:
+                situation.update_node(switch, hindered=())
+
+
 def _forget_unexplained_setbacks(situation: Situation, awaited: list[str]) -> None:
     """Have each awaited switch tried again that is not shown as blocked, even against the same facts.
 
@@ -151,16 +168,8 @@ def _awaiting_rest(situation: Situation) -> list[str]:
 
 
 def is_a_drain_overdue(situation: Situation) -> bool:
-    """Say whether a switch that was asked for long ago waits only to be claimed, perhaps with drops."""
-    state, long_ago_s = situation.state, situation.now_s - situation.policy.stalled_after_s
-    overdue: set[str] = set()
-    for request in state.maintenance.values():
-        overruled = ("no_path", "copies") if request.allow_drops else ()
-        for switch in filter(
-            situation.in_service, request.switches if request.created_s < long_ago_s else ()
-        ):
-            if all(reason.code in overruled for reason in state.node(switch).blocked):
-                overdue.add(switch)
+    """Say whether a switch has stood back for repairs long enough, and waits only to be tried."""
+    overdue = patience.overdue_switches(situation)
     return bool(overdue) and not overdue.isdisjoint(_ready_to_drain(situation))
 
 
@@ -174,8 +183,7 @@ def _ready_to_drain(situation: Situation) -> list[str]:
     state, policy, plan = situation.state, situation.policy, situation.memory.drain_plan
     if not (maintained := state.under_maintenance()):
         return []
-    awaiting = _awaiting_moves(plans_of(state)).keys() & maintained
-    awaiting -= _tired_of_waiting(situation, awaiting)
+    awaiting = patience.awaiting_moves(situation)
     ready = maintained - awaiting
     if ready and (
         len(awaiting) >= policy.fewest_in_a_crowd or (plan.is_crowded and (awaiting or plan.to_detour))
@@ -188,28 +196,16 @@ def _ready_to_drain(situation: Situation) -> list[str]:
     return sorted(ready)
 
 
-def _tired_of_waiting(situation: Situation, awaiting: set[str]) -> set[str]:
-    """Pick the switches that were asked for long ago, and whose copies each have another in service.
-
-    The request's age is stored, so a drain ends even if leaders change faster than moves finish.
-    """
-    state, policy, tired = situation.state, situation.policy, set()
-    for request in state.maintenance.values() if awaiting else ():
-        wave_s = max(model.reprogram_ms for model in situation.network.models) / 1000
-        patience_s = policy.stalled_after_s + policy.patience_s(len(request.switches))
-        if situation.now_s > request.created_s + patience_s + policy.most_moves * wave_s:
-            for switch in awaiting.intersection(request.switches):
-                releases = releases_by_host(state.releases)[switch].values()
-                if all(outlasts_the_drains(situation, release) for release in releases):
-                    tired.add(switch)
-    return tired
+def _awaits_leave_to_drop(situation: Situation, ready: list[str]) -> bool:
+    """Say whether an overdue switch with leave to drop is due. Another wave would make it miss its turn."""
+    overdue = patience.overdue_switches(situation).intersection(ready, situation.state.may_drop())
+    return bool(_due(situation, sorted(overdue)))
 
 
-@inverted
-def _awaiting_moves(plan: Plan) -> Mapping[str, bool]:
-    """Name the switches that stay in service until the copies that replace theirs have taken over."""
-    releases = () if plan.deployment.is_stuck_on(plan.coming) else filter(None, (plan.serving, plan.coming))
-    return {switch: True for release in releases for switch in release.switches}
+def _least_decided(situation: Situation, due: list[str]) -> list[str]:
+    """Try no blocked switch again while others await a decision. Each new leader would begin with it."""
+    overdue, hindered = patience.overdue_switches(situation), situation.state.nodes.hindered
+    return [each for each in due if each in overdue] or [each for each in due if each in hindered] or due
 
 
 def _due(situation: Situation, switches: list[str]) -> list[str]:
@@ -225,8 +221,12 @@ def _due(situation: Situation, switches: list[str]) -> list[str]:
     facts, awaiting = situation.facts(), _awaiting_rest(situation)
     due = [switch for switch in awaiting if switch in in_service and has_waited(situation, switch)]
     slow_tries_s = {switch: each.last_s for switch, each in setbacks.items() if each.rest_s}
+    overdue = patience.overdue_switches(situation)
     for switch in sorted(in_service, key=lambda each: slow_tries_s.get(each, -math.inf)):
-        if switch not in awaiting and situation.may_retry(setbacks.get(switch), facts, after_s=after_s):
+        setback = setbacks.get(switch)
+        if setback and switch in overdue:
+            setback = replace(setback, rest_s=0.0)
+        if switch not in awaiting and situation.may_retry(setback, facts, after_s=after_s):
             due.append(switch)
     return due
 
@@ -255,6 +255,7 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     elif claims is not Claims.ALL:
         return situation
     has_just_failed = situation.now_s < situation.memory.slow_to_fail_s + situation.policy.wait_for_rest_s
+    has_just_failed |= not situation.state.nodes.hindered.keys().isdisjoint(chosen)
     is_hopeful = maintained.isdisjoint(chosen) or not has_just_failed
     if len(chosen) > 1 and is_hopeful and situation.memory.drains.keys().isdisjoint(chosen):
         trial, reasons, _ = yield from try_claiming(situation, chosen, allow_drops=False)
@@ -306,12 +307,12 @@ def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]
     situation = yield from _claim_or_halve(given, together, allow_drops=False)
     has_tried = bool(together)
     for switch, reasons in rejected.items():
-        if situation is given:
-            if has_tried and _has_taken_long(given):
-                break
-            situation, has_tried = (yield from _claim_or_halve(given, [switch], allow_drops=False)), True
-        else:
+        if situation is not given:
             mark_blocked(situation, switch, reasons, may_pass=True)
+        elif not (has_tried and _has_taken_long(given)):
+            situation, has_tried = (yield from _claim_or_halve(given, [switch], allow_drops=False)), True
+        elif switch in given.state.under_maintenance() and not given.state.node(switch).blocked:
+            await_rest(given, switch, reasons)
     return situation
 
 

@@ -51,7 +51,7 @@ def try_claiming(
             return trial, held, None
     for switch in switches:
         trial.transition(switch, Cause.CLAIMED)
-        trial.update_node(switch, blocked=())
+        trial.update_node(switch, blocked=(), hindered=())
     state = trial.state
     crossing = sorted(deployments_crossing(state, switches), key=lambda deployment: deployment.id != first)
     router = yield from Router.prepared(trial, crossing, lenders, step=step)

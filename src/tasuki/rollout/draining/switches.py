@@ -246,9 +246,16 @@ def mark_blocked(
         situation, switch, wanted_segments(situation.state)
     )
     if may_pass and is_awaited and not node.blocked and not has_waited(situation, switch):
-        memory.awaiting_rest.setdefault(switch, situation.now_s)
+        await_rest(situation, switch, reasons)
         return
     memory.awaiting_rest.pop(switch, None)
     situation.update_node(
-        switch, blocked=reasons, blocked_s=node.blocked_s if node.blocked else situation.now_s
+        switch, blocked=reasons, blocked_s=node.blocked_s if node.blocked else situation.now_s, hindered=()
     )
+
+
+def await_rest(situation: Situation, switch: str, reasons: tuple[Reason, ...]) -> None:
+    """Give a switch the right of way. For maintenance the wait is stored, and the next leader carries on."""
+    since_s = situation.memory.awaiting_rest.setdefault(switch, situation.now_s)
+    if switch in situation.state.under_maintenance():
+        situation.update_node(switch, hindered=reasons, hindered_s=since_s)

@@ -48,6 +48,9 @@ class Node:
     """The neighbours that it is to probe: see `links.py`."""
     ordered_s: float = 0.0
     """When it was ordered to load its `pipeline`."""
+    hindered: tuple[Reason, ...] = ()
+    hindered_s: float = 0.0
+    """Why a switch under maintenance cannot be drained before the fabric is at rest, and since when."""
 
     @property
     def is_restarting(self) -> bool:
@@ -55,7 +58,7 @@ class Node:
 
     @property
     def is_usual(self) -> bool:
-        is_marked = self.blocked or self.recalled or self.probes or self.is_restarting
+        is_marked = self.blocked or self.hindered or self.recalled or self.probes or self.is_restarting
         return self.admin_state is AdminState.IN_SERVICE and not is_marked
 
     @cached_property
@@ -151,6 +154,10 @@ class Nodes(IndexedTable[str, Node]):
     @cached_property
     def blocked(self) -> Mapping[str, Node]:
         return {name: node for name, node in self._unusual.items() if node.blocked}
+
+    @cached_property
+    def hindered(self) -> Mapping[str, Node]:
+        return {name: node for name, node in self._unusual.items() if node.hindered}
 
     @cached_property
     def probing(self) -> frozenset[str]:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from tasuki.fabric import Reason
+from tasuki.rollout.draining import patience
 from tasuki.rollout.draining.switches import held_by_failing_writes, may_carry_unheard
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -43,16 +44,9 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
     drained, blocked = [], {}
     for switch in request.switches:
         node = situation.state.node(switch)
-        is_standing = node.admin_state is AdminState.IN_SERVICE or not situation.up(switch)
         if node.admin_state is AdminState.DRAINED and not node.recalled:
             drained.append(switch)
-        elif node.recalled and not situation.up(switch):
-            blocked[switch] = node.recalled
-        elif is_standing and any(_is_lasting(situation, reason, node, request) for reason in node.blocked):
-            blocked[switch] = node.blocked
-        elif (
-            reasons := may_carry_unheard(situation, switch) or held_by_failing_writes(situation, switch)
-        ) or (node.admin_state is AdminState.DRAINING and (reasons := kept_open_unheard(situation, switch))):
+        elif reasons := _why_blocked(situation, switch, request):
             blocked[switch] = reasons
     if len(drained) == len(request.switches):
         return MaintenanceProgress("ready", tuple(drained), {})
@@ -60,10 +54,31 @@ def _progress_of_switches(situation: Situation, request: Maintenance) -> Mainten
     return MaintenanceProgress("blocked" if is_decided else "draining", tuple(drained), blocked)
 
 
+def _why_blocked(situation: Situation, switch: str, request: Maintenance) -> tuple[Reason, ...]:
+    """Give no reason while the switch can be expected to drain."""
+    node = situation.state.node(switch)
+    if node.recalled and not situation.up(switch):
+        return node.recalled
+    stored = node.blocked or node.hindered
+    is_standing = node.admin_state is AdminState.IN_SERVICE or not situation.up(switch)
+    if is_standing and any(_is_lasting(situation, reason, node, request) for reason in stored):
+        return stored
+    if reasons := may_carry_unheard(situation, switch) or held_by_failing_writes(situation, switch):
+        return reasons
+    if node.admin_state is AdminState.DRAINING:
+        return kept_open_unheard(situation, switch)
+    is_late_to_drop = request.allow_drops and patience.has_run_out(situation, request)
+    return patience.why_drops_wait(situation, switch) if is_late_to_drop else ()
+
+
 def _is_lasting(situation: Situation, reason: Reason, node: Node, request: Maintenance) -> bool:
-    """Say whether a reason is more than a rollout that is moving, or a drop that is allowed."""
-    if reason.code != "rollout":
-        return not (request.allow_drops and reason.code in ("no_path", "copies"))
+    """Say whether a reason is more than a rollout or a detour that will pass, or a drop that is allowed."""
+    if patience.is_overruled(reason, request):
+        return False
+    if patience.has_run_out(situation, request):
+        return True
+    if not node.blocked or reason.code != "rollout":
+        return bool(node.blocked)
     if situation.now_s > node.blocked_s + situation.policy.stalled_after_s:
         return True
     for name in reason.subjects:
