@@ -100,6 +100,10 @@ class Admission:
             del self._tenants_by_name[name]
             newcomers[edit.tenant] -= edit.version == 1
         if isinstance(outcome, Refusal):
+            failed = self._now().observed.down.keys() - self._now().state.requested()
+            if failed and any(reason.code == "rollout" for reason in outcome.reasons):
+                # The other rollout may be waiting for a failed node, and a failure must not refuse an edit.
+                raise UnavailableError(f"Another rollout must end before that of {name}. Try again shortly.")
             return outcome
         return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
 

@@ -16,7 +16,7 @@ from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.candidates import Candidate, Candidates, try_out, were_all_accepted
 from tasuki.rollout.admitting.place_jobs import Move, find_placement
 from tasuki.rollout.admitting.queue import Queue, Rank
-from tasuki.rollout.admitting.retries import Races, Search, SearchLog
+from tasuki.rollout.admitting.retries import Races, Search, SearchLog, Suspects
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
@@ -56,8 +56,11 @@ class Placer:
         self._now = now
         self._tenants_placing: set[str] = set()
         self._races = Races(now)
+        self._suspects = Suspects(now)
         # A drain moves most deployments at once, and an edit must not wait for one of those to end.
         self._placers = Queue(now, lambda rank: max(1, now().policy.placers - (rank is Rank.MOVE)))
+        # On thin links most candidates are turned back, and meanwhile hold room that obstructs the others.
+        self._obstructed = Queue(now, lambda _: now().policy.obstructed_searches)
         self.right_of_way = rest.RightOfWay(now)
         self.arrivals = crowding.Arrivals(now)
         self.candidates = Candidates(now)
@@ -147,34 +150,52 @@ class Placer:
     def _place_until_accepted(self, placing: _Placing) -> Procedure[State | Refusal]:
         """Place again whenever another deployment took the room first, or the rollout could not finish."""
         search = placing.searches.begin(placing.chain, is_dry=placing.dry)
-        for _ in range(self._now().policy.most_placements):
-            placement: Placement | Refusal | None = search.placement
-            if not isinstance(placement, Placement) or placement.hosts() & self._now().switches_to_avoid():
-                placement = yield from self._ask_placer(placing, search)
-            if isinstance(placement, Refusal):
-                # With switches ruled out, its reasons alone would mislead, and prove nothing.
-                return search.obstacle or placement
-            search.placement = placement
-            deciding = partial(_decide_on, placing.decide, placement)
-            if placing.dry:
-                outcome = yield from try_out(self._supposed(placing), deciding)
-            else:
-                outcome = yield from self.candidates.accept(placing.deployment, deciding)
-            if isinstance(outcome, State):
-                return outcome
-            search.placement, search.seed = None, search.seed + 1
-            if not isinstance(outcome, Obstacle):
-                search.races_lost += 1
-                continue
-            search.obstacle = search.obstacle or outcome
-            if outcome.switches <= search.undrainable:
-                search.blind_retries += 1
-            if search.blind_retries > _MOST_BLIND_RETRIES:
-                break
-            search.undrainable |= outcome.switches
-        if search.obstacle:
-            return search.obstacle
-        raise UnavailableError(f"Other changes kept taking the room for {placing.chain.name}.")
+        tries = iter(range(self._now().policy.most_placements))
+
+        def go_on(*, until_obstructed: bool) -> Procedure[State | Refusal | None]:
+            for _ in tries:
+                outcome = yield from self._try_one_placement(placing, search)
+                if outcome is not None or (until_obstructed and search.obstacle):
+                    return outcome
+            return None
+
+        outcome = yield from go_on(until_obstructed=True)
+        if outcome is None and search.obstacle:
+            outcome = yield from self._obstructed.in_turn(self._rank(placing), go_on(until_obstructed=False))
+            outcome = search.obstacle if outcome is None else outcome
+        if outcome is None:
+            raise UnavailableError(f"Other changes kept taking the room for {placing.chain.name}.")
+        return outcome
+
+    def _try_one_placement(self, placing: _Placing, search: Search) -> Procedure[State | Refusal | None]:
+        """Return None if the search should go on, with what it has learnt."""
+        placement: Placement | Refusal | None = search.placement
+        if not isinstance(placement, Placement) or placement.hosts() & self._now().switches_to_avoid():
+            placement = yield from self._ask_placer(placing, search)
+        if isinstance(placement, Refusal):
+            # With switches ruled out, its reasons alone would mislead, and prove nothing.
+            return search.obstacle or placement
+        search.placement = placement
+        deciding = partial(_decide_on, placing.decide, placement)
+        if placing.dry:
+            outcome = yield from try_out(self._supposed(placing), deciding)
+        else:
+            outcome = yield from self.candidates.accept(placing.deployment, deciding)
+        if isinstance(outcome, State):
+            return outcome
+        search.placement, search.seed = None, search.seed + 1
+        if not isinstance(outcome, Obstacle):
+            search.races_lost += 1
+            return None
+        self._suspects.note(outcome)
+        search.obstacle = search.obstacle or outcome
+        search.blind_retries += outcome.switches <= search.undrainable
+        search.undrainable |= outcome.switches
+        return search.obstacle if search.blind_retries > _MOST_BLIND_RETRIES else None
+
+    def _rank(self, placing: _Placing) -> Rank:
+        is_new = placing.deployment not in self._now().state.deployments
+        return Rank.MOVE if placing.move else Rank.FIRST_VERSION if is_new else Rank.EDIT
 
     def _ask_placer(self, placing: _Placing, search: Search) -> Procedure[Placement | Refusal]:
         """Place beside the candidates, and again if room was lacking for one that came to nothing."""
@@ -203,9 +224,7 @@ class Placer:
     def _place_once(
         self, placing: _Placing, search: Search, *, sees_rivals: bool
     ) -> Procedure[tuple[Placement | Refusal, list[Candidate]]]:
-        is_new = placing.deployment not in self._now().state.deployments
-        rank = Rank.MOVE if placing.move else Rank.FIRST_VERSION if is_new else Rank.EDIT
-        work = self._place_now(placing, search, sees_rivals=sees_rivals)
+        rank, work = self._rank(placing), self._place_now(placing, search, sees_rivals=sees_rivals)
         return (yield from self._placers.in_turn(rank, work, at_once=self._races.favoured is search))
 
     def _place_now(
@@ -214,17 +233,18 @@ class Placer:
         outlook, rivals = self.candidates.outlook(placing.deployment)
         if not sees_rivals:
             outlook, rivals = self._supposed(placing), []
-        arguments = placing.deployment, placing.chain, placing.move, search.undrainable, search.seed
-        placement = yield from in_worker(
-            outlook,
-            partial(
-                find_placement,
-                *arguments,
-                placing.tenant,
-                is_filling_up=self.arrivals.would_fill_the_fabric(),
-            ),
-        )
-        return placement, rivals
+
+        def place_without_loading(switches: frozenset[str]) -> Procedure[Placement | Refusal]:
+            arguments = placing.deployment, placing.chain, placing.move, switches, search.seed, placing.tenant
+            is_filling_up = self.arrivals.would_fill_the_fabric()
+            return in_worker(outlook, partial(find_placement, *arguments, is_filling_up=is_filling_up))
+
+        if search.spares_suspects and (suspects := self._suspects.recent() - search.undrainable):
+            placement = yield from place_without_loading(search.undrainable | suspects)
+            if isinstance(placement, Placement):
+                return placement, rivals
+            search.spares_suspects = False
+        return (yield from place_without_loading(search.undrainable)), rivals
 
 
 def _has_missed_a_wave(

@@ -51,11 +51,31 @@ class Races:
         return self.favoured is None and not self._standing_back
 
 
+class Suspects:
+    """The switches that rehearsals have lately found impossible to drain, for whichever deployment.
+
+    Nobody can load such a switch, so it stays roomy, and every placement would choose it in its turn.
+    """
+
+    def __init__(self, now: Callable[[], Situation]) -> None:
+        self._now = now
+        self._blamed_s: dict[str, float] = {}
+
+    def note(self, obstacle: Obstacle) -> None:
+        if not obstacle.is_at_flip:
+            self._blamed_s.update(dict.fromkeys(obstacle.switches, self._now().now_s))
+
+    def recent(self) -> frozenset[str]:
+        since_s = self._now().now_s - self._now().policy.suspect_undrainable_s
+        return frozenset(switch for switch, at_s in self._blamed_s.items() if at_s > since_s)
+
+
 @dataclass(slots=True)
 class Search:
     """How far the search for one chain's placement has come. `placement` has yet to be accepted.
 
     `obstacle` is the first that a rehearsal met, and `undrainable` are the switches that any has blamed.
+    It `spares_suspects` until that has left it without a placement.
     """
 
     chain: Chain
@@ -64,6 +84,7 @@ class Search:
     placement: Placement | None = None
     obstacle: Obstacle | None = None
     undrainable: frozenset[str] = frozenset()
+    spares_suspects: bool = True
     blind_retries: int = 0
     races_lost: int = 0
 

@@ -177,6 +177,10 @@ class Policy:
     """A first version may add this many more bytes, if its pieces then fit into switches that are in use."""
     most_placements: int = 24
     """The most placements of one split. Each learns from the last one's rejection."""
+    obstructed_searches: int = 2
+    """This many searches go on at once after a rehearsal has rejected them. A tenant has one at most."""
+    suspect_undrainable_s: float = 30.0
+    """Once a rehearsal could not drain a switch, every placement tries not to load it for this long."""
     races_before_favour: int = 2
     """A placement that has lost its room to others this often is the next to come to the gate."""
     repeat_within_s: float = 120.0
