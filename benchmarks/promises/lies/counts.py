@@ -161,6 +161,8 @@ def _freeze_deliveries(record: Record) -> None:
 
 
 def _call_counts_fresh(record: Record) -> None:
+    expect_clue(record, "with an age of 0.1")
+    expect_clue(record, "deliveries")
     record.notes["fault"] = []
     for reading in record.notes["statuses"]:
         reading["rows"].get("probe.pulse", {})["counts_age_s"] = 0.1
