@@ -14,7 +14,7 @@ from benchmarks.promises.lies.packets import overtake
 from benchmarks.promises.lies.planting import NothingToDoctorError
 from benchmarks.promises.probes import TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
-from benchmarks.promises.verdicts import PROMISES, arrays, entries, order
+from benchmarks.promises.verdicts import PROMISES, TARGETS, arrays, entries, order
 from benchmarks.promises.verdicts.evidence import Evidence
 from benchmarks.promises.verdicts.packets import counts_keep_up, live_means_live, overestimates_have_a_cause
 
@@ -24,6 +24,7 @@ TRAFFIC_FROM_S, TRAFFIC_UNTIL_S, END_S, FLIGHT_S = 10, 70, 80, 0.01
 # Each check, and how many of its lies need no fault and no deletion in the record.
 LIES_TOLD = {
     "leaders_are_replaced": 2,
+    "successors_are_prompt": 2,
     "ages_are_true": 2,
     "gaps_are_flagged": 1,
     "one_failure_undoes_no_write": 1,
@@ -132,7 +133,7 @@ def faultless_record():
 
 @pytest.mark.parametrize("name", LIES_TOLD)
 def test_a_verdict_passes_a_correct_record_and_finds_each_planted_fault(name):
-    check, record, found = next(c for c in PROMISES if c.__name__ == name), faultless_record(), []
+    check, record, found = next(c for c in PROMISES + TARGETS if c.__name__ == name), faultless_record(), []
     assert check(Evidence(record)).breaches == []
     for lie in LIES[name]:
         with contextlib.suppress(NothingToDoctorError):

@@ -92,6 +92,7 @@ LIES: dict[str, list[Lie]] = {
         lambda r: _restored(r)["values"][WRITTEN].append(1),
         lambda r: _restored(r).update(arrivals=_restored(r)["arrivals"][1:]),
     ],
+    "successors_are_prompt": [_succeed_late("kill", 1.6), _succeed_late("pause", 4.8)],
     "edits_resume": [_slow_fail_over],
     "copies_return": [_never_rebuild],
     "good_edits_pass": [

@@ -95,6 +95,7 @@ PROMISES: tuple[Check, ...] = (
     restores.backups_restore,
 )
 TARGETS: tuple[Check, ...] = (
+    timing.successors_are_prompt,
     timing.edits_resume,
     timing.traffic_returns,
     timing.copies_return,

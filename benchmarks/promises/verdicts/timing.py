@@ -1,5 +1,6 @@
 """How long things take. A miss may be a busy machine's. All but a leader's succession are targets."""
 
+import math
 from collections import Counter, defaultdict
 
 from ..machines import CONTROL_MACHINES
@@ -12,6 +13,7 @@ COPIES_BACK_S = 30
 SILENCE_BEFORE_A_BID_S = {"kill": 0.3, "pause": 3.5, "cut": 3.5}
 POLLS_S = 0.2  # One to see the leader's last write, and one to see that the silence is over.
 STORE_ELECTION_S = 1  # A cut may take etcd's leader too.
+GREETED_WITHIN_S = 1  # A new leader gives the controllers this long to answer.
 REPORTS_DUE_S = 5  # A new leader answers once the nodes have reported, or after this long.
 
 
@@ -29,26 +31,41 @@ def _lone_kills(seen: Evidence) -> list[Note]:
     return [kill for kill in kills if len(kill["names"]) == 1]
 
 
-def _successor_due_s(how: str) -> float:
-    """The sum of the waits that the design allows, from a leader's failure until another answers."""
-    return SILENCE_BEFORE_A_BID_S[how] + POLLS_S + STORE_ELECTION_S * (how == "cut") + REPORTS_DUE_S
+def _successions(seen: Evidence, taking_over_s: float, *, only_alone: bool) -> Finding:
+    """By when the successor was last asked and did not lead, or a second before it first answered.
 
-
-def leaders_are_replaced(seen: Evidence) -> Finding:
-    """By when the successor was last asked and did not lead, or a second before it first answered."""
-    breaches, waits_s = [], defaultdict(list)
+    It is due after the election's timers and `taking_over_s`. A fault that ended sooner than that, with no
+    successor yet, is no case.
+    """
+    breaches, waits_s, all_faults = [], defaultdict(list), seen.record.notes["fault"]
     for note in seen.record.notes["succession"]:
-        faults = (f for f in seen.record.notes["fault"] if f["role"] == "leader" or "cut" in f)
+        faults = (f for f in all_faults if f["role"] == "leader" or "cut" in f)
         fault = min((f for f in faults if f["at"] >= note["at"]), key=lambda f: f["at"], default=None)
         if not fault or ("cut" in fault and not set(CONTROL_MACHINES) <= set(fault["cut"]["from"])):
             continue
-        waited_until = max(note["refused"], min(note["succeeded"], fault["until"]) - excuses.CRASH_S)
-        waits_s[fault["how"]].append(wait_s := waited_until - fault["struck"])
-        if wait_s > _successor_due_s(fault["how"]):
+        how, ended = fault["how"], min(note["succeeded"], fault["until"])
+        if only_alone and (
+            how == "cut" or sum(f["at"] < ended and fault["at"] < f["until"] for f in all_faults) > 1
+        ):
+            continue
+        wait_s = max(note["refused"], ended - excuses.CRASH_S) - fault["struck"]
+        due_s = SILENCE_BEFORE_A_BID_S[how] + POLLS_S + STORE_ELECTION_S * (how == "cut") + taking_over_s
+        if wait_s > due_s or note["succeeded"] < math.inf:
+            waits_s[how].append(wait_s)
+        if wait_s > due_s:
             when = seen.record.when(fault["at"])
-            breaches.append(f"no other led for {wait_s:.2f} s after the {fault['how']} at {when}")
+            breaches.append(f"no other led for {wait_s:.2f} s after the {how} at {when}")
     remark = "; ".join(f"{how}: {spread(waits)}" for how, waits in waits_s.items())
     return Finding(sum(map(len, waits_s.values())), breaches, remark)
+
+
+def leaders_are_replaced(seen: Evidence) -> Finding:
+    return _successions(seen, REPORTS_DUE_S, only_alone=False)
+
+
+def successors_are_prompt(seen: Evidence) -> Finding:
+    """If only the leader has failed, its successor has no missing report to wait for."""
+    return _successions(seen, GREETED_WITHIN_S, only_alone=True)
 
 
 def edits_resume(seen: Evidence) -> Finding:
