@@ -120,6 +120,26 @@ def test_the_store_stands_in_for_a_standby_that_no_switch_can_be():
     cluster.until(lambda: cluster.leader.state.totals.get("a", Totals()).register_losses)
 
 
+def test_the_store_stands_in_for_a_standby_that_must_share_its_owners_domain():
+    made = three_hosts()
+    cluster = counting_on(
+        replace(made, switches={**made.switches, "h": replace(made.switches["h"], domain="g")})
+    )
+    cluster.wait(1)
+    assert "d" in holders(cluster)
+    seen = cluster.promises.seen[REGISTER]
+    counted_in_two_domains = len(seen)
+    cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
+    assert set(holders(cluster)) == {"g", "h"}
+    for switch in "gh":
+        cluster.fail_node(switch, "kill", 1)
+    counted = len(seen)
+    cluster.until(lambda: len(seen) > counted)
+    assert seen[counted] > counted_in_two_domains > 0
+    cluster.until(lambda: cluster.leader.state.totals.get("a", Totals()).register_losses)
+
+
 @pytest.mark.parametrize("spare_blocks", [0, 1])
 def test_cells_are_charged_beside_the_pipeline_and_other_cells(spare_blocks):
     cluster = amid_anothers_rollout()

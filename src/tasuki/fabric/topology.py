@@ -1,7 +1,7 @@
 """Switches, links and endpoints."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal, NamedTuple
@@ -142,6 +142,11 @@ class Fabric:
     def risk_groups_of(self, nodes: Iterable[str]) -> list[RiskGroup]:
         """List, once each, the failures that would take out any of these nodes."""
         return list(dict.fromkeys(group for node in nodes for group in self.risk_groups[node]))
+
+    def risks_shared_by(self, nodes: Collection[str]) -> list[RiskGroup]:
+        """List the failures that would take out all of these nodes at once."""
+        of_one = self.risk_groups.get(next(iter(nodes), ""), ())
+        return [group for group in of_one if group.nodes.issuperset(nodes)]
 
     def cabling(self, node: str) -> Cabling:
         mbps = {neighbour: self.capacity_mbps.get((node, neighbour)) for neighbour in self.neighbours[node]}

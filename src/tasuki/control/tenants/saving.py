@@ -9,6 +9,7 @@ from functools import partial
 from tasuki.control.domain import Fleet
 from tasuki.control.tenants.gates import Gates
 from tasuki.errors import TasukiError
+from tasuki.fabric import Fabric
 from tasuki.forwarding import Page
 from tasuki.rollout import CellsRead, Generation, Situation, State, owner_of, packet_counts
 from tasuki.rollout.counts.counters import CopyId, counting_copies, take_checkpoints
@@ -70,11 +71,10 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
     return CellsRead()
 
 
-@mapped
-def _with_unprotected_cells(generation: Generation) -> str | None:
+def _with_unprotected_cells(fabric: Fabric, generation: Generation) -> str | None:
     """Name a generation's deployment, unless `custody.to_store` is sure to find nothing in it."""
-    has_a_lone_holder = any(len(holders) < 2 for holders in generation.routing.holders.values())
-    return generation.deployment if has_a_lone_holder or generation.keepers else None
+    is_exposed = any(map(fabric.risks_shared_by, generation.routing.holders.values()))
+    return generation.deployment if is_exposed or generation.keepers else None
 
 
 def in_batches(deployments: Iterable[str], costs: Mapping[str, int]) -> Iterator[list[str]]:
@@ -139,16 +139,17 @@ class Checkpoints:
                 await asyncio.sleep(sum(costs[name] for name in batch) / _CELLS_PER_S)
 
     async def stand_in_for_standbys(self) -> None:
-        """Until cancelled, store each register that has no standby: at once, and then as it changes.
+        """Until cancelled, store each register that one failure could empty: at once, and as it changes.
 
         Switches wait for the first copy before they drain, so no deployment waits for another's.
         """
         storing: dict[int, asyncio.Task[float]] = {}
+        unprotected = mapped(partial(_with_unprotected_cells, self._situation().fabric))
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(_LOOK_FOR_LONE_OWNERS_EVERY_S)
                 situation, earlier, storing = self._situation(), storing, {}
-                names = sorted(set(_with_unprotected_cells(situation.state.generations).values()))
+                names = sorted(set(unprotected(situation.state.generations).values()))
                 for current in filter(None, map(situation.state.current, names)):
                     if not (lone := custody.to_store(situation, current)):
                         continue

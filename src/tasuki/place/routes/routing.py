@@ -358,10 +358,7 @@ class _Draft:
     def _with_all_holders(self) -> Iterator[RiskGroup]:
         """Yields the failures that would lose a register's cells. They count even if they take all racks."""
         for index in self._chain.stateful_segments:
-            holders = self._hosts[index].holders()
-            for group in self._view.network.fabric.risk_groups_of(holders[:1]):
-                if group.nodes.issuperset(holders):
-                    yield group
+            yield from self._view.network.fabric.risks_shared_by(self._hosts[index].holders())
 
     def _take_over(self, graph: Graph, outage: Outage, pickups: Sequence[PickUp]) -> list[Reason]:
         """Adds the routes that close by themselves, once older cells and packets have crossed."""

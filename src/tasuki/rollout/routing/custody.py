@@ -5,8 +5,9 @@ tell each generation of all earlier ones that may have the latest writes. Those 
 
 1. A keeper holds on to its cells, and an arbiter to its vote, whatever their routes are. Neither is
    reprogrammed or called drained.
-2. They are let go when both new holders have cells of their own generation. If the owner has no standby, the
-   store takes that one's place. So it does for a register that is still declared and no longer used.
+2. They are let go when both new holders have cells of their own generation. If the owner has no standby, or
+   one failure could take both, the store takes the standby's place. So it does for a register that is still
+   declared and no longer used.
 3. A holder is *written off* only if it is known to have lost its memory, or the operator has given it up.
    Silence is not death. That is the one decision here on which a right answer depends.
 4. A holder of routes that were never committed is a *learner*. It may have the only copy of a lone owner's
@@ -450,12 +451,12 @@ def _has_the_only_spare(
     situation: Situation, current: Generation, register: str, kept: Collection[ReplicaSet]
 ) -> bool:
     """Say whether a keeper has the only copy that would outlast a crash of a register's owner."""
-    if not _lacks_a_standby(current, register):
+    if not _needs_the_store(situation, current, register):
         standings = _standings(situation, register, next(_as_stored(current, register))).values()
         is_alone = any(each.is_decisive for each in standings) and _is_the_tenants(register)
         return is_alone and any(each.is_a_learner for each in kept)
-    [owner] = current.routing.holders[register]
-    return any(set(replicas.switches) - {owner} for replicas in kept)
+    holders = current.routing.holders[register]
+    return any(set(replicas.switches).difference(holders) for replicas in kept)
 
 
 def _is_confirmed(situation: Situation, generation: Generation, register: str) -> bool:
@@ -475,20 +476,30 @@ def _unused(state: State, generation: Generation) -> list[str]:
     return [register.id for register in release.build.unused_registers] if release else []
 
 
-def _lacks_a_standby(generation: Generation, register: str) -> bool:
+def is_exposed(situation: Situation, generation: Generation, register: str) -> bool:
+    """Say whether one failure of a switch, a domain or a machine could leave a register with no holder."""
+    holders = generation.routing.holders.get(register, ())
+    return len(holders) < 2 or bool(situation.fabric.risks_shared_by(holders))
+
+
+def _needs_the_store(situation: Situation, generation: Generation, register: str) -> bool:
     """A meter's buckets count too. A stash holds nothing that outlasts a packet."""
     is_worth_storing = _is_the_tenants(register) or register.partition(":")[2].startswith(BUCKETS_PREFIX)
-    return is_worth_storing and len(generation.routing.holders.get(register, ())) == 1
+    return (
+        is_worth_storing
+        and register in generation.routing.holders
+        and is_exposed(situation, generation, register)
+    )
 
 
 def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, ...]]:
     """Return the registers whose cells can be read now and belong in the store, with the switches to read.
 
-    Those are the ones with no standby, and the ones that are out of use, once their last packet has run.
+    Those are the exposed ones, and the ones that are out of use, once their last packet has run.
     """
     found: dict[str, tuple[str, ...]] = {}
     for register, holders in current.routing.holders.items():
-        if not (_lacks_a_standby(current, register) and situation.up(holders[0])):
+        if not (_needs_the_store(situation, current, register) and all(map(situation.up, holders))):
             continue
         if register not in current.keepers or _is_confirmed(situation, current, register):
             found[register] = holders

@@ -118,7 +118,7 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     situation.update_generation(pending, stage=Stage.COMMITTED)
     interim = None if deployment.interim == pending.release else deployment.interim
     situation.update_deployment(deployment, serving=pending.release, interim=interim)
-    forget_saved_cells(situation.state, deployment, keeping=_without_a_standby(situation.state, pending))
+    forget_saved_cells(situation.state, deployment, keeping=_exposed_registers(situation, pending))
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
         outages_end_s = (
@@ -170,11 +170,10 @@ def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collect
             del state.saved_cells[register]
 
 
-def _without_a_standby(state: State, generation: Generation) -> set[str]:
-    """Return the registers that have no standby, and that one crash would therefore empty."""
-    release, holders = state.release(generation.release), generation.routing.holders
+def _exposed_registers(situation: Situation, generation: Generation) -> set[str]:
+    release = situation.state.release(generation.release)
     registers = release.build.registers if release else ()
-    return {register.id for register in registers if len(holders.get(register.id, ())) < 2}
+    return {each.id for each in registers if custody.is_exposed(situation, generation, each.id)}
 
 
 def _note_how_far_live(

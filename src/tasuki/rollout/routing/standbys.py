@@ -84,4 +84,4 @@ def lost_standbys(
 
 def _fatal_kinds(fabric: Fabric, holders: Collection[str]) -> set[str]:
     """Say which of a switch, a domain and a machine has all these holders."""
-    return {group.kind for group in fabric.risk_groups_of(holders) if group.nodes.issuperset(holders)}
+    return {group.kind for group in fabric.risks_shared_by(holders)}
