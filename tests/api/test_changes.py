@@ -8,6 +8,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.client.changes import changes, changes_between, changes_from_live
+from tests.p4runtime.test_rekeyed_counters import keyed_by, row
 from tests.support import externs
 from tests.support.cluster import deployment
 from tests.support.programs import samples
@@ -108,3 +109,29 @@ def test_a_version_that_keeps_entries_is_not_said_to_remove_them():
     )
     assert not changes_between(client, "app", 1, 2)
     assert [each.sign for each in changes_between(client, "app", 1, 4)] == ["-"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "narrow", "wide", "other"),
+    [
+        ("exact", 1, 1, 2),
+        ("ternary", [1, 0xFF], [1, 0xFF], [2, 0xFF]),
+        ("ternary", [1, 0xFF], [1, 0xFFFF], [1, 0x0F]),
+        ("lpm", [0x10, 4], [0x10, 12], [0x1000, 4]),
+        ("range", [0, 0xFF], [0, 0xFF], [0, 0x100]),
+        ("range", None, None, [0, 0x100]),
+    ],
+)
+def test_rows_that_follow_a_wider_key_are_no_change(kind, narrow, wide, other):
+    def version(bits: int, match: object, port: int = 2) -> dict:
+        priority = {"priority": 1} if kind in ("ternary", "range") else {}
+        only = row({} if match is None else {"low": match}, action_params={"port": port}, **priority)
+        return deployment(100, **keyed_by(("low", kind, bits), rows=(only,)))
+
+    def of_entries(old: dict, new: dict) -> list[str]:
+        return [change.detail for change in changes(old, new) if change.subject.startswith("entries")]
+
+    assert of_entries(version(8, narrow), version(16, wide)) == []
+    assert of_entries(version(16, wide), version(8, narrow)) == []
+    assert of_entries(version(8, narrow), version(16, wide, port=1)) == ["1 changed; 1 in all"]
+    assert of_entries(version(8, narrow), version(16, other)) == ["1 added, 1 removed; 1 in all"]

@@ -1,6 +1,6 @@
 """What differs between two versions of a deployment, by meaning and not by text."""
 
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields, replace
 from typing import Any, Literal, TypeVar
 
@@ -13,6 +13,7 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Service, read_service
 from tasuki.inputs import plain_entries
 from tasuki.json_text import parse_json
+from tasuki.p4.key_conversion import CannotFollowError, RowKey, spellings_of
 from tasuki.p4.limits import LARGE_ROWS_BYTES, MAX_SIZE
 
 Key = TypeVar("Key", bound=Hashable)
@@ -121,7 +122,7 @@ def changes(
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
         *_of_externs(*(p4.load_externs(msgspec.json.encode(each["program"])) for each in (old, new))),
         *([] if old.get("p4info") == new.get("p4info") else [Change("~", "P4Info")]),
-        *_of_entries(before, after, has_all_rows=has_all_rows),
+        *_of_entries(before, after, programs, has_all_rows=has_all_rows),
         *_of_settings(*settings),
         *_of_services(read_service(old), read_service(new)),
     ]
@@ -246,11 +247,34 @@ def _of_settings(old: p4.Settings, new: p4.Settings) -> Iterator[Change]:
     yield from _compare(dict.fromkeys(old.digests), dict.fromkeys(new.digests), "digest", differences)
 
 
-def _of_entries(old: p4.Entries, new: p4.Entries, *, has_all_rows: bool) -> Iterator[Change]:
+def _under_new_keys(
+    rows: dict[RowKey, Thing], new_rows: Container[RowKey], table: str, programs: Sequence[p4.Program]
+) -> dict[RowKey, Thing]:
+    """Give each row that follows an edit of its table's keys the key that it has among the new rows."""
+    old_keys, new_keys = (p4.signature_of(each.tables()[table], each).keys for each in programs)
+    if old_keys == new_keys:
+        return rows
+    followed: dict[RowKey, Thing] = {}
+    for place, (key, row) in enumerate(rows.items()):
+        try:
+            spellings = spellings_of(key, old_keys, new_keys)
+        except CannotFollowError:
+            spellings = []
+        free = (each for each in reversed(spellings) if each in new_rows and each not in followed)
+        key_of_no_row = (), place
+        followed[next(free, key_of_no_row)] = row
+    return followed
+
+
+def _of_entries(
+    old: p4.Entries, new: p4.Entries, programs: Sequence[p4.Program], *, has_all_rows: bool
+) -> Iterator[Change]:
     for table in sorted({*old.tables, *new.tables}):
         before, after = old.of(table), new.of(table)
         was = {(row.match, row.priority): (row.calls, row.idle_timeout_ns) for row in before.rows}
         now = {(row.match, row.priority): (row.calls, row.idle_timeout_ns) for row in after.rows}
+        if was and now and all(table in each.tables() for each in programs):
+            was = _under_new_keys(was, now, table, programs)
         counts = {
             "added": len(now.keys() - was.keys()),
             "removed": len(was.keys() - now.keys()),
