@@ -92,6 +92,7 @@ One that is *superseded in part* says at its top by what.
 - [Counting at the dead links](decisions/counting-at-the-dead-links.md)
 - [Counting losses when the witnesses die too](decisions/counting-what-nobody-saw.md)
 - [Settling counts that come late, or never](decisions/settling-late-counts.md)
+- [Counting each packet once, beside silent machines and crashed racks](decisions/counting-each-packet-once.md)
 - [Was it still in flight?](decisions/was-it-still-in-flight.md)
 - [Telling a slow neighbour from a dead one](decisions/slow-or-dead.md)
 - [Noticing a silent node without spending the machine on it](decisions/probing-idle-nodes.md)

@@ -10,7 +10,7 @@ from functools import partial
 from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.fabric import Fabric
-from tasuki.forwarding import NodeReport, NodeRoutes, Pipeline
+from tasuki.forwarding import BufferNote, NodeReport, NodeRoutes, Pipeline
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
 from tasuki.forwarding.packets import split_records
@@ -91,6 +91,7 @@ class Process:
         self.loading: float | None = None  # Until when.
         self.revision = self._sequence = 0
         self._last_report: tuple = ()
+        self.inherited_notes: tuple[BufferNote, ...] = ()
 
     def _new_loop(self, budget_bytes: int) -> WatchedLoop:
         self.loop = WatchedLoop(budget_bytes)
@@ -144,7 +145,11 @@ class Process:
             former_users=content[6],
             registers=content[7],
             once_admitted=self.machine.once_admitted(),
+            inherited_notes=self.inherited_notes,
         )
+
+    def buffer_notes(self) -> tuple[BufferNote, ...]:
+        return *self.inherited_notes, self.machine.buffer_note(self.boot, self._sequence)
 
     def use_cells(self, register: str, generation: int, *, writes: bool) -> None:
         """Reads or writes a register for a controller, as `Node.use_cells` and `Node.write_once` do."""
@@ -181,6 +186,7 @@ class Wiring:
         self.long_silent: set[str] = set()
         self.after_reading: Callable[[], None] | None = None
         """Is called between each node's reading and its sending. It may kill or pause any node."""
+        self._posted_notes: dict[str, tuple[BufferNote, ...]] = {}
         for name in fabric.neighbours:
             self.start(name)
 
@@ -191,6 +197,7 @@ class Wiring:
 
     def start(self, name: str) -> None:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
+        self.processes[name].inherited_notes = self._posted_notes.get(name, ())
 
     def kill(self, name: str) -> None:
         process = self.processes.pop(name)
@@ -225,6 +232,8 @@ class Wiring:
                     break
             if tick:
                 self._probe(process, now_s)
+                if process.name in self.fabric.endpoints:
+                    self._posted_notes[process.name] = process.buffer_notes()
 
     def is_awake(self, process: Process) -> bool:
         """Says whether a node runs, and has dealt with the end of any pause."""

@@ -108,7 +108,8 @@ class Promises:
         self.seen: dict[str, list[int]] = defaultdict(list)
         self.met: dict[str, list[Packet]] = defaultdict(list)
         self.killed_boots: set[str] = set()
-        self.crashed: set[str] = set()
+        self.killed: set[str] = set()
+        self.crashed: set[str] = set()  # Killed, or given up by the operator.
         self.taken_for_dead: set[str] = set()
         self.may_drop: set[str] = set()  # Deployments that a drain has cut off, with the operator's leave.
         self._loads: dict[int, Counter[tuple[str, str]]] = {}
@@ -308,7 +309,10 @@ class Promises:
         return iter(self.packets)
 
     def _check_exactness(self, state: State) -> None:
-        """Counts with no gap are the truth. A gap needs a crashed rack or copier, and excuses no excess."""
+        """Counts with no gap are the truth. A gap needs a crashed rack or copier, and excuses no excess.
+
+        More may be counted as lost than was lost only if a rack or a copier really died with its counts.
+        """
         all_counts = packet_counts(state)
         strays = all_counts.pop(NO_DEPLOYMENT)["unknown_vni"]
         for name, counts in all_counts.items():
@@ -319,13 +323,14 @@ class Promises:
             how = f"{name} shows {counts}, and the truth is {truth}"
             is_low = counts["entered_or_replicated"] <= short["entered"] + short["replicated"]
             expect(is_low and min(short.values()) >= 0, NO_DROPS, f"a count is too high: {how}")
-            if state.totals.get(name, Totals()).count_gaps:
-                racks = {
-                    p.endpoint for build in self.stored[name].values() for p in build.chain.service.ports
-                }
-                expect(self.crashed & (racks | self._copiers[name]), NO_DROPS, f"a false gap: {how}")
-                continue
+            racks = {p.endpoint for build in self.stored[name].values() for p in build.chain.service.ports}
+            sources = racks | self._copiers[name]
             dropped = sum(n for reason, n in counts.items() if reason not in NOT_DROPS)
+            is_counted_once = dropped <= len(packets) - delivered
+            expect(is_counted_once or self.killed & sources, NO_DROPS, f"too many are counted as lost: {how}")
+            if state.totals.get(name, Totals()).count_gaps:
+                expect(self.crashed & sources, NO_DROPS, f"a false gap: {how}")
+                continue
             is_exact = short["entered"] <= strays and short["replicated"] == short["delivered"] == 0
             is_exact &= dropped >= len(packets) - delivered - short["entered"]
             expect(is_exact, NO_DROPS, f"a count is too low, and no gap is shown: {how}")

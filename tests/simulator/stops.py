@@ -101,6 +101,7 @@ class StoppingWorld(World):
             self.nodes_failed = self.endpoints_died = True
         if self._has_missed_nodes or not self.stored.stop:  # A restore may have started the cluster again.
             self.promises.crashed.update(self.wiring.processes)
+            self.promises.killed.update(self.wiring.processes)
         for name in list(self.wiring.processes):
             if self._has_missed_nodes:
                 self.give_up(name)

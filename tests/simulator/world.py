@@ -484,6 +484,7 @@ class World:
         """Kills a node as a failure does. To power off a drained switch excuses nothing, and is not this."""
         self.promises.taken_for_dead.add(name)
         self.promises.crashed.add(name)
+        self.promises.killed.add(name)
         self.endpoints_died |= name in self.fabric.endpoints
         self.promises.histories.note_death(name, self.wiring.processes[name].machine.cells)
         self.wiring.kill(name)

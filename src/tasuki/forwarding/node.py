@@ -17,13 +17,16 @@ TICK_S = 0.05
 
 SHED_EXCESS = "shed_excess"
 """Those of the packets counted as `over_demand` that never entered."""
+UNREAD_TRAINS = "unread_trains"
+"""Those of the packets counted as `switch_failure` that stand for dropped trains, and never entered."""
 DIGEST_OVER_RATE, DIGEST_UNREAD = "digest_over_rate", "digest_unread"
 DIGEST_CHANGED, DIGEST_SWITCH_FAILURE = "digest_changed", "digest_switch_failure"
 LOST_DIGESTS = (DIGEST_CHANGED, DIGEST_OVER_RATE, DIGEST_SWITCH_FAILURE, DIGEST_UNREAD)
 """These count digests, and not packets."""
 ENTERED_OR_REPLICATED = "entered_or_replicated"
 """Packets that came out of a rack and a copier which crashed together. Only the leader counts them."""
-NOT_DROPS = ("entered", "replicated", ENTERED_OR_REPLICATED, "delivered", SHED_EXCESS, *LOST_DIGESTS)
+NEVER_ENTERED = (SHED_EXCESS, UNREAD_TRAINS)
+NOT_DROPS = ("entered", "replicated", ENTERED_OR_REPLICATED, "delivered", *NEVER_ENTERED, *LOST_DIGESTS)
 """All other counts in a report are of drops."""
 
 
@@ -194,6 +197,7 @@ class Progress:
     `restored` has those whose link carries the generation again, with the packets that it lost both ways.
 
     `balance` is the packets that entered or were copied here, less those delivered or dropped here.
+    `copier_exits` is the packets that a copier has dropped, or has moved to a later generation.
     `took_over` names registers that a standby runs here, `confirmed` those of which this holder has cells of
     this generation, and `lacking` those that it cannot run. `recovered` has the last generation, if any,
     in which each may have lost writes with a holder that was written off. A new holder `is_catching_up` while
@@ -203,6 +207,7 @@ class Progress:
     neighbours. Both ends count them, so that the number outlives either. An invited endpoint is listed there
     from when it joins. `buffered` has the entry and the group of each place where packets are buffered.
     `severed` has each neighbour whose link is dead, with the packets sent to it less those received from it.
+    `received_from_severed` has only the packets received.
     """
 
     phase: Phase
@@ -217,6 +222,8 @@ class Progress:
     confirmed: frozenset[str] = frozenset()
     recovered: Mapping[str, int] = field(default_factory=dict)
     is_catching_up: bool = False
+    copier_exits: int = 0
+    received_from_severed: Mapping[str, int] = field(default_factory=dict)
 
     @property
     def down(self) -> frozenset[str]:
@@ -228,6 +235,25 @@ class Progress:
         """All that the planner must look at again when it changes, besides the phase."""
         registers = self.took_over, self.lacking, self.confirmed, self.recovered, self.is_catching_up
         return self.cut, self.cut and self.down, self.buffered, registers
+
+
+class BufferNote(msgspec.Struct, frozen=True):
+    """The packets that one boot of a rack had taken in and not sent on, at a time after a report.
+
+    `sequence` is that report's. `strays` is by VNI, and the other counts are by deployment.
+    `entered` and `no_path` are totals since the boot, as in a report.
+    """
+
+    boot: str
+    sequence: int
+    buffered: Mapping[str, int] = {}
+    no_path: Mapping[str, int] = {}
+    entered: Mapping[str, int] = {}
+    strays: Mapping[int, int] = {}
+
+    @property
+    def undelivered(self) -> object:
+        return self.buffered, self.no_path, self.strays
 
 
 class NodeReport(msgspec.Struct, frozen=True):
@@ -273,3 +299,5 @@ class NodeReport(msgspec.Struct, frozen=True):
 
     Each deployment that can queue any here is listed, since a crash leaves a gap in its counts.
     """
+    inherited_notes: tuple[BufferNote, ...] = ()
+    """The last notes of a rack's earlier boots."""

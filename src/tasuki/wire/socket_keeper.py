@@ -77,12 +77,12 @@ def leave_sockets(machine: Address, endpoint: str, note: bytes, sockets: Sequenc
         _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note)), list(sockets)).send(connection)
 
 
-def post_note(machine: Address, endpoint: str, note: bytes) -> None:
+def post_note(machine: Address, endpoint: str, note: bytes, *, may_wait: bool = True) -> None:
     """Give the keeper a note for any successor that finds no sockets.
 
-    Raises OSError if there is no keeper.
+    Raises OSError if there is no keeper, or if the keeper is far behind and the caller may not wait.
     """
-    with _connect(machine) as connection:
+    with _connect(machine, may_wait=may_wait) as connection:
         _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note, has_sockets=False))).send(connection)
 
 
@@ -162,11 +162,12 @@ class SocketKeeper:
             parcel.close()
 
 
-def _connect(machine: Address) -> socket.socket:
+def _connect(machine: Address, *, may_wait: bool = True) -> socket.socket:
     with contextlib.ExitStack() as on_failure:
         connection = on_failure.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET))
+        connection.setblocking(may_wait)
         connection.connect(_keeper_name(machine))
-        connection.settimeout(_ANSWER_WITHIN_S)
+        connection.settimeout(_ANSWER_WITHIN_S if may_wait else 0)
         if not is_same_user(connection):
             raise PermissionError("another user has taken the socket keeper's address")
         on_failure.pop_all()

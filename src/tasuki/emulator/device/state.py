@@ -7,7 +7,6 @@ turn of the node, by steps that cannot fail. So it is all or nothing, and no pac
 import asyncio
 import contextlib
 import functools
-import itertools
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
@@ -16,6 +15,7 @@ from dataclasses import replace
 import structlog
 
 from tasuki.emulator import engine
+from tasuki.emulator.device.buffer_notes import BufferNotes
 from tasuki.emulator.device.compiling import BackgroundCompiler
 from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
@@ -56,7 +56,7 @@ class Device:
         loader_slots: LoaderSlots | None = None,
     ) -> None:
         self.name = name
-        self.reporter = Reporter(lambda: self.node.count_drops(), self._is_a_source)
+        self.reporter = Reporter(self._look_at_counts, self._is_a_source)
         self.readers = OneAtATime()
         self.tables = Tables()
         self.routes: dict[int, NodeRoutes] = {}
@@ -81,7 +81,9 @@ class Device:
         self._compiler = BackgroundCompiler()
         self._neighbours = fabric.neighbours[name]
         self._boot = boot or secrets.token_hex(8)
-        self._sequence = itertools.count(1)
+        self._sequence = 0
+        machine = directory.nodes[name].process_probe
+        self._notes = BufferNotes(machine, name) if machine and not self._model else None
         self._revision = 0
         self._rejected: str | None = None
         self._rejected_revision = 0
@@ -95,7 +97,15 @@ class Device:
         self._idle_counters: dict[str, Counters] = {}
 
     def _is_a_source(self) -> bool:
-        return any(routes.ports or self.name in routes.copiers for routes in self.routes.values())
+        has_entrance = any(routes.ports or self.name in routes.copiers for routes in self.routes.values())
+        return has_entrance or (not self._model and bool(self.node.strays()))
+
+    def _look_at_counts(self) -> int:
+        """Returns the number of drops. A rack also posts what it buffers, since nobody may read a report."""
+        with self.node.exclusive():
+            if self._notes:
+                self._notes.post(self.node.buffer_note(self._boot, self._sequence))
+            return self.node.count_drops()
 
     def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
         self._neighbours = tuple(cabling.mbps)
@@ -133,9 +143,10 @@ class Device:
             for name, held in self.tables.segments.items()
             if name not in running
         }
+        self._sequence += 1
         return NodeReport(
             boot=self._boot,
-            sequence=next(self._sequence),
+            sequence=self._sequence,
             revision=self._revision,
             pipeline=self.tables.pipeline.number,
             reprogramming=self._outage is not None,
@@ -158,6 +169,7 @@ class Device:
             registers=self.node.holdings(),
             queued_packet_ins={} if self._model else self._queued(),
             queued_digests=self._queued() if self._model else {},
+            inherited_notes=self._notes.inherited if self._notes else (),
         )
 
     def _queued(self) -> dict[str, int]:

@@ -32,6 +32,7 @@ from tasuki.forwarding import (
     NOT_DROPS,
     TICK_S,
     Binding,
+    BufferNote,
     Changed,
     Grown,
     HangUp,
@@ -374,6 +375,10 @@ class Node:
 
     def strays(self) -> dict[int, int]:
         return self._machine.strays()
+
+    def buffer_note(self, boot: str, sequence: int) -> BufferNote:
+        with self.exclusive():
+            return self._machine.buffer_note(boot, sequence)
 
     def former_users(self) -> dict[int, str]:
         return self._machine.former_users()

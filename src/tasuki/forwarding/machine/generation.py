@@ -330,10 +330,11 @@ class Generation:
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
         self.awake = self.superseded = self.is_doubted = self.has_invited = self.is_by_invitation = False
-        self.balance = 0
+        self.balance = self.copier_exits = 0
         self.run_s = self.recent_work_s = 0.0
         self.admitted: Counter[str] = Counter()
         self.net_sent: Counter[str] = Counter()
+        self.received: Counter[str] = Counter()
         self.buffered: set[tuple[int, int]] = set()
         streams = (vertex for vertex in self.vertices if vertex.entry.watched)
         self._stream_neighbours = frozenset(each for vertex in streams for each in vertex.neighbours())
@@ -364,13 +365,18 @@ class Generation:
             ),
             severed={neighbour: self.net_sent[neighbour] for neighbour in self.dead},
             restored={each: lost for each, lost in self.restored.items() if each not in self.dead},
+            copier_exits=self.copier_exits,
+            received_from_severed={neighbour: self.received[neighbour] for neighbour in self.dead},
         )
 
     def _faultless_progress(self) -> Progress:
         """Gives the very same object until it changes. A spine may hold hundreds of idle generations."""
-        last, phase = self._faultless, self.phase
-        if last.phase is not phase or last.balance != self.balance or last.admitted != dict(self.admitted):
-            self._faultless = Progress(phase, balance=self.balance, admitted=dict(self.admitted))
+        last, admitted = self._faultless, dict(self.admitted)
+        present = self.phase, self.balance, admitted, self.copier_exits
+        if (last.phase, last.balance, last.admitted, last.copier_exits) != present:
+            self._faultless = Progress(
+                self.phase, balance=self.balance, admitted=admitted, copier_exits=self.copier_exits
+            )
         return self._faultless
 
     def live_neighbours(self) -> list[str]:

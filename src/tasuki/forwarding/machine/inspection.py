@@ -10,7 +10,7 @@ from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import (
     Order,
 )
-from tasuki.forwarding.node import NodeRoutes, Progress
+from tasuki.forwarding.node import BufferNote, NodeRoutes, Progress
 from tasuki.forwarding.packets import Runner
 from tasuki.forwarding.terms import UNUSED, Holding, Stamp
 
@@ -64,6 +64,13 @@ class Inspection:
 
     def strays(self) -> dict[int, int]:
         return self._traffic.ports.strays.uncounted()
+
+    def buffer_note(self, boot: str, sequence: int) -> BufferNote:
+        self._custody.account()
+        counts, buffered = self._traffic.books.counts, dict(+self._traffic.buffer.packets)
+        no_path = {deployment: each["no_path"] for deployment, each in counts.items() if each["no_path"]}
+        entered = {each: counts[each]["entered"] for each in (*buffered, *no_path) if each in counts}
+        return BufferNote(boot, sequence, buffered, no_path, entered, self.strays())
 
     def former_users(self) -> dict[int, str]:
         return self._traffic.ports.former_users()

@@ -10,9 +10,9 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, BufferNote, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
-from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, ENTERED_OR_REPLICATED, SHED_EXCESS
+from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, ENTERED_OR_REPLICATED, NEVER_ENTERED
 from tasuki.rollout.counts.counters import retire_pipeline
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.generation_records import Generation
@@ -47,13 +47,19 @@ def absorb(
             add_to_totals(state, deployment, counts=counts)
         _count_lost_strays(state, node, tally.strays)
         _count_lost_queues(state, node, tally, now_s)
+        for note in report.inherited_notes:
+            if note.boot not in tally.noted_boots:
+                _count_unreported_buffers(state, node, note, tally if note.boot == tally.boot else Tally())
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
     stand_ins = {n: stand_in for n, stand_in in tally.stand_ins.items() if stand_in in state.generations}
     admitted = {n: each for n, each in earlier.items() if n in state.generations or n in stand_ins}
     closed = {number for number in tally.closed if number in state.generations}
+    copier_exits = {n: each for n, each in tally.copier_exits.items() if n in state.generations}
     for number, progress in report.generations.items():
+        if progress.copier_exits:
+            copier_exits[number] = progress.copier_exits
         if progress.phase is Phase.CLOSED:
             closed.add(number)
         if progress.balance or number in balances:
@@ -72,10 +78,12 @@ def absorb(
         admitted=admitted,
         deleted=tuple(name for name in report.counts if name not in kept),
         elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
+        copier_exits=copier_exits,
         closed=tuple(sorted(closed)),
         left=tuple(sorted(left)),
         counting=_counting(state, node, tally, report),
         strays=report.strays,
+        noted_boots=tuple(note.boot for note in report.inherited_notes),
         former_users=report.former_users,
         heard_s=now_s,
         queued_packet_ins=report.queued_packet_ins,
@@ -116,16 +124,38 @@ def silent_since_s(situation: Situation, node: str, state: State) -> float:
 
 def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -> None:
     """Count them as their endpoint would have, had it lived to give them up."""
-    if not strays:
-        return
-    unclaimed = dict(strays)
-    for deployment in state.deployments.values():
+    for deployment, packets in _strays_by_deployment(state, endpoint, strays).items():
+        reasons = ("unknown_vni",) if deployment == NO_DEPLOYMENT else ("entered", "no_path")
+        add_to_totals(state, deployment, counts=dict.fromkeys(reasons, packets))
+
+
+def _strays_by_deployment(state: State, endpoint: str, strays: Mapping[int, int]) -> Counter[str]:
+    unclaimed, owned = dict(strays), Counter[str]()
+    for deployment in state.deployments.values() if strays else ():
         serving = state.release(deployment.serving)
         for port in serving.chain.service.host_ports if serving else ():
-            if port.endpoint == endpoint and (packets := unclaimed.pop(port.vni, 0)):
-                add_to_totals(state, deployment.id, counts={"entered": packets, "no_path": packets})
-    if unclaimed:
-        add_to_totals(state, NO_DEPLOYMENT, counts={"unknown_vni": sum(unclaimed.values())})
+            if port.endpoint == endpoint:
+                owned[deployment.id] += unclaimed.pop(port.vni, 0)
+    return owned + Counter({NO_DEPLOYMENT: sum(unclaimed.values())})
+
+
+def _count_unreported_buffers(state: State, rack: str, note: BufferNote, reported: Tally) -> None:
+    """Count the packets that a crashed rack took in after its last stored report, and had not sent on.
+
+    They may have left just after the note. So they count as `switch_failure`, which may be too high,
+    and not as `entered`, which may not.
+    """
+    if note.sequence < reported.sequence:
+        return
+    lost = _strays_by_deployment(state, rack, Counter(note.strays) - Counter(reported.strays))
+    for deployment, entered in note.entered.items():
+        counts = Counter(reported.counts.get(deployment))
+        undelivered = note.buffered.get(deployment, 0) + note.no_path.get(deployment, 0) - counts["no_path"]
+        lost[deployment] += max(0, min(undelivered, entered - counts["entered"]))
+    for deployment in sorted((+lost).keys() & state.deployments.keys()):
+        add_to_totals(state, deployment, counts={"switch_failure": lost[deployment]})
+        totals = state.totals[deployment]
+        state.totals[deployment] = replace(totals, overestimate=totals.overestimate + lost[deployment])
 
 
 def book_dead_queues(situation: Situation) -> None:
@@ -240,15 +270,18 @@ def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict
     NO_DEPLOYMENT. The generations' `losses` count too, whether or not the planner has stored them yet.
     """
     losses = losses or {}
-    counts, tallied = {}, _added_up(_counts_by_deployment(state.tallies))
-    for name in (*state.deployments, NO_DEPLOYMENT):
-        counts[name] = Counter(tallied.get(name))
-        if totals := state.totals.get(name):
-            counts[name].update(totals.counts)
-
+    tallied = _added_up(_counts_by_deployment(state.tallies))
+    counts = {name: _with_totals(state, name, tallied) for name in (*state.deployments, NO_DEPLOYMENT)}
     for generation in state.generations.values():
         if lost := max(generation.lost, losses.get(generation.number, 0)):
             counts[generation.deployment]["switch_failure"] += lost
+    return counts
+
+
+def _with_totals(state: State, deployment: str, tallied: Mapping[str, Mapping[str, int]]) -> Counter[str]:
+    counts = Counter(tallied.get(deployment))
+    if totals := state.totals.get(deployment):
+        counts.update(totals.counts)
     return counts
 
 
@@ -256,7 +289,7 @@ def inside(counts: Counter[str]) -> int:
     """Return how many of a deployment's packets have entered and not come out, by its counts."""
     drops = sum(count for reason, count in counts.items() if reason not in (*NOT_DROPS, *_OUTSIDE_THE_ROUTES))
     gone_in = counts["entered"] + counts["replicated"] + counts[ENTERED_OR_REPLICATED]
-    return gone_in - (counts["delivered"] + drops - counts[SHED_EXCESS])
+    return gone_in - (counts["delivered"] + drops - sum(counts[each] for each in NEVER_ENTERED))
 
 
 def balance_of(state: State, generation: Generation) -> int:
@@ -266,8 +299,9 @@ def balance_of(state: State, generation: Generation) -> int:
 
 def unexplained_packets(state: State, deployment: str) -> int:
     """Return how many packets have gone in and not come out, and are in no present generation's books."""
-    in_generations = sum(balance_of(state, each) for each in state.generations_of(deployment))
-    return inside(packet_counts(state)[deployment]) - in_generations
+    counts = _with_totals(state, deployment, _added_up(_counts_by_deployment(state.tallies)))
+    in_generations = sum(balance_of(state, each) + each.lost for each in state.generations_of(deployment))
+    return inside(counts) - in_generations
 
 
 def report_count_gap(situation: Situation, deployment: str, why: str) -> None:

@@ -12,6 +12,7 @@ when it failed. So a packet of which such copies are lost counts once, however m
 Counts that come after their generation is forgotten, or never, are left to `settlement.py`.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Set
 from itertools import pairwise
@@ -19,7 +20,7 @@ from itertools import pairwise
 from msgspec import structs
 
 from tasuki.forwarding import Phase
-from tasuki.rollout.model.count_records import Elsewhere
+from tasuki.rollout.model.count_records import Elsewhere, Tally
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.indexed import cached_while_alive, difference, differences, inverted
 from tasuki.rollout.model.lifecycle import AdminState
@@ -164,7 +165,8 @@ def _unreported(situation: Situation, closed: Generation, source: str) -> int:
 def unseen_entries(situation: Situation, closed: Generation) -> int:
     """Bound the unreported copies, and what entered where a source failed along with a neighbour.
 
-    Those packets cancel real losses as they leave elsewhere, but only those that left since the last report.
+    Such packets cancel real losses as they leave elsewhere. A packet leaves once, however many sources it has
+    crossed. So all that left after the earliest of those sources' last reports is one bound for them all.
     """
     state, nodes = situation.state, closed.routing.entries
     heard = (situation.heard(node, closed) for node in nodes)
@@ -176,13 +178,42 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     for copier in copiers:
         neighbours = neighbours_in(closed).get(copier, ())
         witnesses[copier] = tuple(name for name in neighbours if not _left_in_order(situation, name, closed))
-    most = 0
+    unwitnessed = []
     for source, names in witnesses.items():
         has_said_all = source in state.tallies and closed.number in state.tallies[source].left
         if source in silent and not silent.isdisjoint(names) and not has_said_all:
-            now, then = _elsewhere(state, closed, source), _at_last_report(state, closed, source)
-            most = max(most, now.exits - then.exits)
-    return most + sum(_unreported(situation, closed, copier) for copier in copiers)
+            unwitnessed.append(source)
+    if len(copiers) == 1 and not unwitnessed:  # Its neighbours can tell its packets from all the others.
+        return _unreported(situation, closed, copiers[0])
+    bounds = (
+        min(
+            _exits_since_report(state, closed, source), _exits_past_silence(situation, closed, source, silent)
+        )
+        for source in (*copiers, *unwitnessed)
+    )
+    return int(max(bounds, default=0))
+
+
+def _exits_past_silence(situation: Situation, closed: Generation, source: str, silent: Set[str]) -> float:
+    """Bound the packets that have ever been on a silent node, and are known to have left elsewhere.
+
+    A packet that only waited for the silent nodes cannot have begun at a source among them.
+    """
+    tallies = situation.state.tallies
+    others = (node for node in silent if node != source and node in tallies)
+    exits = sum(max(0, _exits_at(tallies[node], closed, node)) for node in others)
+    for node in silent:
+        for neighbour in neighbours_in(closed).get(node, frozenset()) - silent:
+            progress = situation.heard(neighbour, closed)
+            if progress is None or node not in progress.received_from_severed:
+                return math.inf
+            exits += progress.received_from_severed[node]
+    return exits
+
+
+def _exits_since_report(state: State, generation: Generation, source: str) -> int:
+    now, then = _elsewhere(state, generation, source), _at_last_report(state, generation, source)
+    return max(0, now.exits - then.exits)
 
 
 def _unwitnessed_copies(situation: Situation, closed: Generation) -> int:
@@ -195,8 +226,7 @@ def _unwitnessed_copies(situation: Situation, closed: Generation) -> int:
         has_crashed = copier in closed.restarted or copier in situation.observed.dead
         is_unwitnessed = not closed.unheard.isdisjoint(neighbours_in(closed).get(copier, ()))
         if has_crashed and is_unwitnessed and closed.number not in state.tallies[copier].closed:
-            now, then = _elsewhere(state, closed, copier), _at_last_report(state, closed, copier)
-            most = max(most, now.exits - then.exits)
+            most = max(most, _exits_since_report(state, closed, copier))
     return most
 
 
@@ -268,14 +298,20 @@ def date_reports(situation: Situation, before: State, reporters: Iterable[str]) 
         state.tallies[source] = structs.replace(tally, elsewhere=dates)
 
 
-def _elsewhere(state: State, generation: Generation, endpoint: str) -> Elsewhere:
+def _elsewhere(state: State, generation: Generation, source: str) -> Elsewhere:
     exits = received = 0
     for node in generation.routing.entries:
-        if node != endpoint and (tally := state.tallies.get(node)):
-            admitted = tally.admitted.get(generation.number, {})
-            exits += admitted.get(node, 0) - tally.balances.get(generation.number, 0)
-            received += admitted.get(endpoint, 0)
+        if node != source and (tally := state.tallies.get(node)):
+            exits += _exits_at(tally, generation, node)
+            received += tally.admitted.get(generation.number, {}).get(source, 0)
     return Elsewhere(exits, received)
+
+
+def _exits_at(tally: Tally, generation: Generation, node: str) -> int:
+    """Count the packets that came to a node over a link, and have left the generation there."""
+    if node in generation.routing.copiers:  # Its balance mixes the copies with the drops.
+        return tally.copier_exits.get(generation.number, 0)
+    return tally.admitted.get(generation.number, {}).get(node, 0) - tally.balances.get(generation.number, 0)
 
 
 def _at_last_report(state: State, generation: Generation, endpoint: str) -> Elsewhere:

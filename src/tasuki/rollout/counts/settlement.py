@@ -1,14 +1,16 @@
-"""Makes a deployment's packet counts add up again after a generation closed without some source's counts.
+"""Makes a deployment's packet counts add up again after a generation closed without some node's counts.
 
 A *source* is a node where packets begin: a rack, or a switch that makes copies. A generation's balance is
-exact only if every source has given its final counts. A source that has not will do one of two things:
+exact only if every node has given its final counts. A node that has not will do one of two things:
 
-- **It reports late.** Its counts for the deployment outlive the generation. Once all late counts are in,
-  whatever went in, did not come out, and is in no present generation, was lost.
-- **It has crashed.** Nobody knows what it counted last, so the deployment's `count_gaps` rises. Whatever came
-  out beyond what is known to have gone in began at a crashed source, and is added as a lower bound.
+- **It reports late.** Its counts for the deployment outlive the generation. Once every source's are in,
+  `switch_failure` is set to what went in, did not come out, and is in no present generation. That takes back
+  each packet which was feared lost, and has proved to be delivered or dropped for another reason.
+- **It has crashed.** Nobody knows what a source counted last, so `count_gaps` rises, and nothing is taken
+  back. Whatever came out beyond what is known to have gone in began there, and is added as a lower bound.
 
-So only `switch_failure` is ever too high, and no count stays too low unless `count_gaps` says that it may.
+So unless a source has crashed, each packet is in the end counted once. Only `switch_failure` is ever too
+high, and no count stays too low unless `count_gaps` says that it may.
 """
 
 from dataclasses import replace
@@ -30,26 +32,50 @@ def note_missing_counts(situation: Situation, closed: Generation) -> None:
     missing = {node for node in sources if not _has_given_final_counts(state, node, closed.number)}
     crashed = missing & (closed.restarted | situation.observed.dead)
     missing -= {node for node in crashed if _was_idle_backup(situation, node, closed)}
-    if not missing:
+    late = (missing - crashed) | (closed.unheard - sources - situation.observed.dead)
+    if not (missing or late):
         return
-    late = missing - crashed
-    if not late.isdisjoint(closed.routing.copiers):
-        late |= closed.unheard - sources  # These may have dropped some of the unreported copies.
-    unsettled = state.totals.get(closed.deployment, Totals()).unsettled or Unsettled()
+    unsettled = state.totals.get(closed.deployment, Totals()).unsettled
+    if unsettled is None:
+        _note_overestimate(situation, closed.deployment)
+        unsettled = Unsettled()
     awaited = dict(unsettled.awaited)
     for node in sorted(late):
         is_source = node in sources or (node in awaited and awaited[node].is_source)
         awaited[node] = AwaitedCounts(_boot(state, node), closed.number, is_source)
-    _store(situation, closed.deployment, replace(unsettled, awaited=awaited), crashed=crashed & missing)
+    unsettled = replace(unsettled, awaited=awaited, crashed=unsettled.crashed | (crashed & missing))
+    _store(situation, closed.deployment, unsettled)
+
+
+def _note_overestimate(situation: Situation, deployment: str) -> None:
+    """Counts may fail to add up already, after a restore say. That must not cancel the losses to come."""
+    state = situation.state
+    if all(_are_all_tallies_current(situation, each) for each in state.generations_of(deployment)):
+        totals = state.totals.get(deployment, Totals())
+        overestimate = max(totals.overestimate, -accounts.unexplained_packets(state, deployment))
+        state.totals[deployment] = replace(totals, overestimate=overestimate)
 
 
 def advance(situation: Situation, deployment: str) -> None:
-    """Take note of late counts and of crashes, and settle the counts once nothing more can come."""
+    """Take note of late counts and of crashes, and settle the counts once no source owes any."""
     state = situation.state
     if (totals := state.totals.get(deployment)) is None or totals.unsettled is None:
         return
-    awaited, crashed = {}, set()
-    for node, counts in totals.unsettled.awaited.items():
+    unsettled = _after_news(situation, totals.unsettled)
+    if unsettled != totals.unsettled:
+        _store(situation, deployment, unsettled)
+    elif not unsettled.is_due:
+        return
+    if any(counts.is_source for counts in unsettled.awaited.values()):
+        return
+    if all(_has_sound_balance(situation, each) for each in state.generations_of(deployment)):
+        _settle(situation, deployment, unsettled)
+
+
+def _after_news(situation: Situation, unsettled: Unsettled) -> Unsettled:
+    state, awaited = situation.state, {}
+    crashed, given_up = set(unsettled.crashed), set(unsettled.given_up)
+    for node, counts in unsettled.awaited.items():
         if _has_given_final_counts(state, node, counts.generation):
             continue
         if node in situation.observed.dead or _boot(state, node) != counts.boot:
@@ -58,11 +84,8 @@ def advance(situation: Situation, deployment: str) -> None:
         elif not situation.up(node) or counts.generation in situation.observed.reports[node].generations:
             awaited[node] = counts
             if counts.is_source and is_given_up(situation, node):
-                crashed.add(node)  # It stays awaited too, since the operator may be wrong.
-    if awaited != totals.unsettled.awaited or not crashed <= totals.unsettled.crashed:
-        _store(situation, deployment, replace(totals.unsettled, awaited=awaited), crashed=crashed)
-    if not awaited and all(_has_sound_balance(situation, each) for each in state.generations_of(deployment)):
-        _settle(situation, deployment, totals.unsettled.crashed | crashed)
+                given_up.add(node)
+    return replace(unsettled, awaited=awaited, crashed=frozenset(crashed), given_up=frozenset(given_up))
 
 
 def _sources(situation: Situation, generation: Generation) -> frozenset[str]:
@@ -86,35 +109,42 @@ def _was_idle_backup(situation: Situation, node: str, closed: Generation) -> boo
     return all(each and not each.admitted.get(node) and not each.severed.get(node) for each in heard)
 
 
-def _store(situation: Situation, deployment: str, unsettled: Unsettled, *, crashed: set[str]) -> None:
-    """A crash is reported once, however many generations lack that source's counts."""
-    if news := crashed - unsettled.crashed:
+def _store(situation: Situation, deployment: str, unsettled: Unsettled) -> None:
+    """A gap is reported once for a source, however many generations lack its counts."""
+    before = situation.state.totals.get(deployment, Totals()).unsettled or Unsettled()
+    if news := (unsettled.crashed | unsettled.given_up) - before.crashed - before.given_up:
         accounts.report_count_gap(situation, deployment, f"The last counts of {in_words(news)} were lost.")
     totals = situation.state.totals.get(deployment, Totals())
-    unsettled = replace(unsettled, crashed=unsettled.crashed | news)
-    situation.state.totals[deployment] = replace(totals, unsettled=unsettled)
+    situation.state.totals[deployment] = replace(totals, unsettled=replace(unsettled, is_due=True))
 
 
 def _has_sound_balance(situation: Situation, generation: Generation) -> bool:
     """Say whether a generation's balance is from the same reports as its deployment's counts.
 
-    A node that has removed a closed generation reports only its counts. An earlier leader may have stored a
-    node's counts without its balances.
+    A node that has removed a closed generation reports only its counts.
     """
-    observed, sources = situation.observed, _sources(situation, generation)
-    has_crashed_source = generation.restarted or not sources.isdisjoint(observed.dead)
-    is_heard = all(source in observed.reports for source in sources)
-    return generation.stage is not Stage.CLOSED and is_heard and not has_crashed_source
+    has_dead_source = not _sources(situation, generation).isdisjoint(situation.observed.dead)
+    if generation.stage is Stage.CLOSED or generation.restarted or has_dead_source:
+        return False
+    return _are_all_tallies_current(situation, generation)
 
 
-def _settle(situation: Situation, deployment: str, crashed: frozenset[str]) -> None:
-    state = situation.state
+def _are_all_tallies_current(situation: Situation, generation: Generation) -> bool:
+    """Say whether this leader has heard all its nodes. An earlier one may have stored only their counts."""
+    return all(node in situation.observed.reports for node in generation.routing.entries)
+
+
+def _settle(situation: Situation, deployment: str, unsettled: Unsettled) -> None:
+    """Correct `switch_failure`. It is corrected again as each switch that is still silent shows its drops."""
+    state, crashed = situation.state, unsettled.crashed
     totals, unexplained = state.totals[deployment], accounts.unexplained_packets(state, deployment)
-    lost = max(0, unexplained + totals.overestimate)
-    surplus = max(0, -unexplained - totals.counts.get("switch_failure", 0)) if crashed else 0
-    state.totals[deployment] = replace(totals, unsettled=None, overestimate=lost - surplus - unexplained)
+    booked = totals.counts.get("switch_failure", 0)
+    lost = max(0 if crashed else -booked, unexplained + totals.overestimate)
+    surplus = max(0, -unexplained - booked) if crashed else 0
+    remaining = Unsettled(unsettled.awaited, is_due=False) if unsettled.awaited and not crashed else None
+    state.totals[deployment] = replace(totals, unsettled=remaining, overestimate=lost - surplus - unexplained)
     add_to_totals(state, deployment, counts={"switch_failure": lost, _origin(situation, crashed): surplus})
-    if lost:
+    if lost > 0:
         message = f"Up to {lost} packets were lost while nodes were out of reach."
         situation.record("packets_lost", message, deployment=deployment)
 

@@ -14,10 +14,10 @@ Arrays = Mapping[str, Cells]
 
 @dataclass(frozen=True, slots=True)
 class Elsewhere:
-    """What the other nodes of a generation had reported before an endpoint's last report.
+    """What the other nodes of a generation had reported before a source's last report.
 
-    `exits` are the packets that left the generation there, and `received` the packets that the switches had
-    from the endpoint.
+    `exits` are the packets that left the generation there, and `received` the packets that the source's
+    neighbours had from it.
     """
 
     exits: int = 0
@@ -41,6 +41,7 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     admitted: Mapping[int, Mapping[str, int]] = {}
     deleted: tuple[str, ...] = ()
     elsewhere: Mapping[int, Elsewhere] = {}
+    copier_exits: Mapping[int, int] = {}
     closed: tuple[int, ...] = ()
     left: tuple[int, ...] = ()
     """The generations of which it gave its final counts as it left, to be restarted."""
@@ -49,6 +50,8 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the node is known to have died while it was counting, and that has been reported."""
     strays: Mapping[int, int] = {}
     """By VNI, the packets that the node keeps for unopened ports. They are lost if it restarts."""
+    noted_boots: tuple[str, ...] = ()
+    """A rack's earlier boots whose `BufferNote`s have been counted."""
     former_users: Mapping[int, str] = {}
     """The last user of each VNI, as in the node's report."""
     heard_s: float = 0.0
@@ -107,6 +110,11 @@ class Unsettled:
 
     awaited: Mapping[str, AwaitedCounts] = field(default_factory=dict)
     crashed: frozenset[str] = frozenset()
+    """The sources whose last counts will never come."""
+    given_up: frozenset[str] = frozenset()
+    """The sources for which a gap was reported on the operator's word. They may yet answer."""
+    is_due: bool = True
+    """Whether a generation has closed, or a node has answered, since the counts were last settled."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -65,7 +65,7 @@ def _gaps_s(then: Situation, deployment: str) -> Iterator[float]:
             yield from _unheard_since_s(then, generation)
     if (totals := then.state.totals.get(deployment)) and totals.unsettled:
         for node in totals.unsettled.awaited.keys() & then.observed.down.keys():
-            if not is_gone(then, node):
+            if totals.unsettled.awaited[node].is_source and not is_gone(then, node):
                 yield silent_since_s(then, node, then.state)
 
 

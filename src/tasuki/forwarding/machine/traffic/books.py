@@ -77,6 +77,8 @@ class Books:
         vertex.generation.balance += packets
         if vertex.admits:
             vertex.generation.admitted[self._node] += packets
+        elif packets < 0 and self._node in vertex.generation.routes.copiers:
+            vertex.generation.copier_exits -= packets
 
     def move(self, older: Vertex, later: Vertex, packets: int) -> None:
         """An entry of a later generation has taken packets over."""
@@ -98,6 +100,7 @@ class Books:
     def _count_arrivals(self, vertex: Vertex, neighbour: str, packets: int) -> None:
         generation = vertex.generation
         self.cross(vertex.tag, neighbour, -packets)
+        generation.received[neighbour] += packets
         if neighbour not in vertex.received_from:
             vertex.received_from |= {neighbour}
         generation.recent_work_s += packets * _PACKET_S

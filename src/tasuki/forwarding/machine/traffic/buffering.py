@@ -56,6 +56,7 @@ class PacketBuffer:
         self._sweeps: dict[str, _Sweep] = {}
         self._newest_at_retries = deque([0], maxlen=STALE_AFTER_RETRIES)
         self._bytes: Counter[str] = Counter()
+        self.packets: Counter[str] = Counter()  # By deployment.
 
     def __contains__(self, end: NoRoute) -> bool:
         return end in self._lots
@@ -112,7 +113,9 @@ class PacketBuffer:
     def take(self, end: NoRoute) -> Batch:
         """Some of the packets that have waited longest."""
         batch = self._lots[end].popleft().batch
-        self._bytes[end.vertex.generation.routes.deployment] -= batch.frame_bytes
+        deployment = end.vertex.generation.routes.deployment
+        self._bytes[deployment] -= batch.frame_bytes
+        self.packets[deployment] -= batch.packets
         if not self._lots[end]:
             self._close(end)
         return batch
@@ -146,13 +149,14 @@ class PacketBuffer:
 
     def forget(self, deployment: str) -> None:
         self._sweeps.pop(deployment, None)
-        self._bytes = +self._bytes
+        self._bytes, self.packets = +self._bytes, +self.packets
 
     def _make_room(self, end: NoRoute, batch: Batch) -> bool:
         deployment = end.vertex.generation.routes.deployment
         if not has_room(batch.frame_bytes, deployment, self._bytes, MOST_BUFFERED_BYTES):
             return False
         self._bytes[deployment] += batch.frame_bytes
+        self.packets[deployment] += batch.packets
         return True
 
     def _open(self, end: NoRoute) -> deque[_Lot]:

@@ -1,0 +1,141 @@
+"""Counts that come late: from nodes that were only silent, and from the notes of racks that crashed."""
+
+import pytest
+
+from tasuki.forwarding.node import UNREAD_TRAINS
+from tasuki.rollout import packet_counts
+from tasuki.rollout.counts.accounts import inside
+from tasuki.rollout.model.totals import add_to_totals
+from tasuki.rollout.wishes import intent
+from tests.rollout import test_unheard_copiers as copying
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_partitions import cut_off, heal, idle, whole_rack
+from tests.rollout.test_silent_machines import is_the_rehearsal_of_a_drain, with_a_pod_given_up
+from tests.rollout.test_slow_workers import SlowJobs
+
+
+def send(cluster, name: str, port, to_port: int, packets: int) -> None:
+    rack = cluster.wiring.processes[port.endpoint]
+    rack.datagrams += [cluster.promises.datagram(name, port, to_port) for _ in range(packets)]
+
+
+def undelivered(cluster) -> int:
+    return sum(not packet.delivered for packet in cluster.promises.packets)
+
+
+def world_cut_in_two(seed: int):
+    """All nodes of a deployment that makes copies fall silent, but for one rack and its switches."""
+    world, name, _ = copying.world_with_a_copier(seed, copies=2)
+    nodes = world.leader.state.current(name).routing.entries.keys()
+    side = nodes - whole_rack(world, max(nodes & world.fabric.endpoints.keys()))
+    world.out_of_reach |= side
+    copying.send_bursts(world, 0.8)
+    world.note_failure()
+    cut_off(world, side)
+    idle(world, 8)
+    return world, name
+
+
+@pytest.mark.parametrize("seed", [0, 6, 8])
+def test_a_packet_is_feared_lost_only_once_however_many_silent_sources_it_crossed(seed):
+    world, name = world_cut_in_two(seed)
+    assert packet_counts(world.leader.state)[name]["switch_failure"] <= len(world.promises.packets)
+
+
+@pytest.mark.parametrize("is_given_up", [False, True], ids=["silent", "given up"])
+def test_packets_that_were_feared_lost_are_taken_back_when_their_copier_answers(is_given_up):
+    world, name, copier = copying.world_with_a_copier(0, copies=2)
+    world.out_of_reach.add(copier)
+    copying.send_bursts(world, 0.3)
+    world.note_failure()
+    cut_off(world, {copier})
+    copying.run(world, 8)
+    if is_given_up:
+        copying.give_up_the_silent_switches(world)
+    assert inside(packet_counts(world.leader.state)[name]) < 0
+    copying.heal(world)
+    assert inside(packet_counts(world.leader.state)[name]) == 0
+    world.check_accounts()
+
+
+def test_packets_that_only_waited_for_a_silent_rack_are_not_feared_to_have_entered_there():
+    cluster = Scenario(small_clos(pods=3))
+    build = cluster.build("a", "x", racks=(0, 4))
+    source, sink = build.chain.service.ports
+    side = whole_rack(cluster, sink.endpoint)
+    cluster.acknowledge("a", build, cluster.propose("a", build, avoid=frozenset(side)))
+    cluster.settle()
+    cut_off(cluster, side)
+    for _ in range(30):
+        cluster.tick(lambda: send(cluster, "a", source, sink.port, 5))
+    idle(cluster, 10)
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert counts["no_path"] + counts["switch_failure"] == undelivered(cluster) == 150
+
+
+@pytest.mark.parametrize("surplus", ["dropped trains", "an earlier release's"])
+def test_a_surplus_of_drops_from_another_cause_cancels_no_loss(surplus):
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    source, sink = cluster.build("a", "x").chain.service.ports
+
+    def add_an_old_surplus(situation):
+        add_to_totals(state := situation.state.draft(), "a", counts={"switch_failure": 127})
+        return state
+
+    if surplus != "dropped trains":
+        cluster.change(add_an_old_surplus)
+    cut_off(cluster, whole_rack(cluster, sink.endpoint))
+    cluster.wait(6)
+    for reason in ("switch_failure", UNREAD_TRAINS) if surplus == "dropped trains" else ():
+        cluster.wiring.processes[source.endpoint].machine.count_outside("a", reason, 127)
+    heal(cluster)
+    cluster.settle()
+    counts = packet_counts(cluster.leader.state)["a"]
+    assert counts["no_path"] + counts["switch_failure"] == undelivered(cluster) + 127
+
+
+@pytest.mark.parametrize("reported", [0, 30], ids=["unreported", "partly reported"])
+@pytest.mark.parametrize("restart", ["before the leader", "after the leader", "twice"])
+def test_what_a_rack_buffered_with_no_leader_is_counted_once_after_its_crash(restart, reported):
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    source, sink = cluster.build("a", "x").chain.service.ports
+    rack, uplinks = source.endpoint, cluster.fabric.endpoints[source.endpoint].switches
+    idle(cluster, 3)
+    for switch in uplinks:
+        cluster.kill(switch)
+    send(cluster, "a", source, sink.port, reported)
+    idle(cluster, 1.5 if reported else 0)
+    cluster.leader, cluster.has_election = None, False
+    for _ in range(2 if restart == "twice" else 1):
+        send(cluster, "a", source, sink.port, 100)
+        idle(cluster, 3)
+        cluster.kill(rack)
+        if restart != "after the leader":
+            cluster.wiring.start(rack)
+    cluster.has_election = True
+    idle(cluster, 8)
+    for _ in range(2):  # A further restart finds the same notes.
+        for node in sorted({rack, *uplinks} - cluster.wiring.processes.keys()):
+            cluster.wiring.start(node)
+        cluster.settle()
+        counts = packet_counts(cluster.leader.state)["a"]
+        assert counts["no_path"] + counts["switch_failure"] == undelivered(cluster) >= 100
+        cluster.kill(rack)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="Only a step of the planner orders sweeps.")
+def test_packets_with_no_path_are_counted_within_5_s_while_a_step_waits_for_a_worker():
+    cluster = with_a_pod_given_up()
+    cluster.wait(6)
+    slow = SlowJobs(cluster, is_the_rehearsal_of_a_drain)
+    cluster.change(intent.pause, "a", "operator", paused=True)
+    cluster.submit("a", "yy", racks=(2, 0))
+    cluster.change(intent.request_maintenance, "other", ("pod1-leaf0",), "operator", allow_drops=False)
+    cluster.wait(3)
+    if not slow.held:
+        pytest.fail("No step is waiting.")
+    counted = packet_counts(cluster.leader.state)["a"]["no_path"]
+    cluster.wait(5)
+    assert packet_counts(cluster.leader.state)["a"]["no_path"] > counted
