@@ -531,3 +531,20 @@ def test_a_restore_of_a_stopped_cluster_leaves_no_gap_although_every_node_restar
     restart_all(world)
     world.settle()
     assert not count_gaps(world)
+
+
+def test_a_stop_saves_small_registers_together_and_not_one_deployment_at_a_time():
+    world = Scenario()
+    names = "abcdef"
+    for name in names:
+        world.deploy(name, "X")
+    world.wait(2)
+    world.leader.ask(reconciler.Stop("operator"))
+    world.until(lambda: world.leader.state.stop)
+    world.leader = world.leader_type(world)  # All traffic comes to rest, and nobody reads the registers.
+    world.wait(10)
+    assert not world.leader.state.saved_cells
+    before = world.leader.state.serial
+    stop(world)
+    assert len(world.leader.state.saved_cells) == len(names)
+    assert world.leader.state.serial - before < len(names)

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
+from tasuki.batching import in_batches
 from tasuki.control.domain import Fleet
 from tasuki.control.tenants.gates import Gates
 from tasuki.errors import TasukiError
@@ -24,7 +25,7 @@ _CELLS_PER_S = 20_000
 """Checkpoints come less often if there are more counters than the leader can read beside its other work."""
 _COST_OF_A_READ = 100
 """In cells."""
-CELLS_IN_A_BATCH = 5000
+_CELLS_IN_A_BATCH = 5000
 _GATHER_S = 0.03
 _LOOK_FOR_RETURNS_EVERY_S = 0.25
 _LOOK_FOR_LONE_OWNERS_EVERY_S = 0.1
@@ -77,20 +78,6 @@ def _with_unprotected_cells(fabric: Fabric, generation: Generation) -> str | Non
     return generation.deployment if is_exposed or generation.keepers else None
 
 
-def in_batches(deployments: Iterable[str], costs: Mapping[str, int]) -> Iterator[list[str]]:
-    """Group deployments, by what each cost last time, to be read side by side and share their saves."""
-    batch, total = list[str](), 0
-    for name in deployments:
-        cost = costs.get(name, CELLS_IN_A_BATCH)
-        if batch and total + cost > CELLS_IN_A_BATCH:
-            yield batch
-            batch, total = [], 0
-        batch.append(name)
-        total += cost
-    if batch:
-        yield batch
-
-
 class Checkpoints:
     """Stores, now and then, what one crash would take: counters, and the registers that have no standby."""
 
@@ -128,8 +115,9 @@ class Checkpoints:
                     self._packets_when_read[copy] = counted.total()
                 else:
                     due.setdefault(owner_of(copy.segment), {})[copy] = counted.total()
-            earlier_costs, costs = costs, {name: costs[name] for name in costs.keys() & counts.keys()}
-            for batch in in_batches(due, earlier_costs):
+            # A batch is read side by side and shares its saves. A deployment of unknown cost goes alone.
+            costs = {name: costs.get(name, _CELLS_IN_A_BATCH) for name in counts}
+            for batch in in_batches(due, costs.__getitem__, _CELLS_IN_A_BATCH):
                 store = self._store_soon if len(batch) > 1 else self._store
                 found = await asyncio.gather(*(self._take(list(due[name]), store) for name in batch))
                 for name, read in zip(batch, found, strict=True):

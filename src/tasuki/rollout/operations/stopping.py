@@ -16,6 +16,7 @@ operator says so, or once every node in reach has been restarted.
 from collections.abc import Callable, Mapping
 from functools import partial
 
+from tasuki.batching import in_batches
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Phase
 from tasuki.rollout.counts import accounts, losses
@@ -29,6 +30,9 @@ from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import custody, generations
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.view.situation import Situation
+
+_CELLS_IN_A_SAVE = 1 << 18
+"""Small registers share a save, since each save is followed by a step of the planner."""
 
 # The operator's request
 
@@ -106,25 +110,36 @@ def _call_off_pending_routes(state: State, deployment: Deployment) -> None:
 
 
 def _save_registers(now: Callable[[], Situation]) -> Procedure[bool]:
-    """Store each deployment's registers by themselves, so that an interruption loses only the rest.
+    """Store the registers in batches, so that an interruption loses only the later ones.
 
-    Those with the fewest cells go first. Returns whether any register's keepers could be let go.
+    The deployments with the fewest cells go first. Returns whether any register's keepers could be let go.
     """
     state, has_saved_some = now().state, False
-    for deployment in sorted(_in(state, RunState.SAVING), key=partial(_count_cells, state)):
-        empty = now().state.current(deployment.id)
-        if empty is None or not empty.keepers:
+    cells_of = partial(_count_cells, state)
+    for batch in in_batches(sorted(_in(state, RunState.SAVING), key=cells_of), cells_of, _CELLS_IN_A_SAVE):
+        empties = [
+            each for deployment in batch if (each := now().state.current(deployment.id)) and each.keepers
+        ]
+        if not empties:
             continue
-        holders = {}
-        for register in empty.keepers:
-            sets = custody.replica_sets(now(), empty, register)
-            survivors = dict.fromkeys(switch for each in sets for switch in each.switches)
-            holders[register] = tuple(filter(now().up, survivors))
+        holders = {
+            register: _keepers_in_reach(now(), empty, register)
+            for empty in empties
+            for register in empty.keepers
+        }
         found: Mapping[str, CellsRead] = yield ForJob(ReadCellsJob(holders))
-        saved = yield from commit(partial(_save_cells, number=empty.number, found=found))
-        after = saved.generations.get(empty.number)
-        has_saved_some |= after is None or len(after.keepers) < len(empty.keepers)
+        saved = yield from commit(
+            partial(_save_batch, numbers=[each.number for each in empties], found=found)
+        )
+        for empty in empties:
+            after = saved.generations.get(empty.number)
+            has_saved_some |= after is None or len(after.keepers) < len(empty.keepers)
     return has_saved_some
+
+
+def _keepers_in_reach(situation: Situation, empty: Generation, register: str) -> tuple[str, ...]:
+    sets = custody.replica_sets(situation, empty, register)
+    return tuple(filter(situation.up, dict.fromkeys(switch for each in sets for switch in each.switches)))
 
 
 def _count_cells(state: State, deployment: Deployment) -> int:
@@ -132,14 +147,20 @@ def _count_cells(state: State, deployment: Deployment) -> int:
     return sum(register.size for register in serving.build.registers) if serving else 0
 
 
-def _save_cells(given: Situation, *, number: int, found: Mapping[str, CellsRead]) -> State:
-    """Store the best copy of each register. Its keepers may go only if that has the last writes of all."""
+def _save_batch(given: Situation, *, numbers: list[int], found: Mapping[str, CellsRead]) -> State:
     situation = given.draft()
+    for number in numbers:
+        _save_cells(situation, number, found)
+    return situation.state
+
+
+def _save_cells(situation: Situation, number: int, found: Mapping[str, CellsRead]) -> None:
+    """Store the best copy of each register. Its keepers may go only if that has the last writes of all."""
     state, empty = situation.state, situation.state.generations.get(number)
     if empty is None or empty is not state.current(empty.deployment):
-        return given.state
+        return
     if state.deployments[empty.deployment].run_state is not RunState.SAVING:
-        return given.state
+        return
     whole = []
     for register in empty.keepers.keys() & found.keys():
         pages, answered = found[register].pages, found[register].answered
@@ -150,7 +171,6 @@ def _save_cells(given: Situation, *, number: int, found: Mapping[str, CellsRead]
         if is_whole:
             whole.append(register)
     custody.leave_to_the_store(situation, empty, whole)
-    return state
 
 
 def _save_counts(given: Situation) -> State:
