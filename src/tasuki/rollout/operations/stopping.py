@@ -20,10 +20,10 @@ from tasuki.batching import in_batches
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Phase
 from tasuki.rollout.counts import accounts, losses
-from tasuki.rollout.counts.counters import counting_copies
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import PlannedStop, State
 from tasuki.rollout.model.totals import owner_of
@@ -217,8 +217,14 @@ def _is_empty(situation: Situation, deployment: Deployment) -> bool:
     return not any(map(situation.up, _still_counting(state, deployment)))
 
 
+@inverted
+def _counted_deployments(tally: Tally) -> dict[str, bool]:
+    return dict.fromkeys(map(owner_of, tally.counting), True)
+
+
 def _still_counting(state: State, deployment: Deployment) -> set[str]:
-    return {copy.switch for copy in counting_copies(state) if owner_of(copy.segment) == deployment.id}
+    """Name the switches whose counters of a deployment may be ahead of what is stored."""
+    return set(_counted_deployments(state.tallies).get(deployment.id, ()))
 
 
 def _unsaved(situation: Situation, deployment: Deployment) -> list[str]:

@@ -31,7 +31,7 @@ class NodeConfigs:
         self._forget_outdated_shares(state)
         all_commits, inviting = _commits(state.generations.by_deployment), _inviting(state.generations)
         configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
-        starting = [each.id for each in unsettled_deployments(state) if each.lacks_routes]
+        starting = _awaiting_routes(state)
         for name in nodes:
             if not (node := state.node(name)).boot:
                 continue
@@ -51,7 +51,7 @@ class NodeConfigs:
                 sweeps=node.sweeps,
                 probes=node.probes,
                 kept_registers=frozenset(kept.get(name, ())),
-                ports=_served_ports(state, name, starting + deployments) if is_endpoint else {},
+                ports=_served_ports(state, name, starting[name] + deployments) if is_endpoint else {},
             )
         return configs
 
@@ -100,6 +100,16 @@ def _inviting(generation: Generation) -> Generation | None:
 @mapped
 def _commits(generations: list[Generation]) -> tuple[int, ...]:
     return tuple(each.number for each in generations if each.stage is not Stage.PENDING)
+
+
+def _awaiting_routes(state: State) -> defaultdict[str, list[str]]:
+    """List, by endpoint, the deployments that have a port there and no routes."""
+    awaiting = defaultdict(list)
+    for deployment in unsettled_deployments(state):
+        if deployment.lacks_routes and (release := state.release(deployment.serving)):
+            for port in release.chain.service.host_ports:
+                awaiting[port.endpoint].append(deployment.id)
+    return awaiting
 
 
 def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> dict[int, str]:
