@@ -1,5 +1,6 @@
 """A process that is killed resets the connections that it had yet to accept."""
 
+import asyncio
 import contextlib
 import socket
 import struct
@@ -10,6 +11,7 @@ import uvloop
 
 from tasuki.errors import UnavailableError
 from tasuki.store.backends.etcd import EtcdStore
+from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.p4runtime.client import NodeClient
 from tasuki.wire.p4runtime.service import ElectionId
@@ -50,3 +52,17 @@ def test_a_peer_that_dies_as_it_is_dialled_is_only_unavailable(dying_peer, call)
                 await call(dying_peer)
 
     uvloop.run(call_often())
+
+
+async def test_a_timeout_still_works_in_a_task_that_has_lost_a_call():
+    async def hang_up(reader, writer):
+        await asyncio.sleep(0.2)
+        writer.close()
+
+    async with await asyncio.start_server(hang_up, "127.0.0.1", 0) as server:
+        member = EtcdConnection(f"127.0.0.1:{server.sockets[0].getsockname()[1]}", None)
+        with pytest.raises(UnavailableError):
+            await member.call("KV/Range", messages.RangeRequest(key=b"any"), timeout_s=30)
+    with pytest.raises(TimeoutError):
+        async with asyncio.timeout(0.01):
+            await asyncio.sleep(30)
