@@ -74,9 +74,8 @@ def test_a_file_that_was_made_beside_the_one_in_use_is_refused(first, added):
 def test_systemd_finds_no_fault_in_the_unit(first, tmp_path):
     first.write(file := tmp_path / "100% $ecret.cluster")
     unit = tmp_path / "tasuki.service"
-    unit.write_text(
-        tasuki("cluster", "unit", "--cluster", file, "--machine", "a", "--state", "/run/x").stdout
-    )
+    options = ["--cluster", file, "--machine", "a", "--state", "/run/x", "--user", "root"]
+    unit.write_text(tasuki("cluster", "unit", *options).stdout)
     assert '100%% $$ecret.cluster" "--machine" "a"' in unit.read_text()
     done = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")
