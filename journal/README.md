@@ -77,6 +77,7 @@ One that is *superseded in part* says at its top by what.
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
+- [Packets that are late beside one failure](decisions/late-beside-one-failure.md)
 - [A standby that keeps only the cells](decisions/a-standby-that-keeps-only-the-cells.md)
 - [A register's cells carry their shape and their presets](decisions/cells-carry-their-shape.md)
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
@@ -220,6 +221,7 @@ One that is *superseded in part* says at its top by what.
 - [A rack whose switches wake with no leader carries nothing until there is one](bugs/buffering/a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [Failures that still cost packets or an edit](bugs/buffering/failures-that-still-cost-packets.md)
 - [The healing of a cut still costs packets and time](bugs/buffering/real-cuts-still-cost-packets-and-time.md)
+- [Flows, edits and writes that wait for longer than they should](bugs/buffering/waits-that-have-tests.md)
 - [Some programs that clone and recirculate are refused](bugs/compiler-and-placer/some-clones-of-later-passes-are-refused.md)
 - [Some refusals are needless](bugs/compiler-and-placer/some-refusals-are-needless.md)
 - [Some splits turn jumbo frames away](bugs/compiler-and-placer/some-splits-turn-jumbo-frames-away.md)

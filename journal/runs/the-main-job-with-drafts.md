@@ -22,4 +22,4 @@ The workloads are the outside generator's, at seeds 9201 to 9206, on which nothi
 ## Fresh seeds of the simulator
 
 Of `--registers` seeds 5,000,000 to 5,002,499 at 4b408f72, none forked a register, undid a write or reordered a flow. In 5000689, 5001459 and 5002018, packets beside one failure took
-longer than the judge's 1.5 s. With that check left out, they all arrive. Why they are late was not traced.
+longer than the judge's 1.5 s. With that check left out, they all arrive. They were [traced later](../decisions/late-beside-one-failure.md).

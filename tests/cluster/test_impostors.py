@@ -236,6 +236,7 @@ def test_with_tls_on_one_machine_a_stranger_at_a_stopped_clusters_port_hears_no_
 @pytest.mark.xfail(
     reason="nothing holds a stopped cluster's ports, and other programs do not ask who listens",
     raises=pytest.fail.Exception,
+    strict=True,
 )
 def test_the_api_port_of_a_stopped_cluster_is_not_free(tmp_path):
     with running_cluster(clos(pods=1, racks=1, planes=1, spines=1), tmp_path) as cluster:

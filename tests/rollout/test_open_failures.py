@@ -6,7 +6,10 @@ from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_dead_links import cut_links, send_across
+from tests.rollout.test_domains import nodes_of
+from tests.rollout.test_late_packets import await_the_commit, begin_a_move, last_owner, lost_after_s, send
 from tests.rollout.test_partitions import RACKS, cut_off, first_switch, heal, idle, whole_rack
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def sent_to_a_switch_with_no_way_on() -> tuple[Scenario, list]:
@@ -74,6 +77,23 @@ def test_packets_that_are_lost_in_the_known_open_failures_are_counted(case):
     counts = packet_counts(cluster.leader.state)["a"]
     lost = sum(not packet.delivered for packet in cluster.promises.packets)
     assert counts["no_path"] + counts["switch_failure"] >= lost
+
+
+@known_issue("New routes leave out the switches that the leader does not hear, with the packets on them.")
+def test_two_machines_that_are_cut_from_each_other_lose_at_most_a_second():
+    """One has a pod and the leader, and the other a plane of spines. Every flow keeps a path."""
+    for timing in range(12):
+        cluster = begin_a_move("xR")
+        cluster.rng.seed(timing)
+        await_the_commit(cluster)
+        failed_s = cluster.now_s
+        plane = nodes_of(cluster, cluster.fabric.switches[last_owner(cluster)].domain)
+        for spine in plane:
+            cut_links(cluster, spine, nodes_of(cluster, "pod1"))
+        cluster.out_of_reach |= plane
+        send(cluster, 3)
+        heal(cluster)
+        expect_once_mended(max(lost_after_s(cluster, failed_s), default=0) <= 1)
 
 
 def test_an_edit_is_not_called_live_beside_a_rack_and_a_switch_that_may_only_be_cut_off():

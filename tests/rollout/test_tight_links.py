@@ -1,4 +1,4 @@
-"""Known issues where links are short of room. Each is in the README."""
+"""Known issues where links are short of room. Each is in docs/known-issues.md."""
 
 import math
 

@@ -19,3 +19,6 @@ would go on giving packets to the old version, through that switch. To call the 
 
 **Since.** Seeds 4200220 and 4200383 of the simulator's `--paths` each lose a few half-processed packets that had a path, with no leader and several nodes out.
 [Traced later](../../runs/a-review-of-changed-fault-tests.md#four-seeds-that-had-stopped-failing): 4200383 is the first case above, and 4200220 was another bug, which is mended.
+
+**Two machines that are cut from each other** lose packets after the first second if the leader is on one of them. The other's switches still reach the rest of the fabric, and get packets until the leader commits routes without them.
+What they have buffered then is lost. In the simulator, three of six timings lost packets that were sent up to 2 s after the cut, and none of six did while the leader heard both sides. The real loss as `overtaken`, after 3.6 s, was not reproduced.
