@@ -10,7 +10,7 @@ import pytest
 from tasuki.emulator.engine import NativeLoop
 from tasuki.forwarding import Batch, Deliver, Forward, NodeMachine, Outbox
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Share
-from tasuki.forwarding.messages import Bind, Close, Receipt, Unbind, Update, Writes
+from tasuki.forwarding.messages import Bind, Close, Unbind, Update, Writes
 from tasuki.forwarding.packets import EXCESS, origin, record, split_records
 from tasuki.forwarding.terms import Stamp
 from tests.support.graphs import VNI, Graph, square, stateless
@@ -72,37 +72,6 @@ def test_register_writes_wait_for_credit_and_other_deployments_packets_pass_them
     assert outbox.take(0, 0) == []
     assert outbox.take(2000, 2000) == [piece(SMALL), writes]
     assert outbox.take(0, 1) == [writes]
-
-
-WRITES = Writes(1, 1, False, (Update("register", None, Stamp(1, 0, 1), bytes(8)),))
-RECEIPT = Receipt(1, 1, True, Stamp(1, 0, 1))
-
-
-def outbox_with(*items):
-    outbox = Outbox()
-    for item in items:
-        outbox.put("holder", item)
-    return outbox
-
-
-def test_writes_and_receipts_pass_their_deployments_packets_and_none_of_its_messages():
-    outbox = outbox_with(piece(1), WRITES, Close(1, 0), piece(2), RECEIPT, piece(3), WRITES)
-    assert outbox.take(math.inf) == [WRITES, piece(1), Close(1, 0), RECEIPT, WRITES, piece(2), piece(3)]
-
-
-def test_writes_go_first_once_the_earlier_messages_have_left():
-    outbox = outbox_with(piece(1), Close(1, 0), piece(2), piece(3))
-    assert outbox.take(1) == [piece(1), Close(1, 0)]
-    outbox.put("holder", WRITES)
-    assert outbox.take(math.inf) == [WRITES, piece(2), piece(3)]
-
-
-def test_writes_pass_the_packets_that_come_after_others_were_shed():
-    outbox = outbox_with(piece(1), piece(2), Close(1, 0))
-    assert outbox.shed(outbox.size_bytes - 1) == [piece(2)]
-    outbox.put("holder", piece(3))
-    outbox.put("holder", WRITES)
-    assert outbox.take(math.inf) == [piece(1), Close(1, 0), WRITES, piece(3)]
 
 
 def test_only_the_longest_queue_is_shed_once_memory_has_run_out():

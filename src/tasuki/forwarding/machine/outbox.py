@@ -4,10 +4,6 @@ Each deployment has a queue of its own, in which its packets and messages keep o
 always behind the packets that it ends, and a `Commit` ahead of those that it lets in. No rule of the protocol
 orders two deployments: a tag changes hands only once its edges have closed, or their session has ended.
 
-Only a register's writes and receipts go ahead of packets, and never of another message. Otherwise every
-packet at the register's gate would wait for this queue, whichever link it is to take. That is safe because a
-stream has a route of its own, so no rule can rest on its order among packets.
-
 When the link is short, the queues take turns. First come those that have had less than the share of the link
 that is reserved for their demand, then those within what is reserved for their backups. The rest is divided
 equally. So a deployment that sends more over a link than was planned delays only itself.
@@ -18,7 +14,7 @@ from collections import Counter, deque
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Receipt, Writes
+from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Writes
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
     PIECE_BYTES,
@@ -88,33 +84,14 @@ def _charged_bytes(item: Batch | Message) -> int:
 class _Queue:
     """`owed_bytes` is what the link owes this deployment by each part of its share.
 
-    Its `turn` rises by the bytes that it is given beyond those. From the index `messages_end` on, its `items`
-    are all packets.
+    Its `turn` rises by the bytes that it is given beyond those.
     """
 
     def __init__(self) -> None:
         self.items: deque[Batch | Message] = deque()
         self.share = NO_SHARE
-        self.size_bytes = self.packet_bytes = self.turn = self.messages_end = 0
+        self.size_bytes = self.packet_bytes = self.turn = 0
         self.owed_bytes = [0.0, 0.0]
-
-    def add(self, item: Batch | Message) -> None:
-        index = self.messages_end if isinstance(item, Writes | Receipt) else len(self.items)
-        self.items.insert(index, item)
-        if not isinstance(item, Batch):
-            self.messages_end = index + 1
-
-    def pop_first(self) -> Batch | Message:
-        self.messages_end = max(self.messages_end - 1, 0)
-        return self.items.popleft()
-
-    def pop_newest_packets(self) -> Batch:
-        messages = []
-        while not isinstance(item := self.items.pop(), Batch):
-            messages.append(item)
-        self.items.extend(reversed(messages))
-        self.messages_end = min(self.messages_end, len(self.items))
-        return item
 
     def rank(self) -> tuple[int, int]:
         """The queue with the lowest goes next."""
@@ -161,14 +138,14 @@ class Outbox:
         if share != queue.share:
             queue.share = Share(*map(max, queue.share, share))
         queue.turn = max(queue.turn, self._turn)
-        queue.add(item)
+        queue.items.append(item)
         self._count_in(queue, item, 1)
 
     def take(self, packet_credit_bytes: float, link_credit_bytes: float = math.inf) -> list[Batch | Message]:
         """Gives items until the credit is spent. Register writes need only the link's, and packets both."""
         taken, spent_bytes = [], 0
         while queue := self._next_queue(packet_credit_bytes - spent_bytes, link_credit_bytes - spent_bytes):
-            taken.append(item := queue.pop_first())
+            taken.append(item := queue.items.popleft())
             self._count_in(queue, item, -1)
             if size_bytes := _charged_bytes(item):
                 spent_bytes += size_bytes
@@ -184,8 +161,12 @@ class Outbox:
             queue = max(self._queues.values(), key=lambda each: each.size_bytes)
             if not queue.packet_bytes:
                 break
-            shed.append(piece := queue.pop_newest_packets())
-            self._count_in(queue, piece, -1)
+            messages = []
+            while not isinstance(item := queue.items.pop(), Batch):
+                messages.append(item)
+            queue.items.extend(reversed(messages))
+            self._count_in(queue, item, -1)
+            shed.append(item)
         return shed
 
     def sizes_bytes(self) -> dict[str, int]:
