@@ -21,6 +21,9 @@ The first attempt still failed on that seed. It kept the sets in the order in wh
 A [review](../runs/a-second-review-of-changed-fault-tests.md) found a second gap. A standby that had restarted, and had fetched the cells again, became no learner, because the current routes still named it.
 The register then began from zero. A holder now counts as known only if it had not been written off when the abandoned routes were laid.
 
+A third gap stopped a deployment's flows for good. Routes can be abandoned before a holder has installed them. The leader learns that from its next report, and writes it off. But a recovery that had been laid
+meanwhile was still committed, and its owner waited for that learner to finish with routes that it never had. Such a recovery is now laid again. The learner must report before the commit, so the leader always knows in time.
+
 ## A mistake of the judge
 
 Seed 3001494 at 4b876728 was no fault of the system. A standby was cut off, the lone owner was killed, and then so was the standby. Every copy was gone, and that was reported.

@@ -12,6 +12,7 @@ from tasuki.rollout.routing import standbys
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with
 from tests.rollout.test_custody import expect_counting_to_go_on
+from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
 from tests.simulator.histories import includes
 
@@ -202,3 +203,26 @@ def test_a_recovery_takes_the_cells_that_a_restarted_standby_got_under_abandoned
     assert histories.last_shown[REGISTER].switch != owner
     assert copied and includes(histories.last_shown[REGISTER], copied)
     assert cluster.leader.state.totals["a"].register_losses == 1
+
+
+def test_a_recovery_does_not_wait_for_a_learner_that_never_got_its_abandoned_routes():
+    """The learner still has old cells from before an edit, so the next owner expects to hear more of it."""
+    cluster = Scenario(fabric("wa9 ae9 wb9 be9 wc9 ce9 wd9 de9", "abcd", from_rack="w", to_rack="e"))
+    for avoided in ("cd", "ab"):
+        build = cluster.build("a", "X", blocks=1, pps=1, entries=avoided)
+        cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(avoided)))
+        cluster.settle()
+        cluster.wait(0.5)
+    owner, standby = holders(cluster)
+    cluster.out_of_reach.update("ab")
+    cluster.fail_node(standby, "kill", 20)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    cluster.fail_node(owner, "kill", 0.1)
+    cluster.wait(1)
+    [learner] = cluster.leader.state.pending("a").keepers[REGISTER]
+    assert learner.is_a_learner
+    cluster.out_of_reach.clear()
+    cluster.wait(3)
+    assert all_arrive(cluster)
+    cluster.settle()
+    assert cluster.leader.state.totals["a"].register_losses

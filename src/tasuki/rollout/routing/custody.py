@@ -298,8 +298,15 @@ def left_behind(situation: Situation, current: Generation | None, routing: Routi
 
 
 def is_outdated(situation: Situation, current: Generation | None, pending: Generation) -> bool:
-    """Say whether a pending generation would do without a holder that is needed, or is back after all."""
+    """Say whether a pending generation would do without a holder that is needed, or is back after all.
+
+    It is also outdated if it would await a learner that is written off. Routes can be abandoned before their
+    holder has installed them, and that holder will never say that it has finished with them.
+    """
     for register, told in pending.keepers.items():
+        learners = (each for each in earlier_holders(told) if each.is_a_learner)
+        if any(_is_lost(situation, each.switches[0], register, each.generation) for each in learners):
+            return True
         expected = {(each.generation, switch) for each in earlier_holders(told) for switch in each.switches}
         for replicas, _ in _latest(situation, current, register):
             if not all((replicas.generation, switch) in expected for switch in replicas.switches):
