@@ -230,6 +230,7 @@ One that is *superseded in part* says at its top by what.
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bugs/overload/a-deep-link-queue-slows-drains-and-edits.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bugs/overload/demand-was-lost-at-full-size.md)
 - [Headers that only some packets gain have no room reserved](bugs/overload/some-added-headers-have-no-room.md)
+- [An upgrade reorders the packets for a rack that it restarts](bugs/packet-order/an-upgrade-reorders-a-racks-packets.md)
 - [A write that a switch cannot apply pins its deployment to its hosts](bugs/planner/a-failing-write-pins-its-deployment.md)
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)

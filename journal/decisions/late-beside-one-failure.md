@@ -16,9 +16,12 @@ Any change reshuffles a seed, so a seed that passes proves nothing. Each option 
 
 | option | timings that fail, of 30: 5001459 | 5000689 | 5002018 |
 |---|---|---|---|
-| none | 7 | 28 | 30 |
+| **none** | 7 | 28 | 30 |
 | all links fast, to check the causes | 0 | 0 | 30 |
-| **writes and receipts pass queued packets** | **1** | 27 | 30 |
+| writes and receipts pass their deployment's queued packets | 1 | 27 | 30 |
+
+The last was built, as the commit "forwarding: let a register's writes pass its queued packets". It is safe, since a stream has a route of its own, so that no rule rests on its order among packets.
+But seed 9 of the test suite then failed in the same way: in 3 of 8 timings, against 1 of 8 without it. Our guess is that quicker receipts mean more exports, which take more of the slow link.
 
 For the third kind, 200 seeds each had some links of one switch cut for 6 s, with no leader.
 
@@ -32,10 +35,10 @@ To have such an owner yield would mend about one of those 27 seeds, and was not 
 
 ## The choice
 
-Writes and receipts go ahead of their deployment's queued packets, and never of another message. A stream has a route of its own, so no rule could rest on its order among packets.
-Writes that fill a link by themselves now hold that deployment's packets back there until the gate is overdue. That was not measured on real processes.
+Nothing changes. Each option only moves the wait, or turns it into a loss. The three stay [open](../bugs/buffering/waits-that-have-tests.md), and the judge is as it was, so about one fresh seed in a thousand fails.
+8201514 is another like 5001459, with three passes. The judge asks for more than the promises do: it calls several cut links of one switch one failure, and its links are slower than the leader is told.
 
-The other two are [open](../bugs/buffering/waits-that-have-tests.md), and the judge is as it was. It calls several cut links of one switch one failure, which is more than the promises do, so about one fresh seed in a thousand may still fail.
+The attempt did reshuffle seed 136 into [a recovery that never ended](learners-in-a-recovery.md), which is mended.
 
 ## Wrong guesses
 

@@ -2,12 +2,13 @@
 
 import pytest
 
-from tasuki.rollout import packet_counts
+from tasuki.rollout import Situation, State, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses
 from tests.rollout.test_dead_links import cut_links, send_across
 from tests.rollout.test_domains import nodes_of
 from tests.rollout.test_late_packets import await_the_commit, begin_a_move, last_owner, lost_after_s, send
+from tests.rollout.test_order import send as send_one_flow
 from tests.rollout.test_partitions import RACKS, cut_off, first_switch, heal, idle, whole_rack
 from tests.support.known_issues import expect_once_mended, known_issue
 
@@ -94,6 +95,29 @@ def test_two_machines_that_are_cut_from_each_other_lose_at_most_a_second():
         send(cluster, 3)
         heal(cluster)
         expect_once_mended(max(lost_after_s(cluster, failed_s), default=0) <= 1)
+
+
+@known_issue("Packets that switches have kept for a rack are resumed as after a failure, in no order.")
+def test_a_rack_that_an_upgrade_restarts_gets_each_flow_in_order():
+    def order_the_restart(given: Situation) -> State:
+        situation = given.draft()
+        situation.update_node(RACKS[1], ended_boot=situation.state.node(RACKS[1]).boot)
+        return situation.state
+
+    for timing in range(24):
+        cluster = Scenario()
+        cluster.deploy("a", "x", racks=(-1, 1))
+        cluster.rng.seed(timing)
+        cluster.change(order_the_restart)
+        first = len(cluster.promises.packets)
+        cluster.wiring.kill(RACKS[1])
+        send_one_flow(cluster, 1)
+        cluster.wiring.start(RACKS[1])
+        send_one_flow(cluster, 2)
+        cluster.settle()
+        serials = [packet.serial for packet in cluster.promises.arrivals[first:]]
+        assert len(serials) == 30
+        expect_once_mended(serials == sorted(serials))
 
 
 def test_an_edit_is_not_called_live_beside_a_rack_and_a_switch_that_may_only_be_cut_off():

@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import Run
-from tasuki.rollout import DEFAULT_POLICY, RouteBatch, packet_counts
+from tasuki.rollout import DEFAULT_POLICY
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_custody import REGISTER, holders, losses, pause, wake
 from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
@@ -14,7 +14,6 @@ from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_order import on_spines
 from tests.rollout.test_partitions import RACKS, idle, is_live
-from tests.rollout.test_slow_workers import SlowJobs
 from tests.rollout.test_tight_links import slow_down
 from tests.simulator.control import Leader
 from tests.simulator.tenants import MODEL
@@ -145,22 +144,6 @@ def test_an_edit_takes_turns_on_its_own_quick_switches_rather_than_go_to_slow_on
     assert cluster.submit("a", "y", blocks=9) is None
     cluster.until(lambda: is_live(cluster, "a"))
     expect_once_mended(cluster.now_s < sent_s + 10)
-
-
-@known_issue("A buffered packet is dropped, and counted, only once new routes show that it has no path.")
-def test_the_drops_of_a_cut_are_counted_within_5_s_although_routing_is_slow():
-    cluster = Scenario()
-    cluster.deploy("a", "x")
-    slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
-    cut_links(cluster, RACKS[0], cluster.fabric.neighbours[RACKS[0]])
-    cluster.wiring.long_silent.update(cluster.fabric.switches)
-    send_across(cluster, 20)
-    idle(cluster, 8)
-    counted_in_time = packet_counts(cluster.leader.state)["a"]["no_path"]
-    slow.finish()
-    idle(cluster, 8)
-    assert packet_counts(cluster.leader.state)["a"]["no_path"] == 20
-    expect_once_mended(counted_in_time == 20)
 
 
 @known_issue("Each leader waits for the switch afresh.")

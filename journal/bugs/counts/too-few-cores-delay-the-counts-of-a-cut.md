@@ -8,7 +8,7 @@ delays had [another cause](../buffering/a-full-machine-found-cuts-late.md), whic
 
 **Fix.** Only [so that the status says so](late-counts-passed-for-fresh.md). To drop them after 5 s, whatever the routes, would lose packets that have a path.
 
-**Test.** `test_the_drops_of_a_cut…` in `tests/rollout/test_open_waits.py` holds the routes back, and is expected to fail.
+**Test.** `tests/rollout/test_late_counts.py` has one that is expected to fail.
 
 **Found by.** The promise check.
 
