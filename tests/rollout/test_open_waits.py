@@ -14,6 +14,7 @@ from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_order import on_spines
 from tests.rollout.test_partitions import RACKS, idle, is_live
+from tests.rollout.test_schedules import with_a_large
 from tests.rollout.test_tight_links import slow_down
 from tests.simulator.control import Leader
 from tests.simulator.tenants import MODEL
@@ -162,6 +163,34 @@ def test_a_lost_copy_is_rebuilt_although_no_leader_lasts_for_8_s():
     was_in_time = is_rebuilt()
     cluster.until(is_rebuilt, within_s=12)
     expect_once_mended(was_in_time)
+
+
+@known_issue(
+    "Each switch that lacks a spare runs the last copy of the other segment, so it cannot be drained."
+)
+def test_a_version_that_a_failure_took_live_early_gets_its_spare_copies():
+    """Each of a and b runs one segment, and is to take over the other's spare from c."""
+    with_one_large = with_a_large(
+        fabric("wa99 wb99 wc99 ae99 be99 ce99", "abc", from_rack="w", to_rack="e"), "c"
+    )
+    cluster = Scenario(with_a_large(with_a_large(with_one_large, "a"), "b"))
+    build = cluster.build("a", "xy", blocks=9)
+    without_c = cluster.propose("a", build, frozenset("c"))
+    cluster.acknowledge("a", build, Scenario(with_one_large).propose("a", build))
+    cluster.settle()
+    (x, _), (y, _) = cluster.leader.state.target(cluster.deployment("a")).placement.copies
+    free_stages = next(each.layout for row in without_c.copies for each in row if each.layout != x.layout)
+    copies = (x, replace(y, layout=free_stages)), (replace(x, layout=free_stages), y)
+    for switch in "bc":
+        cluster.fail_node(switch, "pause", 5)
+    cluster.wait(3)
+    cluster.acknowledge("a", build, replace(without_c, copies=copies))
+    cluster.until(lambda: is_live(cluster, "a"))
+    filling_c = cluster.build("b", "xy", blocks=9, copies=1)
+    cluster.acknowledge("b", filling_c, cluster.propose("b", filling_c, frozenset("ab")))
+    idle(cluster, 60)
+    assert all_arrive(cluster)
+    expect_once_mended(all(len(hosts) == 2 for hosts in cluster.leader.state.current("a").hosts))
 
 
 class Writing(Scenario, WritingWorld):
