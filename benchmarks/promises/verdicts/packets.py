@@ -339,7 +339,7 @@ def overestimates_have_a_cause(seen: Evidence) -> Finding:
 def accounts_balance(seen: Evidence) -> Finding:
     """At rest, what entered and was copied is what was delivered and dropped, and what was delivered arrived.
 
-    After a failure `switch_failure` may be more, and `delivered` may lack what a dead rack had not reported.
+    After a crash `switch_failure` may be more, and `delivered` may lack what a dead rack had not reported.
     """
     breaches, lives = [], [life for life in seen.lives if life.readings and not life.was_deleted]
     for life in lives:
@@ -347,7 +347,7 @@ def accounts_balance(seen: Evidence) -> Finding:
         arrived = seen.fates.copies[seen.sent_between(life.stream, life.since, np.inf)].sum()
         surplus = row["delivered"] + sum(row["drops"].values()) - row["entered"] - row["replicated"]
         surplus -= row.get("entered_or_replicated") or 0
-        is_exact = not seen.excuses.failures and life.since == -np.inf
+        is_exact = all(f["how"] == "pause" for f in seen.excuses.failures) and life.since == -np.inf
         if (
             not 0 <= surplus <= row["drops"].get("switch_failure", 0)
             or row["delivered"] > arrived
