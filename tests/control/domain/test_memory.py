@@ -22,6 +22,8 @@ from tests.control.domain.rig import (
 )
 
 WINDOW = 10
+WARM_UP = 400
+"""A connection remembers its last 256 calls, and the small ids of its first 128 take no memory."""
 
 
 @pytest.fixture
@@ -63,10 +65,11 @@ async def flip(leader: Leader, hosts: Hosts, generation: int):
 async def test_nodes_do_not_grow_with_their_generations_banks_and_calls(leader, hosts, no_collections):
     await leader.configure("s0", reprogram=Pipeline(1, (segment(),)))
     runners, generations, blocks = existing(Runner), itertools.count(1), []
-    for count in (130, *[WINDOW] * 5):  # The first fill the caches that have a limit.
+    for count in (WARM_UP, *[WINDOW] * 5):  # The first fill the caches that have a limit.
         for generation in itertools.islice(generations, count):
             await flip(leader, hosts, generation)
         assert existing(Runner) == runners + 1
+        sys._clear_type_cache()  # It keeps up to 4,096 names that were looked up, and fills slowly.
         gc.collect()  # which also empties the interpreter's free lists
         blocks.append(sys.getallocatedblocks())
     # A leak shows in every window, and a library's tidying up in one.
