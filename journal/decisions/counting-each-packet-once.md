@@ -25,6 +25,9 @@ The same real check, one run each on five shared cores:
 **What subtracting endangers.** Any other surplus of drops would cancel real losses. Dropped trains are counted as `switch_failure` and never entered, so a rack now
 counts them apart too. Counts from a restore or an earlier release may not add up, so the surplus is measured when the wait for a node begins.
 
+**A regression.** With the tighter bound, fresh `--registers` seed 9100089 counted 47 of 49 losses. A rack had crashed while a copier was paused, and the rack's unreported packets
+cancelled the lost copies that the copier reported later. The loose bound had hidden that. After a crash, settlement now adds what the late reports show, on top of all that was booked.
+
 | option that lost | |
 |---|---|
 | Nodes report the balances of removed generations. | Not built. The leader would keep a record for each such generation until a machine returns, which may be never. |
@@ -48,6 +51,7 @@ None does: a controller talks to its nodes only while it has a leader, and a buf
 | **Leave only the number of packets that never left the rack.** | Chosen. No other count has them, so they can be added at any time. The simulator counted 0 of 100, and now 100. So does a real cluster. |
 
 It costs one local message every 0.5 s while that number changes, which never waits for the supervisor. Nobody can count the packets of a rack that dies with its machine.
+The outside check's WAN seed 22, which had ended with packets in no count, had no fault in one run at 4e2bbed0, with 7 killed racks and 4 blackouts. Its faults do not repeat exactly.
 
 ## Counts that are late in a cut
 

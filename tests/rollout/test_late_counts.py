@@ -139,3 +139,21 @@ def test_packets_with_no_path_are_counted_within_5_s_while_a_step_waits_for_a_wo
     counted = packet_counts(cluster.leader.state)["a"]["no_path"]
     cluster.wait(5)
     assert packet_counts(cluster.leader.state)["a"]["no_path"] > counted
+
+
+def test_a_crashed_racks_unreported_packets_cancel_no_loss_that_a_silent_copier_reports_later():
+    world, name, copier = copying.world_with_a_copier(0, copies=2)
+    state = world.leader.state
+    source, sink = state.target(state.deployments[name]).chain.service.ports[:2]
+    cut_off(world, {copier})
+    idle(world, 8)
+    world.wiring.processes[copier].machine.count_outside(name, "replicated", 30)  # Copies that were lost.
+    world.out_of_reach.add(source.endpoint)
+    send(world, name, source, sink.port, 100)
+    idle(world, 1)
+    world.fail_node(source.endpoint, "kill", 1)
+    world.out_of_reach.remove(source.endpoint)
+    idle(world, 8)
+    before = packet_counts(world.leader.state)[name]["switch_failure"]
+    copying.heal(world)
+    assert packet_counts(world.leader.state)[name]["switch_failure"] == before + 30

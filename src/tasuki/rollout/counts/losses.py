@@ -15,11 +15,13 @@ Counts that come after their generation is forgotten, or never, are left to `set
 import math
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Set
+from dataclasses import replace
 from itertools import pairwise
 
 from msgspec import structs
 
 from tasuki.forwarding import Phase
+from tasuki.rollout.counts.accounts import balance_of
 from tasuki.rollout.model.count_records import Elsewhere, Tally
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.indexed import cached_while_alive, difference, differences, inverted
@@ -46,8 +48,13 @@ def lost_packets(situation: Situation, generation: Generation) -> int | None:
 
 def book_losses(situation: Situation, closed: Generation) -> None:
     """Move the final figure to the deployment's totals, as the generation is forgotten."""
+    state = situation.state
+    if (totals := state.totals.get(closed.deployment)) and totals.unsettled:
+        beyond = totals.unsettled.beyond_balances - balance_of(state, closed)
+        unsettled = replace(totals.unsettled, beyond_balances=beyond)
+        state.totals[closed.deployment] = replace(totals, unsettled=unsettled)
     if closed.lost:
-        add_to_totals(situation.state, closed.deployment, counts={"switch_failure": closed.lost})
+        add_to_totals(state, closed.deployment, counts={"switch_failure": closed.lost})
         message = f"Up to {closed.lost} packets were lost with a failed node."
         situation.record("packets_lost", message, deployment=closed.deployment)
 

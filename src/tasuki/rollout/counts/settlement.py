@@ -139,7 +139,10 @@ def _settle(situation: Situation, deployment: str, unsettled: Unsettled) -> None
     state, crashed = situation.state, unsettled.crashed
     totals, unexplained = state.totals[deployment], accounts.unexplained_packets(state, deployment)
     booked = totals.counts.get("switch_failure", 0)
-    lost = max(0 if crashed else -booked, unexplained + totals.overestimate)
+    if crashed:  # What was booked for a crashed source must stay, and can cover no other loss.
+        lost = max(0, unexplained + totals.overestimate + unsettled.beyond_balances)
+    else:
+        lost = max(-booked, unexplained + totals.overestimate)
     surplus = max(0, -unexplained - booked) if crashed else 0
     remaining = Unsettled(unsettled.awaited, is_due=False) if unsettled.awaited and not crashed else None
     state.totals[deployment] = replace(totals, unsettled=remaining, overestimate=lost - surplus - unexplained)

@@ -113,6 +113,8 @@ class Unsettled:
     """The sources whose last counts will never come."""
     given_up: frozenset[str] = frozenset()
     """The sources for which a gap was reported on the operator's word. They may yet answer."""
+    beyond_balances: int = 0
+    """What forgotten generations booked as lost beyond their balances, to cover unreported packets."""
     is_due: bool = True
     """Whether a generation has closed, or a node has answered, since the counts were last settled."""
 
