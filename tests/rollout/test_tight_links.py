@@ -6,6 +6,7 @@ import pytest
 
 from tasuki.place import Occupancy
 from tasuki.place.placing import Claim, Effort, Site, search
+from tasuki.rollout import packet_counts
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import send_across
@@ -117,6 +118,20 @@ def test_a_tenants_deep_queue_for_a_link_does_not_slow_another_tenants_edit():
     assert cluster.submit("b", "x", copies=1, blocks=9) is None
     idle(cluster, 10)
     assert is_live(cluster, "b")
+
+
+@pytest.mark.xfail(
+    reason="A switch has the only copy of the packets that wait on it, however long ago they were sent.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_switch_that_runs_late_and_then_dies_loses_no_packet_sent_over_a_second_before():
+    cluster = with_a_deep_queue(6)
+    idle(cluster, 2)
+    cluster.nodes_failed = True
+    cluster.wiring.kill("h")
+    idle(cluster, 6)
+    assert not packet_counts(cluster.leader.state)["a"].get("switch_failure")
 
 
 def with_room_for_both_segments_beside_each() -> tuple[Scenario, frozenset[str]]:
