@@ -45,6 +45,7 @@ One that is *superseded in part* says at its top by what.
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
+- [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
 - [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*
 - [What creeps over a day of edits](decisions/what-creeps.md)

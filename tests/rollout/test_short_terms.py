@@ -2,16 +2,17 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from tasuki.rollout import RouteBatch, SituationJob, hosts_of
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for
-from tests.rollout.test_full_links import fabric
+from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_partitions import progress
 from tests.rollout.test_slow_workers import SlowJobs
-from tests.rollout.test_time import delay_jobs
+from tests.rollout.test_time import delay_jobs, goes_round_m
 from tests.simulator.control import Leader
 from tests.simulator.tenants import MODEL
 
@@ -84,3 +85,16 @@ def test_a_new_leader_tries_undecided_switches_before_it_tries_blocked_ones_agai
     route_slowly()
     ask_for(cluster, "m", "mnopqr")
     assert decide_in_short_terms(cluster, 7, route_slowly) == {"link_capacity"}
+
+
+@pytest.mark.xfail(
+    reason="Nothing is stored of a try to drain a switch before that try has ended.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_drain_is_decided_in_a_minute_of_terms_that_are_each_shorter_than_one_try():
+    cluster = with_a_thin_detour()
+    route_slowly = partial(delay_jobs, cluster, 6, goes_round_m)
+    route_slowly()
+    ask_for(cluster, "m", "m")
+    assert decide_in_short_terms(cluster, 12, route_slowly) == {"link_capacity"}
