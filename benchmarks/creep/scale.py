@@ -92,7 +92,7 @@ def drain(cluster: Cluster, rng: random.Random) -> str:
 
 @contextmanager
 def costs_of(cluster: Cluster, pieces: int) -> Iterator[None]:
-    """Print what each of so many pieces of work has cost."""
+    """Print what each of this many pieces of work has cost."""
     spent_s, counts = dict(cluster.spent_s), Counter(cluster.counts)
     yield
     costs = [f"{k} {1000 * (s - spent_s.get(k, 0)) / pieces:.1f} ms" for k, s in cluster.spent_s.items()]

@@ -63,7 +63,7 @@ class Parts:
         yield f"forecasts: {close} of {len(ratios)} within a third; {ratios[0]:.2f} to {ratios[-1]:.2f} times"
 
     def drain(self, case: Path, *, edits: int) -> Iterator[str]:
-        """Drain a case's switches while so many edits come, and give them back."""
+        """Drain a case's switches while `edits` edits come, and give them back."""
         client, switches = self.client, json.loads(case.read_bytes())["switches"]
         if any(set(endpoint.switches) <= set(switches) for endpoint in client.endpoints()):
             yield f"drain {case.stem}: left out, since it would drop the traffic that is being checked"

@@ -68,7 +68,7 @@ class Editor:
         return self._submit(self._unsent[:count], gap_s)
 
     def submit_burst(self, most: int) -> list[Edit]:
-        """Submit the next edit of so many deployments at once."""
+        """Submit the next edit of `most` deployments at once."""
         next_of_each: dict[str, Version] = {}
         for edit in self._acceptable():
             next_of_each.setdefault(edit.name, edit)

@@ -25,7 +25,7 @@ class Stages:
         self._state, self._recorder = StateFolder(state), recorder
         self._stored = ledger.Replay()
         self.generations: list[Note] = []
-        """Those that are not closed, the oldest first."""
+        """The generations that are not closed, the oldest first."""
         self.changed = threading.Condition()
 
     def follow(self, stop: threading.Event) -> None:

@@ -53,7 +53,7 @@ MOST_TICKS_IN_AN_INSTANT = 1000
 
 
 class LeaderGoneError(Exception):
-    """It crashed, or found that it was deposed."""
+    """The leader crashed, or found that it was deposed."""
 
 
 class Store:
@@ -171,7 +171,7 @@ class Leader:
                 self.ask(reconciler.Change(store), lambda _, done=current.number: self._storing.remove(done))
 
     def wake(self) -> None:
-        """It was deposed while it was paused, and carries on as if it were not."""
+        """Wakes a leader that was deposed while it was paused. It carries on as if it still led."""
         self._askers = dict.fromkeys(self._askers, lambda answer: None)  # Its clients have long gone.
         with contextlib.suppress(LeaderGoneError):
             self.work()
@@ -295,7 +295,10 @@ class Leader:
         self._has_news |= self._observer.hear(node, report, self.world.now_s + self._skew_s, self.state)
 
     def fail_a_controller(self) -> None:
-        """Its nodes go to the other, which may still have reports of them on their way when they go back."""
+        """Fails a controller.
+
+        Its nodes move to the other controller, whose reports may still be in flight when they move back.
+        """
         if len(self._controllers) < len(CONTROLLERS):
             return
         name = self.rng.choice(CONTROLLERS)
@@ -316,7 +319,7 @@ class Leader:
 
 
 def _expect_a_decision(answer: object) -> None:
-    """What was to be changed may have gone meanwhile."""
+    """Raises any error in an answer, except that the request's subject may have been deleted."""
     if isinstance(answer, Exception) and not isinstance(answer, NotFoundError):
         raise answer
 
@@ -392,7 +395,7 @@ class Driver:
             self._pass_on(process, report)
 
     def _pass_on(self, process: Process, report: NodeReport) -> None:
-        """Keeps back what is not awaited, as a node does, and sends the rest through the real encoding."""
+        """Sends a report through the real encoding. Like a node, it delays what the leader does not await."""
         last, now_s = self._reported, self._world.now_s
         patch = report_patch(last, report)
         self._unawaited, self._report_due_s = report, min(self._report_due_s, now_s + UNAWAITED_WITHIN_S)

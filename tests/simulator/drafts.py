@@ -1,4 +1,7 @@
-"""A world whose compilers send drafts. Of every four, one is then refused, and one ends with other code."""
+"""A world whose compilers send drafts.
+
+Of every four drafts, one is then refused, and one ends with other code.
+"""
 
 from dataclasses import replace
 

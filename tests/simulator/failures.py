@@ -20,7 +20,7 @@ SCOPES = {"switch": 5, "domain": 2, "machine": 2}
 
 @dataclass(frozen=True, eq=False)
 class Failure:
-    """The leader cannot reach the nodes that are `hidden`, so it does not know if those are dead."""
+    """A failure. The leader cannot reach its `hidden` nodes, and so does not know whether they are dead."""
 
     kind: str
     scope: str
@@ -89,7 +89,7 @@ class Failures:
         return [holders for generation in generations for holders in generation.routing.holders.values()]
 
     def _victim(self, besides: frozenset[str] = frozenset()) -> str:
-        """Most often it is an owner or a standby, of the routes in force or of the next."""
+        """Picks a node to fail: most often an owner or a standby of the present or the next routes."""
         holders, everyone = self._holders(), sorted(self._world.fabric.neighbours)
         owners, standbys = [each[0] for each in holders], [name for each in holders for name in each[1:]]
         en_route = [name for each in self._world.stored.generations.values() for name in each.routing.entries]

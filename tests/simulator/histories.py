@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 LATEST = "latest"
 """The cell that every write changes."""
 FLOW_CELLS = 3
-"""Each write changes one of these too, so that a copy which has missed a change shows it."""
+"""Each write also changes one of this many cells, which exposes a copy that has missed a change."""
 
 
 @dataclass(eq=False, repr=False)
@@ -85,7 +85,10 @@ class LossReport:
 class Histories:
     now_s: float = 0.0
     failures: tuple[int, ...] = ()
-    """When each began, since the fabric was last at rest. One domain or machine that fails counts once."""
+    """When each failure began, since the fabric was last at rest.
+
+    A domain or machine that fails counts once.
+    """
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     deaths: list[Death] = field(default_factory=list)

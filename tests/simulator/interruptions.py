@@ -19,7 +19,8 @@ class InterruptedWorld(PatientWorld):
     def __init__(self, seed: int, log: Callable[[str], None] | None = None, *, is_tight: bool = True) -> None:
         super().__init__(seed, log, is_tight=is_tight)
         if self.has_no_luck:
-            # No node fails in these, so the schedule alone must do: no obstructed rollout is placed again.
+            # No node fails on these seeds, so the schedule alone must do: no obstructed rollout is placed
+            # again.
             self.policy = replace(self.policy, move_after_s=math.inf)
 
     def _operations(self) -> dict[Callable[[], None], int]:

@@ -109,7 +109,8 @@ class LastingWorld(ReturningWorld):
     def _is_joined(self, packet: Packet) -> bool:
         """Says whether working switches and links join both its endpoints and a copy of each segment.
 
-        As in `paths.py`, they must also join a switch with each register's cells, while any has those.
+        As in `paths.py`, they must also join a switch with each register's cells, as long as any switch has
+        them.
         """
         state = self.leader.state
         release = state.release(state.deployments[packet.deployment].serving)

@@ -170,7 +170,7 @@ class PatientWorld(World):
         self.leader.jobs_to_lose = 3
 
     def _set_the_clock_back(self) -> None:
-        """Within a term the clock never goes back, so this is the next leader's."""
+        """Starts a new leader whose clock is behind. Within a term the clock never goes back."""
         self.leaders_skew_s -= 512
         self.leader = self.leader_type(self)
 

@@ -1,6 +1,6 @@
 """A world in which several nodes fail and return while the leader comes and goes, judged packet by packet.
 
-All failures begin before the packets that are judged, so whatever path one has when it is sent, it keeps.
+All failures begin before the packets that are judged, so a packet that has a path when it is sent keeps it.
 """
 
 import math
@@ -87,7 +87,7 @@ class ReturningWorld(World):
             self._stamps[register] = latest
 
     def _lose_the_leader(self) -> None:
-        """It may also go on, or be followed by another soon."""
+        """Draws the leader's fate: it stays, is replaced soon, or is gone for good."""
         away_s = self.rng.choice([0, 3, math.inf, math.inf])
         if away_s:
             self.has_election = False
@@ -173,8 +173,8 @@ class ReturningWorld(World):
     def _has_path(self, packet: Packet, release: Release, out: set[str], *, needs_cells: bool = True) -> bool:
         """Says whether working switches join both endpoints and a loaded copy of each segment.
 
-        An empty copy does not do what the program does while the register's cells still exist somewhere.
-        So they must also join a switch that has those, unless all that had them have been killed.
+        An empty copy does not do what the program does while the register's cells still exist somewhere. So
+        they must also join a switch that has the cells, unless all switches that had them have been killed.
         """
         [goal] = [port.endpoint for port in release.chain.service.ports if port.port == packet.to_port]
         if packet.endpoint in out or goal in out:
@@ -204,7 +204,8 @@ class ReturningWorld(World):
     def _with_the_cells(self, register: str) -> set[str]:
         """Returns the living switches whose cells are of the latest epoch.
 
-        One that lacks writes which were made while it was out does not count, if another switch has them.
+        A switch that lacks writes which were made while it was out does not count, if another switch has
+        them.
         """
         stamps = {name: process.machine.stamp(register) for name, process in self.wiring.processes.items()}
         latest, found = max(stamps.values()), set()

@@ -54,7 +54,7 @@ class Packet:
     to_port: int
     oldest_allowed: int
     serial: int
-    """Its place among all that were sent. A copy has its original's."""
+    """The packet's position among all packets sent. A copy has its original's serial."""
     sent_s: float
     flow: tuple[str, int, int]
     """Its endpoint, its VNI and its Ethernet source."""
@@ -260,13 +260,13 @@ class Promises:
         return self._loads[generation.number]
 
     def note_leave_to_drop(self, state: State) -> None:
-        """Only flows that a new generation strands while the leave is in force may lose packets."""
+        """Notes the deployments that may lose packets, being stranded while drops are allowed."""
         for generation in state.generations.values() if state.may_drop() else ():
             if generation.routing.stranded:
                 self.may_drop.add(generation.deployment)
 
     def _is_beyond_counting(self, packet: Packet) -> bool:
-        """It was sent to a dead endpoint, died inside one, or both that and its first switch were killed."""
+        """Says whether a packet's endpoint was dead, died with it inside, or died with its first switch."""
         if packet.at_endpoint is None:
             return True
         last = packet.at_first_switch or packet.at_endpoint

@@ -4,8 +4,8 @@ A run is one or two *episodes*, with the fabric at rest before each. An episode 
 three failures, and a leader that stays, is replaced or is absent. Besides the rules in `verdicts.py`:
 
 - With no failure, no packet is lost and no flow is reordered at its port, however slow a link is.
-- When one switch fails and nothing else happens, flows are back before it is, with or without a leader.
-  They are for a domain or a machine too, unless the status had warned of it.
+- When one switch fails and nothing else happens, flows are back before it is, with or without a leader. The
+  same holds for a domain or a machine, unless the status had warned of it.
 - With no leader, flows are back once pauses and cuts have ended.
 - At rest, every packet arrives.
 """
@@ -29,7 +29,10 @@ from tests.simulator.world import Weather, World
 
 OPERATIONS_WITHIN_S, AIM_FOR_S = 1.0, 2.5
 BACK_WITHIN_S = 3.0
-"""After a failure begins or ends. It allows for a fence time or two, and for this world's slow messages."""
+"""How soon flows must be back after a failure begins or ends.
+
+It allows for a fence time or two, and for this world's slow messages.
+"""
 ON_ITS_WAY_S = 1.5
 TURNS_FOR_A_QUEUE = 45
 """What links get to deliver late packets from behind an overloaded link: as many turns as in 1.5 s."""
@@ -37,7 +40,7 @@ TURNS_FOR_A_QUEUE = 45
 
 @dataclass(eq=False)
 class Aim:
-    """A failure that strikes so many of the nodes' steps after `watch` has changed."""
+    """A failure that strikes a given number of the nodes' steps after `watch` has changed."""
 
     moment: str
     watch: Callable[[], Hashable]
@@ -279,7 +282,11 @@ class RegisterWorld(World):
         return max(later - earlier for earlier, later in pairwise(times_s))
 
     def _must_outlast(self, packet: Packet, failure: Failure) -> bool:
-        """Any flow outlasts a switch. One with demand outlasts a group that the status did not warn of."""
+        """Says whether a packet's flow must survive a failure.
+
+        Every flow must survive one switch. A flow with demand must also survive a risk group that the status
+        did not warn of.
+        """
         if self.promises.has_one_copy(packet.deployment) or packet.is_copy:
             return False
         if failure.scope == "switch":

@@ -71,7 +71,7 @@ class SilentWorld(WritingWorld):
         self._depose()
 
     def _lose_a_machine(self) -> set[str]:
-        """It has one pod. It loses its power, or only its network."""
+        """Fails a machine that runs one pod. It loses its power, or only its network."""
         fabric = self.fabric
         domains = {name: switch.domain for name, switch in fabric.switches.items()}
         domains |= {name: domains[rack.switches[0]] for name, rack in fabric.endpoints.items()}

@@ -1,7 +1,8 @@
 """A world in which the operator also stops, starts and restores the cluster, amid everything else.
 
 A stop must lose no packet and no register write, and every deployment must come back. A restore of a running
-cluster may lose packets and registers, as a failure may. It must count the first, and report the second.
+cluster may lose packets and registers, as a failure may. It must count the lost packets, and report the lost
+registers.
 """
 
 from functools import partial
@@ -16,7 +17,7 @@ from tests.simulator.promises import ALL_OR_NOTHING, NO_DROPS, expect
 from tests.simulator.world import World
 
 STOPS, RESTORES = 0.03, 0.02
-"""Chances in each tick. One seed in three has restores."""
+"""The chances of a stop and of a restore in each tick. One seed in three has restores."""
 
 
 class StoppingWorld(World):

@@ -39,7 +39,7 @@ class Setting:
     """What is tight or odd about a fabric and its tenants. Each port sends about 2.1 Mbit/s."""
 
     link_mbps: tuple[float, ...] = (1000,)
-    """Each link has one of these."""
+    """The speeds from which each link's is drawn."""
     models: tuple[SwitchModel, ...] = (MODEL,)
     is_wan: bool = False
     blocks: tuple[int, int] = (1, 7)

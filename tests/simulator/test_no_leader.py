@@ -37,7 +37,7 @@ class LeaderlessWorld(World):
             self.tick(happen)
 
     def _lose_the_leader(self):
-        """Its last writes may still reach the nodes."""
+        """Deposes the leader with no successor. Its last writes may still reach the nodes."""
         self.has_election = False
         self._depose()
 

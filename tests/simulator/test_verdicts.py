@@ -1,4 +1,7 @@
-"""The judge of registers, on records that are written by hand. It must excuse the contract's losses alone."""
+"""Tests the judge of registers on scripted records.
+
+It must excuse only the losses that the promises allow.
+"""
 
 import pytest
 

@@ -11,10 +11,13 @@ from tests.simulator.nodes import Process, Wiring
 from tests.simulator.promises import Promises
 
 BYTES_PER_TURN = (150, 400, 400, 5000)
-"""Each link has one of these. A packet takes 20 bytes and a register's changes about 50, so bursts queue."""
+"""The rates from which each link's is drawn.
+
+A packet takes 20 bytes and a register's changes about 50, so bursts queue.
+"""
 CRAWLING_BYTES_PER_TURN = 4
 OVERLOADED_SHARE = 0.8
-"""Of its turns, in which an overloaded link uses up its credit."""
+"""The share of its turns in which an overloaded link uses up its credit."""
 
 
 class TimedWiring(Wiring):

@@ -1,16 +1,17 @@
 """Judges the record in `histories.py` by what is promised of a register.
 
-1. **One history.** The shown writes, with all that they have met, lie on one line. A second branch is a
-   *fork* if packets showed both branches by turns, and else an *undone write*.
+1. **One history.** The shown writes, with all the writes before them, form one linear history. A second
+   branch is a *fork* if packets showed both branches by turns, and else an *undone write*.
 2. **Order.** Along every branch, each flow's packets come in the order in which they were sent.
 3. An answer has every write that was shown before it was asked for, and cells are never partly old.
 
 A branch may be lost only if all of this holds:
 
 - A switch that had its last write was killed or given up, before the other branch was first shown.
-- With several copies, a second failure explains why no other switch has the writes. Either it began before
-  any of them was shown, or it killed another switch that had some. Both came since the fabric was at rest.
-- The leader reported the loss afterwards, and that report excuses no other.
+- With several copies, a second failure explains why no other switch has the writes. Either that failure began
+  before any of the writes was shown, or it killed another switch that had some of them. Both failures came
+  since the fabric was last at rest.
+- The leader reported the loss afterwards, and that report excuses no other loss.
 - No living holder had any of the lost writes.
 - A holder that was given up added nothing to the branch once it was back.
 """
@@ -30,7 +31,7 @@ FORK, UNDONE, REORDER, TORN = GRAVEST_FIRST = (
     "cells are copied whole",
 )
 FENCED_WITHIN_S = 2.0
-"""How long a holder that was given up may take, once its links work, to hear of that."""
+"""How long a holder that was given up may take to learn of it, once its links work."""
 
 
 @dataclass(frozen=True)
@@ -47,7 +48,8 @@ class Judge:
         self._has_one_copy, self._is_gone = has_one_copy, is_gone
         self._unused_reports = list(histories.reports[register])
         self._lost: set[Write] = set()
-        # For each write that a shown one has met: those that follow it, and the last shown one behind it.
+        # For each write that a shown one has met: the writes that follow it, and the last shown write behind
+        # it.
         self._children: defaultdict[Write | None, list[Write]] = defaultdict(list)
         self._last_shown: dict[Write, Write] = {}
         for write in reversed(histories.writes):

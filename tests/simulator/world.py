@@ -79,7 +79,7 @@ class World:
     sizes = (8, 12)
     """The fewest and the most switches of a fabric that is drawn."""
     leaders_skew_s = 0.0
-    """What the next leader's clock is ahead of the nodes'."""
+    """How far the next leader's clock is ahead of the nodes' clock."""
 
     def __init__(
         self,
@@ -165,7 +165,7 @@ class World:
             expect(self.now_s < deadline_s + SETTLE_S, PROGRESS, "it never comes to rest")
 
     def _check_rest(self, state: State) -> None:
-        """With every fault healed, only a leave to drop packets can explain a flow with no path."""
+        """With every fault healed, only `allow_drops` can explain a flow with no path."""
         for generation in () if state.may_drop() else state.generations.values():
             expect(not generation.routing.stranded, NO_DROPS, f"at rest: {generation.routing.stranded[:1]}")
 
@@ -460,7 +460,7 @@ class World:
         elif kind == "lose a controller" and self.leader:
             self.leader.fail_a_controller()
         else:
-            # It looks dead after a while, though it forwards as before. That must cost no packet.
+            # The node looks dead after a while, though it forwards as before. That must cost no packet.
             name = self.rng.choice(sorted(self.fabric.neighbours))
             if name not in self.out_of_reach:
                 self.note(f"! {name} is out of reach")
@@ -490,7 +490,7 @@ class World:
         self.wiring.kill(name)
 
     def give_up(self, name: str) -> Death:
-        """Records the operator's word that a switch's cells are not to be waited for."""
+        """Records the operator's decision that a switch's cells are not to be waited for."""
         return self.promises.histories.note_death(
             name, self.wiring.processes[name].machine.cells, is_given_up=True
         )

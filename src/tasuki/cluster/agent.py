@@ -1,7 +1,7 @@
-"""A supervisor's side of its talk with the leader: it reports its machine, and carries out the orders.
+"""The supervisor's client of the leader: it reports its machine, and carries out the leader's orders.
 
-Orders say what should run, and not what to do. So one that is lost or repeated does no harm, and a machine
-that was away, or has started from an old cluster file, catches up with its first report.
+Orders say what should run, and not what to do. So an order that is lost or repeated does no harm, and a
+machine that was away, or has started from an old cluster file, catches up with its first report.
 """
 
 import asyncio
@@ -228,7 +228,7 @@ def _role(node: str, fabric: Fabric) -> Role:
 
 
 def _with_fabric(blueprint: Blueprint, fabric: Fabric, homes: Mapping[str, api.Home]) -> Blueprint:
-    """Return a blueprint with just the nodes of a fabric. One that it has already keeps its ports."""
+    """Return a blueprint with just the nodes of a fabric. A node that it has already keeps its ports."""
     processes = {
         name: process
         for name, process in blueprint.processes.items()

@@ -91,7 +91,7 @@ class Exercise:
         return sum(demand.pps for version in self.firsts for demand in version.service.demand)
 
     def deploy(self, bodies: Mapping[str, bytes] = {}) -> list[str]:
-        """Waits until the first versions are live. Gives those refused, which are then left out.
+        """Waits until the first versions are live. Returns the refused deployments, which are then left out.
 
         `bodies` are the requests that have been read already, by name.
         """
@@ -134,7 +134,7 @@ class Exercise:
             yield traffic
 
     def edit(self, traffic: Traffic, version: Version) -> EditOutcome:
-        """Submits it and waits until it is live, telling the generator what is right at each step."""
+        """Submits a version and waits until it is live, telling the generator what is right at each step."""
         started_s = time.monotonic()
         number = self.submit(traffic, version)
         acknowledged_s = time.monotonic() - started_s
@@ -142,7 +142,9 @@ class Exercise:
         return EditOutcome(version.path.stem, acknowledged_s, live_s)
 
     def submit(self, traffic: Traffic, version: Version, *, at_s: float = 0, body: bytes = b"") -> int | None:
-        """Submits it, no sooner than the monotonic time `at_s`. Returns its number, or None if refused.
+        """Submits a version, no sooner than the monotonic time `at_s`.
+
+        Returns its number, or None if it is refused.
 
         `body` is the version's request, if that has been read already.
         """

@@ -17,7 +17,7 @@ _POLL_S = 0.05
 
 
 class StartProcess(msgspec.Struct, frozen=True, tag=True):
-    """With `trust_disk`, a store member votes without the others' word that its disk is current."""
+    """With `trust_disk`, a store member votes without the others confirming that its disk is current."""
 
     name: str
     wipe: bool = False

@@ -35,7 +35,7 @@ class RunningCluster:
         self.token = info.token
 
     def processes(self, *roles: Role) -> dict[str, ProcessInfo]:
-        """Those of these roles, or all."""
+        """Return the processes that have these roles, or all processes."""
         return {p.name: p for p in self.state.read_info().processes if not roles or p.role in roles}
 
     def signal(self, number: int, *names: str) -> None:
@@ -56,7 +56,7 @@ class RunningCluster:
         ask(self.state, Rotate(msgspec.json.encode(rotated)))
 
     def change_layout_to(self, changed: "Blueprint") -> None:
-        """Have this machine take on a later layout. It stops if that no longer has it."""
+        """Have this machine take on a later layout. The machine stops if the layout no longer includes it."""
         ask(self.state, ChangeLayout(msgspec.json.encode(changed)))
 
     def rotate_alone(self) -> None:

@@ -44,7 +44,7 @@ if TYPE_CHECKING:
 _POLL_S = 0.1
 _FIRST_REPORT_S = 3.0
 _LATE_ORCHESTRATOR_S = 30.0
-"""So long is an orchestrator waited for, once another leads."""
+"""How long to wait for an orchestrator, once another one leads."""
 _CHECK_WITHIN_S = 120.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
@@ -222,7 +222,10 @@ class Service:
             self._told_to_stop.set()
 
     def _listen_for_stop(self, *, is_to_save: bool) -> None:
-        """A signal begins a planned stop. One before any traffic can flow, or a second, ends all at once.
+        """Handle signals.
+
+        The first begins a planned stop. A second signal, or a signal before any traffic can flow, ends
+        everything at once.
 
         An earlier version that has handed over has blocked the signals.
         """
@@ -337,7 +340,8 @@ class Service:
             inheritance = msgspec.structs.replace(inheritance, lock=lock)
         replace_file(self._state.inheritance_file, msgspec.json.encode(inheritance), durable=False)
         log.info("becoming another version", version=upgrade.software.version, python=upgrade.python)
-        signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)  # They wait until the next version listens.
+        # Stop signals wait until the next version listens.
+        signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
         try:
             if self._told_to_stop.is_set():
                 signal.raise_signal(signal.SIGTERM)

@@ -127,7 +127,7 @@ class StateFolder:
         fcntl.flock(os.open(self.path / "logs", os.O_RDONLY), fcntl.LOCK_SH)
 
     def _await_last_processes(self) -> None:
-        """Those of a supervisor that was killed take a moment to end, and have their ports until then."""
+        """Wait for a killed supervisor's processes, which keep their ports until they have ended."""
         logs, give_up_at_s = (
             os.open(self.path / "logs", os.O_RDONLY),
             time.monotonic() + _PROCESSES_END_WITHIN_S,
@@ -174,7 +174,7 @@ class StateFolder:
 
 
 def shut_out_writers(folder: Path) -> None:
-    """Whoever may write to the folder could put a file of theirs in place of any of ours."""
+    """Take write access to a folder from other users, who could otherwise replace any of our files."""
     status = folder.stat()
     mode = stat.S_IMODE(status.st_mode)
     if mode & stat.S_IWOTH and mode & stat.S_ISVTX:
@@ -195,7 +195,7 @@ def _require_ours(path: Path, owner: int) -> None:
 
 
 def replace_file(path: Path, content: bytes, *, durable: bool = True) -> None:
-    """In one step, and readable only by its owner: most of these files hold secrets."""
+    """Replace a file atomically, readable only by its owner, since most of these files hold secrets."""
     draft = path.with_name(f".{path.name}.partial")
     with create_private(draft) as file:
         file.write(content)

@@ -155,7 +155,7 @@ def _as_chosen(blueprint: Blueprint, choices: Choices) -> Blueprint:
 
 
 def _check_own_address(host: str) -> None:
-    """Otherwise every endpoint would die at its start, again and again."""
+    """Raise unless `host` is this machine's, since every endpoint would otherwise keep dying at its start."""
     try:
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
             probe.bind((str(ipaddress.IPv4Address(host)), 0))

@@ -1,4 +1,4 @@
-"""`tasuki upgrade`: this version of Tasuki takes a running machine over from the one that runs it.
+"""`tasuki upgrade`: this version of Tasuki takes a running machine over from the version that runs it.
 
 The supervisor becomes the new version in place, by `exec`, and no other process notices. It then reports all
 that it has inherited as outdated, and the leader says when each may restart (`rollout/hardware/machines.py`).
@@ -58,7 +58,7 @@ def wait(
     timeout_s: float,
     on_progress: Callable[[api.Machine], object] = lambda _: None,
 ) -> api.Machine:
-    """Return once those processes are gone and traffic flows again, or once a switch cannot be drained."""
+    """Wait until the `replaced` processes are gone and traffic flows, or a switch cannot be drained."""
     info, deadline_s = state.read_info(), time.monotonic() + timeout_s
     authority = Path(info.authority) if info.authority else None
     with Client(info.api, info.token, authority=authority, patience_s=_PATIENCE_S) as client:

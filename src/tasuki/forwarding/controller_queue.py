@@ -4,14 +4,15 @@ The queue numbers its messages, and keeps a cursor for each *listener*: a role w
 whether that primary is connected at present or on its way back. Leaders, relays and streams only hold copies,
 so any of them may fail at any time.
 
-The invariant: a message leaves a cursor only if the listener has confirmed it, or if it is counted as lost.
+The invariant: a cursor passes a message only if the listener has confirmed it, or if it is counted as lost.
 Time alone never moves a listener's cursor. A message is lost to a listener if
 
 - the queue is full, and the message is the oldest;
 - the role has stopped listening;
 - the leader can no longer put it in the form that the controller expects; or
 - it is a packet-in that went to a stream which ended without saying how far it had come. The role's next
-  stream could get it twice. A digest is given again instead, since a controller must expect those to repeat.
+  stream could get it twice. A digest is given again instead, since a controller must expect digests to
+  repeat.
 
 While no role listens, one cursor stands for whichever role comes first.
 """
@@ -29,7 +30,7 @@ from tasuki.forwarding.node import DIGEST_CHANGED, DIGEST_UNREAD
 
 ROOM_BYTES = 16 << 20
 MOST_UNCONFIRMED_BYTES = 1 << 20
-"""What one listener may have taken and not confirmed. That is kept beside `ROOM_BYTES`."""
+"""The most bytes that one listener may have taken and not confirmed, in addition to `ROOM_BYTES`."""
 MOST_IN_A_BATCH, MOST_BYTES_IN_A_BATCH = 1024, 512 << 10
 PACKET_IN = ""
 """The kind of a packet-in. A digest's kind is the name of its table."""
@@ -61,11 +62,12 @@ class Message(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Reading:
-    """How far one stream of a role has come. It is safe to say again.
+    """How far one stream of a role has read. Sending the same reading again is harmless.
 
     The controller has the messages of each kind up to `confirmed`, which is by `position_key`. Of the queue
-    named `queue`, the leader could not use the `unusable` ones, and wants those after `fetched_through`, or
-    none if that is None. If it `is_final`, the stream has had only what is confirmed, and gets no more.
+    named `queue`, the leader could not use the `unusable` messages, and wants the messages after
+    `fetched_through`, or none if that is None. If it `is_final`, the stream has had only what is confirmed,
+    and gets no more.
     """
 
     role: str
@@ -104,7 +106,7 @@ class _Item:
 class _Cursor:
     """The listener has `taken` some messages without confirming them, and is yet to take all from `next` on.
 
-    `stream` is the one that may have had some of those that are taken.
+    `stream` is the stream that may have received some of the taken messages.
     """
 
     next: int = 1
@@ -119,7 +121,7 @@ class ControllerQueue:
 
     def __init__(self, name: str) -> None:
         self.name = name
-        self._items: deque[_Item] = deque()  # Those that some listener has yet to take.
+        self._items: deque[_Item] = deque()  # The messages that some listener has yet to take.
         self._size_bytes = 0
         self._end = 1
         self._cursors: dict[str | None, _Cursor] = {None: _Cursor()}
@@ -151,7 +153,10 @@ class ControllerQueue:
             self._lose_oldest()
 
     def set_listeners(self, roles: frozenset[str], stamp: Stamp) -> None:
-        """A new listener begins where the furthest is, so it gets all that no controller has confirmed."""
+        """Set the listeners.
+
+        A new listener starts at the furthest cursor, and so gets all unconfirmed messages.
+        """
         if stamp < self._stamp:
             return
         self._stamp, furthest = stamp, max(self._cursors.values(), key=lambda cursor: cursor.next)
@@ -172,7 +177,7 @@ class ControllerQueue:
         self._trim()
 
     def expire_packet_ins(self, came_before_s: float) -> None:
-        """Give up the old ones, but only if no role listens."""
+        """Drop old packet-ins, but only if no role listens."""
         if (cursor := self._cursors.get(None)) is None:
             return
 
@@ -212,7 +217,10 @@ class ControllerQueue:
                 cursor.taken.append(item)
 
     def _take(self, cursor: _Cursor, after: int) -> Batch:
-        """Those that are taken already, and that the leader lacks, come first."""
+        """Take a listener's next messages.
+
+        Any that were taken before, and that the leader lacks, come first.
+        """
         again = deque(item for item in cursor.taken if item.number > after)
         untaken = itertools.islice(self._items, len(self._items) - (self._end - cursor.next), None)
         taken_bytes = sum(item.message.size_bytes for item in cursor.taken)

@@ -41,7 +41,7 @@ class Origin(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class PacketsIn:
-    """So many frames, as records, have left a deployment by its CPU port."""
+    """Frames, as records, that have left a deployment by its CPU port."""
 
     deployment: str
     records: bytes

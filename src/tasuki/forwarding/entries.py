@@ -62,8 +62,8 @@ class Forward(_Action, frozen=True):
 class Run(_Action, frozen=True):
     """Runs a segment as if the packet came in on `in_port`, and takes the group of its output port.
 
-    Each pass through the program has entries of its own, so the graph stays acyclic and counts the passes.
-    One that `is_resumed` is for packets that switches had buffered, which are to meet its registers first.
+    Each pass through the program has entries of its own, so the graph stays acyclic and counts the passes. An
+    entry that `is_resumed` is for packets that switches had buffered, which are to meet its registers first.
     """
 
     segment: int
@@ -96,9 +96,12 @@ class Purpose(enum.IntEnum):
     WRITES = 0
     """From a segment's owner to its standby."""
     WITNESS = 1
-    """A second route between the two, by way of their arbiter. It carries cells if the first has broken."""
+    """A second route between the two holders, by way of their arbiter.
+
+    It carries cells if the first route has broken.
+    """
     HAND_OVER = 2
-    """From a holder of an earlier generation to one of this."""
+    """From a holder of an earlier generation to a holder of this generation."""
 
 
 class Export(_Action, frozen=True):
@@ -146,7 +149,8 @@ def ordered_groups(
 ) -> dict[str, dict[int, tuple[int, ...]]]:
     """Finds, by node and entry, the groups from which packets come to a `Run` of one of these segments.
 
-    The groups in `waiting` have no hops, and buffer packets that will come to one in a later generation.
+    The groups in `waiting` have no hops, and buffer packets that will come to such a `Run` in a later
+    generation.
     """
     groups_before: dict[Hop, list[tuple[Hop, int]]] = defaultdict(list)
     ahead = []

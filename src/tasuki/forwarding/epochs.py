@@ -1,6 +1,6 @@
 """Names for counts that are kept apart, so that a version can start from 0 with nothing to clear.
 
-A version that clears its counters begins an *epoch*, whose number only rises. Later ones inherit it. A
+A version that clears its counters begins an *epoch*, whose number only rises. Later versions inherit it. A
 switch counts each packet in the epoch of the version that runs it, and the epoch is part of the name under
 which those counts are reported and stored. An epoch's counts are dropped once traffic flips to a later one.
 """
@@ -16,7 +16,7 @@ Held = TypeVar("Held")
 
 
 def in_epoch(counter: str, epoch: int) -> str:
-    """Return the name of a counter's counts in an epoch. Those that Tasuki has added know no epochs."""
+    """Return the name of a counter's counts in an epoch. Counters that Tasuki has added have no epochs."""
     return f"{_PREFIX}{epoch}.{counter}" if epoch and not is_added(counter) else counter
 
 
@@ -29,11 +29,11 @@ def epoch_and_counter(name: str) -> tuple[int, str]:
 
 
 def of_epoch(arrays: Mapping[str, Held], epoch: int) -> dict[str, Held]:
-    """Return those of one epoch, by the names of their counters."""
+    """Return the counts of one epoch, by the names of their counters."""
     parts = ((*epoch_and_counter(name), held) for name, held in arrays.items())
     return {counter: held for its_epoch, counter, held in parts if its_epoch == epoch}
 
 
 def since_epoch(arrays: Mapping[str, Held], epoch: int) -> dict[str, Held]:
-    """Leave out those of earlier epochs."""
+    """Leave out the counts of earlier epochs."""
     return {name: held for name, held in arrays.items() if epoch_and_counter(name)[0] >= epoch}

@@ -71,8 +71,11 @@ class Reclaimed(NamedTuple):
 
 
 class FastPath(Protocol):
-    """It gives the machine each `Writes` or `Receipt` that it cannot serve, and asks to be rid of a holder
-    whose receipts are late or whose link is short."""
+    """A datapath that serves steady holders and relays.
+
+    It gives the machine each `Writes` or `Receipt` that it cannot serve, and hands back a holder whose
+    receipts are late or whose link is congested.
+    """
 
     def add_relay(self, generation: int, goes_back: bool, source: Way, onward: Way, /) -> None:
         """Pass writes and receipts on, in one direction."""

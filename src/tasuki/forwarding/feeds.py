@@ -1,8 +1,9 @@
 """How written entries reach the switches that run a segment, and when packets begin to meet them.
 
 A switch keeps a *replica* of the writes for each bank that it runs. It can answer for any revision from its
-`floor` up to `through`. The first segment gives each packet a revision, its *stamp*, and every later one
-looks its tables up as of that. So a write is first fed to all who need it, and only then stamped.
+`floor` up to `through`. The first segment gives each packet a revision, its *stamp*, and every later segment
+looks its tables up as of that revision. So a write is first fed to all hosts that need it, and only then
+stamped.
 """
 
 from collections.abc import Iterator, Mapping
@@ -33,7 +34,7 @@ class Feed(msgspec.Struct, frozen=True, array_like=True):
     With no `after` it only asks where the replica is. What is older than `floor` may be forgotten. Applying
     a feed twice, or late, does no harm.
 
-    One that is large is sent in several `pieces`, each a feed with a slice of its records (see `piece_of`).
+    A large feed is sent in several `pieces`, each a feed with a slice of its records (see `piece_of`).
     """
 
     number: int
@@ -51,8 +52,8 @@ class Feed(msgspec.Struct, frozen=True, array_like=True):
 class Fed(msgspec.Struct, frozen=True, array_like=True):
     """A switch's answer to a feed. It names the segment's `tables` only if the feed had no `after`.
 
-    With a `next_piece`, it has applied nothing yet, and only asks for that. If it `has_failed`, it could not
-    apply the feed, and says nothing else.
+    With a `next_piece`, it has applied nothing yet, and only asks for that piece. If it `has_failed`, it
+    could not apply the feed, and says nothing else.
     """
 
     number: int
@@ -105,7 +106,7 @@ class Assembly:
 
 
 class Replica(Protocol):
-    """Generations that run the same bank, with the same writes, share one."""
+    """A bank with its writes. Generations that run the same bank, with the same writes, share one replica."""
 
     through: int
     floor: int

@@ -1,4 +1,4 @@
-"""The packet loop in Python. It is the one to read: the native loop is tested against it."""
+"""The reference packet loop, in Python. The native loop is tested against it."""
 
 import itertools
 from bisect import bisect_right
@@ -159,7 +159,7 @@ class PacketLoop:
             self._renumberings[tag] = Renumbering(rule.ordering.copy_bits)
 
     def set_sampled(self, tag: int, is_sampled: bool, /) -> None:
-        """Holds for a tag's present rule, if it has one."""
+        """Turns sampling on or off for a tag's present rule, if it has one."""
         if is_sampled:
             self._sampled.add(tag)
         else:
@@ -213,7 +213,7 @@ class PacketLoop:
         self.enter(b"".join(record(tag & EXCESS, header + frame) for tag, frame in split_records(records)))
 
     def fail_over(self, dead_links: Collection[int]) -> None:
-        """Moves what waits for links that have died to the backups. A packet that has none stays."""
+        """Moves what waits for links that have died to the backups. A packet with no backup stays."""
         for link in dead_links:
             for packet, next_tag, tag, group in _unpack(*self.outlets.pop(link, (b"", b""))):
                 if backup := self._first_live_exit(tag, group, dead_links):
@@ -285,14 +285,14 @@ class PacketLoop:
     def readdress(
         self, records: bytes, origins: bytes, tag: int, group: int, exit_: Exit, /
     ) -> tuple[bytes, bytes]:
-        """Returns those packets that fit an exit, as if they had taken it."""
+        """Returns the packets that fit an exit, as if they had taken it."""
         packets = (each.packet for each in _unpack(records, origins))
         return _pack(
             _Waiting(each, exit_.tag, tag, group) for each in packets if len(each.frame) <= exit_.most_bytes
         )
 
     def shed_excess(self, records: bytes, origins: bytes, room_bytes: float, /) -> tuple[bytes, bytes]:
-        """Returns the packets within their demand, and the oldest others for which those leave room."""
+        """Returns the packets within their demand, and as many of the oldest excess packets as still fit."""
         batch, kept = list(_unpack(records, origins)), []
         room_bytes -= sum(each.size_bytes for each in batch if not each.packet.excess)
         for each in batch:
@@ -353,7 +353,10 @@ class PacketLoop:
         return all(table.admit(mark, rule.ordering.earlier_passes) for table in tables)
 
     def _is_out_of_time(self, runner: int, link: int) -> bool:
-        """Once it is, it stays so for the turn, or later packets would overtake the deferred ones."""
+        """Whether a runner is out of time.
+
+        That lasts all turn, or later packets would overtake deferred ones.
+        """
         spent_s = self._turn_s[runner] if link == RELEASED else self._debt_s[runner]
         if spent_s > MOST_RUN_S or self._turn_s[runner] > LONGEST_TURN_S:
             self._deferred.add(runner)

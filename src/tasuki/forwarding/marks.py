@@ -23,7 +23,7 @@ _LOW_BITS = (1 << _GROUP_SHIFT) - 1
 _PORT_BITS = (1 << _GENERATION_SHIFT) - (1 << _PORT_SHIFT)
 _PLACE_BITS = (1 << _GENERATION_SHIFT) - 1
 _ROOM_BITS = 16
-"""An `Ingress` leaves so many bits below each number, for the copies that segments make."""
+"""An `Ingress` leaves this many bits below each number, for the copies that segments make."""
 _NUMBERS = 1 << 64
 NO_GROUP = -1
 _MET = struct.Struct("<QQ")
@@ -54,7 +54,7 @@ NO_MARK = Mark(0, 0)
 
 @dataclass(frozen=True, slots=True)
 class Lanes:
-    """Those of one `Ingress`. `first` is the word of group 0, and `numbers` has each group's next number.
+    """The lanes of one `Ingress`. `first` is the word of group 0, and `numbers` has each group's next number.
 
     `numbers` is changed in place, by either packet loop, so that it outlasts the rules that name it.
     """
@@ -77,9 +77,9 @@ class Lanes:
 class Ordering:
     """What a rule that runs a segment does with marks.
 
-    It checks them against the `tables` of its registers, apart from those of other passes. Only packets that
-    take `group` have a further register ahead, and keep a mark. A segment that makes copies uses `copy_bits`
-    of the room between two numbers for them.
+    It checks them against the `tables` of its registers, separately for each pass. Only packets that take
+    `group` have a further register ahead, and keep a mark. A segment that makes copies uses `copy_bits` of
+    the room between two numbers for them.
     """
 
     tables: tuple[int, ...] = ()
@@ -132,7 +132,7 @@ class MarkTable:
         self._ports: dict[tuple[int, int], tuple[int, dict[int, int]]] = {}
 
     def admit(self, mark: Mark, earlier_passes: int) -> bool:
-        """Notes a packet that is to meet the register, and says that it may, unless a later one has.
+        """Says whether a packet may meet the register, which it may unless a later packet has, and notes it.
 
         A packet with no mark was stuck in routes that had no register, and nothing is known of its place.
         """

@@ -25,7 +25,8 @@ class Bind(_Message, frozen=True):
 class Unbind(_Message, frozen=True):
     """The sender will never use this generation on this session.
 
-    One that `has_restarted` has held none so recent since, and so cannot say that there are later routes.
+    A sender that `has_restarted` has held no generation this recent since, and so cannot say that there are
+    later routes.
     """
 
     generation: int
@@ -56,7 +57,9 @@ class Rebind(_Message, frozen=True):
 
 
 class Refuse(_Message, frozen=True):
-    """This entry of the *sender's* has no way on, or has one again. It still takes what is on its way.
+    """Says that an entry of the *sender's* has no way on, or has one again.
+
+    Packets in flight are still accepted.
 
     If it `is_soft`, the entry still reaches some ports, and is to get packets unless another hop wants them.
     If it also `has_a_twin`, that hop may have them: any copy of its segment does the same.
@@ -125,8 +128,8 @@ class _OnAStream(_Message, frozen=True):
 class Update(msgspec.Struct, frozen=True, array_like=True):
     """The cells of a register that have changed `since` a stamp, or with None all of them.
 
-    `orders` are the recent ones that are in these cells, and `marks` the highest that they have met.
-    `recovered_in` is the last generation that began on them although a holder may have had later writes.
+    `orders` are the recent orders that are in these cells, and `marks` the highest marks that the cells have
+    met. `recovered_in` is the last generation that began on them although a holder may have had later writes.
     """
 
     register: str
@@ -162,10 +165,10 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
 class Pair(msgspec.Struct, frozen=True, array_like=True):
     """What a holder tells the other, and the arbiter.
 
-    It `asks` for the vote of its `round`. If it `was_alone` before this generation, it is to get that even
-    if the other holder is in touch. One that `has_won` the vote, or a standby that `wants_to_run` its
-    packets, begins once it has the stamp that the other has `yielded_at`. With `closed_at`, a holder will run
-    no packet again. One that `is_stuck` runs none and sends no receipt.
+    It `asks` for the vote of its `round`. If it `was_alone` before this generation, it is to get the vote
+    even if the other holder is in touch. A holder that `has_won` the vote, or a standby that `wants_to_run`
+    its packets, begins once it has the stamp that the other has `yielded_at`. With `closed_at`, a holder will
+    run no packet again. A holder that `is_stuck` runs no packet and sends no receipt.
     """
 
     round: int

@@ -16,7 +16,7 @@ TICK_S = 0.05
 """A node sends its registers' changes at least this often."""
 
 SHED_EXCESS = "shed_excess"
-"""Those of the packets counted as `over_demand` that never entered."""
+"""The packets counted as `over_demand` that never entered."""
 UNREAD_TRAINS = "unread_trains"
 """Those of the packets counted as `switch_failure` that stand for dropped trains, and never entered."""
 DIGEST_OVER_RATE, DIGEST_UNREAD = "digest_over_rate", "digest_unread"
@@ -74,8 +74,8 @@ class SenderRule:
 class NodeRoutes:
     """One node's share of one generation. The tag of its entry i is `first_tags[node] + i`.
 
-    `first_tags` holds this node and those it sends to. `ports` are those of this endpoint. `waits` has the
-    entry and the group of each group with no hops that buffers its packets for a later generation.
+    `first_tags` holds this node and the nodes that it sends to. `ports` are those of this endpoint. `waits`
+    has the entry and the group of each group with no hops that buffers its packets for a later generation.
     `demand` has the rows that start at `ports`, and `ingresses` the endpoints of all the deployment's ports.
     `copiers` are the switches that may make copies of packets. For each segment that does so here,
     `allowances` has the packets and the bytes a second that are reserved behind it, and the time between two
@@ -91,9 +91,16 @@ class NodeRoutes:
     tenant_mtu_bytes: int
     waits: tuple[tuple[int, int], ...] = ()
     saved_cells: Mapping[str, tuple[Page, ...]] = field(default_factory=dict)
-    """By register. They go to the node page by page, ahead of the rest. One that it has is left as it is."""
+    """The saved cells by register.
+
+    They go to the node page by page, ahead of the routes. A register that the node already has is left as it
+    is.
+    """
     obsolete_registers: frozenset[str] = frozenset()
-    """Those of them that have no holder. What the node still has of these gives way."""
+    """The registers in `saved_cells` that have no holder.
+
+    Any cells that the node still has of them are replaced.
+    """
     earlier_holders: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """By register that this node is to hold, the generations that must be concluded before it may be used."""
     demand: tuple[Demand, ...] = ()
@@ -103,11 +110,14 @@ class NodeRoutes:
     invitations: Mapping[str, "NodeRoutes"] = field(default_factory=dict)
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
     senders: tuple[SenderRule, ...] = ()
-    """In such a share, the rules for senders, since the endpoint may have missed those too."""
+    """In an invited endpoint's share, the rules for senders, which the endpoint may also have missed."""
     reserved_mbps: Mapping[str, tuple[float, float]] = field(default_factory=dict)
     """By neighbour, what the link to it has reserved for this deployment's demand, and for its backups."""
     version: int = 0
-    """The deployment's, when these were sent. A later one with the same build may take them over."""
+    """The deployment's version when these routes were sent.
+
+    A later version with the same build may take them over.
+    """
     packet_out_fields: tuple[tuple[str, int], ...] | None = None
     """The widths in the header of a controller's packets, if they are known."""
     growth_bytes: int = 0
@@ -117,7 +127,7 @@ class NodeRoutes:
     further_shards: tuple[int, ...] = ()
     """The segments that a packet runs instead of the one before them, and so in the same step."""
     twinned_segments: frozenset[int] = frozenset()
-    """Those of this switch's segments that have no registers, and a copy on another switch."""
+    """The segments on this switch that have no registers, and a copy on another switch."""
     ordered_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
     """By entry, the groups whose packets have a register of the tenant's ahead. They must stay in order."""
     copying_steps: int = 0
@@ -153,14 +163,13 @@ class NodeRoutes:
 class NodeConfig:
     """All that a node should hold. It is void for any other boot, and after a higher revision.
 
-    `commits` gives each deployment's committed generations in rising order, those that do not touch
-    this node included. A committed generation that the node lacks is never installed. `reprogram` is
-    set only once the switch has been proved empty, and is done unless the switch has that number.
-    `forget` names deleted deployments, whose counts the node need no longer keep. Only an endpoint
-    has `senders`. `invited` has, by generation, the endpoints that get it from their switches instead.
-    Each new number in `sweeps` drops those of a deployment's buffered packets that the last one found,
-    and a negative one only finds them.
-    The cells of `kept_registers`, and the votes on them, stay even if no route names them.
+    `commits` gives each deployment's committed generations in rising order, those that do not touch this node
+    included. A committed generation that the node lacks is never installed. `reprogram` is set only once the
+    switch has been proved empty, and is done unless the switch has that number. `forget` names deleted
+    deployments, whose counts the node need no longer keep. Only an endpoint has `senders`. `invited` has, by
+    generation, the endpoints that get it from their switches instead. Each new number in `sweeps` drops the
+    buffered packets of a deployment that the previous sweep found, and a negative number only finds them. The
+    cells of `kept_registers`, and the votes on them, stay even if no route names them.
     """
 
     boot: str
@@ -194,7 +203,8 @@ class Progress:
     """`cut` names the neighbours whose link died with an edge of this generation open on it.
 
     They stay there even if the link has come back, since packets and register writes may have been lost.
-    `restored` has those whose link carries the generation again, with the packets that it lost both ways.
+    `restored` has the neighbours whose link carries the generation again, with the packets that it lost both
+    ways.
 
     `balance` is the packets that entered or were copied here, less those delivered or dropped here.
     `copier_exits` is the packets that a copier has dropped, or has moved to a later generation.
@@ -260,12 +270,12 @@ class NodeReport(msgspec.Struct, frozen=True):
     """`boot` is drawn at random when the process starts, and `sequence` rises within a boot.
 
     `counts` are totals since boot, by deployment: `entered`, `replicated`, `delivered`, and each drop reason.
-    `idle_counters` has the nonzero (packets, bytes) cells of each loaded segment that no open entry
-    runs, by segment and array, so that they can be saved before the switch is touched. The other segments
-    that have counters are `counting`.
-    `rejected` says why the switch refused the config of `rejected_revision`, until it applies a later one.
-    `once_admitted` is the final `admitted` of the last generations that a switch removed. One that was
-    frozen may be told to remove a generation before it has reported all that it took in.
+    `idle_counters` has the nonzero (packets, bytes) cells of each loaded segment that no open entry runs, by
+    segment and array, so that they can be saved before the switch is touched. The other segments that have
+    counters are `counting`. `rejected` says why the switch refused the config of `rejected_revision`, until
+    it applies a later one. `once_admitted` is the final `admitted` of the last generations that a switch
+    removed. A switch that was frozen may be told to remove a generation before it has reported all that it
+    took in.
     """
 
     boot: str
@@ -283,16 +293,16 @@ class NodeReport(msgspec.Struct, frozen=True):
     rejected_revision: int = 0
     once_admitted: Mapping[int, Mapping[str, int]] = {}
     probed: Mapping[str, bool] = {}
-    """Whether each neighbour that it is to probe answers. One of which that is not known yet is left out."""
+    """Whether each probed neighbour answers. A neighbour whose probe has no outcome yet is left out."""
     has_left: bool = False
-    """It has said goodbye to its neighbours, and is about to restart. So its counts are final."""
+    """The node has said goodbye to its neighbours, and is about to restart. So its counts are final."""
     counting: tuple[str, ...] = ()
     strays: Mapping[int, int] = {}
     """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""
     former_users: Mapping[int, str] = {}
     """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""
     registers: Mapping[str, Holding] = {}
-    """Each that the node has cells of or votes for, also where it only keeps those."""
+    """Each register that the node has cells of or votes for, even if it only keeps them."""
     queued_packet_ins: Mapping[str, int] = {}
     queued_digests: Mapping[str, int] = {}
     """By deployment, what waits for a controller: packet-ins at an endpoint, and digests at a switch.

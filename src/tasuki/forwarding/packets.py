@@ -1,4 +1,4 @@
-"""What the packet loop is given, and what it gives. It does all that a node does once for each packet.
+"""The packet loop's inputs and outputs. The loop does all of a node's per-packet work.
 
 Packets travel as *records*, back to back: the length of the packet, its tag, and the packet. The loop knows
 nothing of generations, holds or hosts. It looks a tag up, and appends the packet to an *outlet*, which is
@@ -48,32 +48,36 @@ SAMPLES_OUTLET, SAMPLE_ARRIVAL, SAMPLE_DROP = 1 << 20, TAGS, TAGS - 1
 STRAYS_OUTLET, STRAY_OVERHEAD_BYTES = SAMPLES_OUTLET + 4, 256
 # All other packets wait while segments run. So excess gets this long until the node has caught up.
 MOST_EXCESS_S = 0.1
-# And one segment gets this long in a *turn* for its held packets. The rest go to this outlet unrun, just as
-# they came.
+# One segment gets this long in a *turn* for its held packets. The rest go to this outlet unrun, just as they
+# came.
 MOST_RUN_S, DEFERRED_OUTLET = 0.025, SAMPLES_OUTLET + 1
-# For packets from links it may run that much longer than this for each of their bytes, until the node has
-# caught up. So a slow segment cannot take a little from every turn, and a fast one is deferred only
-# once it has had the longest turn.
+# For packets from links, a segment may run `MOST_RUN_S` longer than `RUN_S_PER_BYTE` for each of their bytes,
+# until the node has caught up. So a slow segment cannot take a little from every turn, and a fast segment is
+# deferred only once it has had `LONGEST_TURN_S`.
 RUN_S_PER_BYTE, LONGEST_TURN_S = 16e-9, 0.1
 RELEASED = 0
 """The link by which held packets come back into the loop."""
-# For the frames that a segment has made too large for their link, and for those so large that this may yet
-# happen. The first takes no more once it has so many bytes, and the second may wait until it has.
+# `GROWN_OUTLET` is for the frames that a segment has made too large for their link, and takes no more once it
+# has `COPIED_BYTES`. `MAY_GROW_OUTLET` is for frames so large that this may yet happen, and may wait until it
+# has `COPIED_BYTES`.
 GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = SAMPLES_OUTLET + 2, SAMPLES_OUTLET + 3, 256 << 10
 # For packets whose group the loop cannot send along.
 NO_ROUTE_OUTLET = SAMPLES_OUTLET + 5
 # Packets wait at `GATE_OUTLETS + holder` until a standby has their writes. They then take that exit's backup.
 GATE_OUTLETS = 2 * SAMPLES_OUTLET
 TRACE_BODY = struct.Struct("<QQQ")
-"""What a segment puts in those outlets: the size of a frame that grew, or else the fingerprint that it left
-with; then the fingerprint that it came with, and the port that it came by."""
+"""What a segment puts in `GROWN_OUTLET` and `MAY_GROW_OUTLET`.
+
+First comes the size of a frame that grew, or else the fingerprint that it left with. Then come the
+fingerprint that it came with, and the port that it came by.
+"""
 _MIXER, _WORD = 0x9E3779B97F4A7C15, (1 << 64) - 1
 _BURST_S, _MOST_SAVED_S = 1.0, 600.0
 PIECE_BYTES, LARGEST_PIECE_BYTES = 16 << 10, 256 << 10
-"""Packets that must wait are kept in *pieces*: batches from one group each, of the first size at most.
+"""Packets that must wait are kept in *pieces*: batches from one group each, of `PIECE_BYTES` at most.
 
-Python's work goes by the piece, and adds to the load of a node that is behind already. So pieces are as
-large as the second in a hold, and as large as that for a link which can send it in `PIECE_S`.
+Python's work goes by the piece, and adds to the load of a node that is behind already. So pieces are as large
+as `LARGEST_PIECE_BYTES` in a hold, and also for a link which can send that much in `PIECE_S`.
 """
 PIECE_S = 0.001
 
@@ -103,7 +107,7 @@ class Runner(Protocol):
         """How many copies of the last packet are known to be still to make. The next packet ends the wait."""
 
     def next_copy(self, frame: bytes, /) -> tuple[int | None, bytes, int]:
-        """Makes one of those, from the same frame."""
+        """Makes the next of the waiting copies, from the same frame."""
 
     @property
     def reads_queues(self) -> bool: ...
@@ -208,8 +212,8 @@ class Rule:
 class IngressRule:
     """For a VNI: a flow takes the group whose number is how many of `bounds` are at or below its hash.
 
-    A frame longer than `most_bytes` goes to the outlet `too_big` instead, with this rule's tag.
-    One that is within `growth_bytes` of that is copied to `MAY_GROW_OUTLET`. With `lanes`, packets get marks.
+    A frame longer than `most_bytes` goes to the outlet `too_big` instead, with this rule's tag. A frame
+    within `growth_bytes` of that limit is copied to `MAY_GROW_OUTLET`. With `lanes`, packets get marks.
     """
 
     tag: int
@@ -260,7 +264,7 @@ def split_origins(origins: Records) -> Iterator[tuple[int, int, int, Mark]]:
 
 
 def fingerprint(frame: bytes) -> int:
-    """Returns a hash of all of a frame's bytes. Only a sender that means to can make two of them equal."""
+    """Returns a hash of all of a frame's bytes. Collisions occur only if a sender crafts them."""
     state = len(frame)
     for start in range(0, len(frame), 8):
         product = (state ^ int.from_bytes(frame[start : start + 8], "little") ^ _MIXER) * _MIXER

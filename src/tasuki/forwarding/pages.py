@@ -1,10 +1,10 @@
 """A register's cells in pages of bytes, as they are read, saved and restored.
 
-A register may have millions of cells. A page is small enough that no process falls silent over it, and nobody
-but a reader of single cells ever has to look inside.
+A register may have millions of cells. A page is small enough that handling it never makes a process seem
+silent, and only a reader of single cells has to decode it.
 
-An edit may change a register's shape and its presets. So a page says which it was written under, and whoever
-has another version in mind converts it.
+An edit may change a register's shape and its presets. So a page records the shape and presets that it was
+written under, and a reader for another version converts it.
 """
 
 import zlib
@@ -40,7 +40,7 @@ class Span(NamedTuple):
     """Some cells from `start` on, with a mark and a value for each.
 
     A mark is a byte, which is 0 if the cell was never written. A value is whole words, little-endian.
-    `presets` are those that the cells have had.
+    `presets` are the presets that have been applied to the cells.
     """
 
     start: int
@@ -80,7 +80,7 @@ class Span(NamedTuple):
 
 
 class Page(msgspec.Struct, frozen=True, array_like=True):
-    """A compressed `Span` of `count` cells, with only the presets of those.
+    """A compressed `Span` of `count` cells, with only the presets of those cells.
 
     A meter's cells hold times, which count from the time of day `booted_us`.
     """
@@ -121,7 +121,7 @@ class RegisterCopy(NamedTuple):
 
     @classmethod
     def taken_up(cls, pages: list[Page], shape: Shape, presets: Presets | None) -> "RegisterCopy":
-        """Return what a version makes of a register. One that gives no `presets` changes no cell."""
+        """Return what a version makes of a register. A version that gives no `presets` changes no cell."""
         cast, had = [], dict[int, bytes]()
         for page in pages:
             if page.start < shape.size:

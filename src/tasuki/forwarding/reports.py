@@ -21,7 +21,7 @@ NO_REPORT = NodeReport(boot="", sequence=0)
 """What a stream's first report is a patch to."""
 
 ReportPatch = Mapping[str, Any]
-"""The fields of a `NodeReport` that have changed. One that is a mapping is given as a patch in its turn."""
+"""The fields of a `NodeReport` that have changed. A field that is a mapping is itself given as a patch."""
 
 _FIELDS = typing.get_type_hints(NodeReport)
 _MAPPINGS = {

@@ -35,7 +35,7 @@ class SegmentRun:
 
 @dataclass(frozen=True, slots=True)
 class DroppedPacket:
-    """`port` and `frame` are those with which it entered."""
+    """A dropped packet, with the `port` and the `frame` with which it entered."""
 
     generation: int
     port: int

@@ -12,9 +12,9 @@ packet, a digest or an answer that shows it has left. The invariant is:
 
 So any node may replace its copy with one of a higher stamp, from anywhere and at any time. Within a
 generation the invariant holds because both holders have each visible write of a paired round, and only one
-can leave that round alone. It holds across generations because a new one begins only once each earlier one is
-`concluded`: no write can become visible there any more, and the new holder has all that have. No rule here
-reads a clock.
+can leave that round alone. It holds across generations because a new generation begins only once each earlier
+one is `concluded`: no write can become visible there any more, and the new holder has every write that has
+become visible. No rule here reads a clock.
 """
 
 import enum
@@ -46,7 +46,7 @@ RESTORED = Stamp(0, 0, 1)
 class Standing:
     """Where a holder stands in one generation. `round` is the last paired one that it was part of.
 
-    One that `is_over` will never again run a packet or send a receipt in that generation. One that
+    A holder that `is_over` will never again run a packet or send a receipt in that generation. A holder that
     `is_decisive` has all of the generation's visible writes, and the other holder can add none without it.
     """
 
@@ -58,7 +58,10 @@ class Standing:
 
 @dataclass(frozen=True, slots=True)
 class Vote:
-    """An arbiter's latest in one generation. It `is_final` once the arbiter has removed that generation."""
+    """An arbiter's latest vote in one generation.
+
+    It `is_final` once the arbiter has removed that generation.
+    """
 
     round: int = -1
     winner: str = ""
@@ -82,10 +85,10 @@ class Holding:
 class ReplicaSet:
     """A register's holders in one generation, the owner first.
 
-    The leader writes off a holder that is dead, or that the operator has given up. That one is then not among
-    the `switches`, and the set `is_short`. Once the `arbiter` can vote no more, its last `vote` replaces it.
-    A set that `is_a_learner` has one switch, of a generation that was never committed. Nodes are told only of
-    a set that `is_awaited`, as a learner is from the moment that a recovery needs it.
+    The leader writes off a holder that is dead, or that the operator has given up. That holder is then not
+    among the `switches`, and the set `is_short`. Once the `arbiter` can vote no more, its last `vote`
+    replaces it. A set that `is_a_learner` has one switch, of a generation that was never committed. Nodes are
+    told only of a set that `is_awaited`, as a learner is from the moment that a recovery needs it.
     """
 
     switches: tuple[str, ...]

@@ -202,7 +202,7 @@ def _fewer_copies(chain: Chain, found: int) -> str:
 
 
 def of_hops(chain: Chain, hops: int) -> Reason:
-    """Says that the best route found has so many `hops`, which is too many."""
+    """Says that the best route found has too many `hops`."""
     limit = chain.service.max_hops
     message = (
         f"The best route found through {len(chain.segments)} segment(s) has {hops} hops,"

@@ -1,4 +1,4 @@
-"""Keeps count of what a set of placements hold, for those who place many deployments in one go."""
+"""Tracks the resources that a set of placements holds, for callers that place many deployments at once."""
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping
@@ -14,7 +14,7 @@ _Amount = TypeVar("_Amount", int, float)
 def pinned_by(fabric: Fabric, placed: Placed, away: frozenset[str] = frozenset()) -> set[str]:
     """Returns the switches that cannot be reprogrammed without dropping this deployment's traffic.
 
-    Those are the hosts of only copies, the last switches of its racks, and those that it crosses and
+    They are the hosts of only copies, the last switches of its racks, and the switches that it crosses and
     without which the fabric would fall apart. The switches that are `away` are out of service.
     """
     _, placement = placed

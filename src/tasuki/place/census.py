@@ -34,7 +34,7 @@ class Census:
         return sum(count for other, count in self._counts.items() if other.covers(model))
 
     def share_for(self, model: SwitchModel) -> float:
-        """The share of all room that is in those switches."""
+        """The share of all room that is in switches at least as large as this model."""
         room = {other: count * size(other) for other, count in self._counts.items()}
         return sum(room[other] for other in room if other.covers(model)) / (sum(room.values()) or 1)
 

@@ -1,6 +1,6 @@
 """Finds a detour within the links' capacity, where `route` alone would overload a link.
 
-`route` lays one path after another, and an early one may take the only room that a later one could use. The
+`route` lays one path after another, and an early path may take the only room that a later one could use. The
 traffic is then spread by the linear programme of `search/flows.py`, over the copies that there are.
 """
 

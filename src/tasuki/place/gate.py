@@ -54,7 +54,8 @@ def gate(
 ) -> tuple[Reason, ...]:
     """Lists every reason not to accept the placement beside `occupancy`, as the successor of `serving`.
 
-    One that `is_stored` may have been made for other machines and domains, so its warnings are not checked.
+    A placement that `is_stored` may have been made for other machines and domains, so its warnings are not
+    checked.
     """
     if malformed := tuple(_shape_faults(fabric, chain, placement, serving)):
         return malformed
@@ -71,7 +72,7 @@ def gate(
 def room_faults(
     fabric: Fabric, chain: Chain, placement: Placement, occupancy: Occupancy, serving: Placed | None
 ) -> tuple[Reason, ...]:
-    """Lists those of the gate's reasons that depend on `occupancy`."""
+    """Lists only the gate's reasons that depend on `occupancy`."""
     return (
         *_stage_faults(fabric, chain, placement, occupancy, serving),
         *_entry_faults(fabric, placement, occupancy, serving),
@@ -203,7 +204,8 @@ def _stage_faults(
         for loaded in (before_flip, after_flip) if len(before_flip) < len(after_flip) else (after_flip,):
             evicted = {name for held in loaded for name in held.copy.evicts} - new.keys()
             staying = [held.use() for name, held in old.items() if name not in evicted]
-            # Another deployment that replaces copies in turn is counted twice, which is no fault of this one.
+            # Another deployment that replaces copies in turn is counted twice, which is no fault of this
+            # deployment.
             there = _capped(sum_stage_use([occupancy.stages.get(switch, ()), *staying]), model)
             if faults := overuse(model, sum_stage_use([there, *(held.use() for held in loaded)])):
                 yield Reason("stages", f"On {switch}, {'; '.join(faults)}.", subjects=(switch,))
@@ -306,8 +308,8 @@ def _capacity_faults(
 def _loads(placed: Placed | None) -> dict[_Link, defaultdict[int | None, float]]:
     """Each link's load by ingress port. What is reserved beyond that is under None.
 
-    That is for register writes, for the way back to the first segment, and for packets that all take one
-    shard.
+    The extra reservation is for register writes, for the way back to the first segment, and for packets that
+    all take one shard.
     """
     loads: dict[_Link, defaultdict[int | None, float]] = defaultdict(lambda: defaultdict(float))
     if placed is None:

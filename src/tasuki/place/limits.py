@@ -1,8 +1,8 @@
 """What to ask of the splitter: first what suits the fabric's models, then what suits the room that is left.
 
-A deployment's bytes may never be raised behind its back, so one that was cut for rare, large switches could
-never be moved off them. The first split is therefore for the largest model that is *plentiful*, and only a
-table that needs a larger switch gets one. That is what makes the order of submission matter little.
+A deployment's bytes may never rise without an edit, so a deployment that was cut for rare, large switches
+could never be moved off them. The first split is therefore for the largest model that is *plentiful*, and
+only a table that needs a larger switch gets one. That is what makes the order of submission matter little.
 """
 
 from collections.abc import Iterator, Sequence
@@ -16,14 +16,17 @@ from tasuki.place.network import FAR, Network
 from tasuki.split.result import Limits
 
 _SEGMENTS_TO_PLAN_FOR = (2, 6, 16, 48)
-"""A split for the free room needs that room on so many switches for each copy. It is not known how many."""
+"""The numbers of segments to plan for, since a split's length is not known in advance.
+
+A split for the free room needs that room on this many switches for each copy.
+"""
 
 _SHORTAGES_OF_ROOM = frozenset(("stages", "sram", "tcam", "registers", "table_slots", "copies"))
 
 
 @dataclass(frozen=True, slots=True)
 class Attempt:
-    """Limits that led to a refusal: of a split in so many `segments`, or else by the splitter."""
+    """Limits that led to a refusal: of a split into `segments` segments, or else by the splitter."""
 
     limits: Limits
     refusal: Refusal
@@ -32,7 +35,7 @@ class Attempt:
 
 
 def lacks_room(refusal: Refusal) -> bool:
-    """Whether a placement failed for want of stages or memory, and not of links or hops."""
+    """Whether a placement failed for lack of stages or memory, and not of links or hops."""
     return refusal.reasons[0].code in _SHORTAGES_OF_ROOM
 
 
@@ -64,10 +67,10 @@ def next_limits(
 
 
 def refusal_of(attempts: Sequence[Attempt]) -> Refusal:
-    """Sums up failed attempts: the reasons of the most telling one, and those of other kinds from the rest.
+    """Sums up failed attempts: the most telling attempt's reasons, and reasons of other kinds from the rest.
 
-    That is the first to get as far as placement, or else the one with the largest model. What the splitter
-    proved for fewer segments than the first attempt allowed is no proof for the fabric.
+    The most telling attempt is the first to get as far as placement, or else the one with the largest model.
+    What the splitter proved for fewer segments than the first attempt allowed is no proof for the fabric.
     """
     placed = [attempt for attempt in attempts if attempt.segments]
     telling = placed[0] if placed else max(attempts, key=lambda attempt: size(attempt.limits.model))

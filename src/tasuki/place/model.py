@@ -1,4 +1,4 @@
-"""What placement is given, and what it gives back."""
+"""The input and output types of placement."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
@@ -102,7 +102,7 @@ class Chain:
 
     @property
     def stateful_segments(self) -> frozenset[int]:
-        """Those with a register of the tenant's, which each flow's packets must meet in order."""
+        """The segments with a register of the tenant's, which each flow's packets must meet in order."""
         return frozenset(
             index
             for index, segment in enumerate(self.segments)
@@ -368,7 +368,7 @@ class Claim:
 class Contest:
     """Room that is `held` by deployments which could move, so that a placement may take it at a price.
 
-    The penalties raise that price on the switches and links from which moving somebody has failed.
+    The penalties raise that price on the switches and links from which moving a deployment has failed.
     """
 
     held: Occupancy
@@ -380,7 +380,7 @@ class Contest:
 class Outage:
     """Nodes, and links by their two ends, that routes may not use.
 
-    `nodes` are dead. Those in `draining` are alive, and may still take part in a hand-over.
+    `nodes` are dead. The nodes in `draining` are alive, and may still take part in a hand-over.
     """
 
     nodes: frozenset[str] = frozenset()

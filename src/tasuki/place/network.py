@@ -116,7 +116,8 @@ class View:
         self.absent = nodes
         self._absent_links = links
         self._beside: dict[str, frozenset[str]] = {}
-        # Weakly, or a view that is no longer kept would hold its distances until a full collection.
+        # A weak reference, since otherwise a view that is no longer kept would hold its distances until a
+        # full collection.
         self.distances = lru_cache(_KEPT_DISTANCES)(partial(View.find_distances, weakref.proxy(self)))
 
         count, index = len(network.switches), network.index

@@ -28,7 +28,10 @@ _THOROUGH_MS_PER_LINK = 0.15
 """On a large fabric each step of the thorough search takes longer, so it gets more time."""
 
 _QUICK_SHARE = 0.3
-"""What the quick search may take beside that. On tight links its attempts are slow, and seldom succeed."""
+"""The share of the effort that the quick search may take in addition.
+
+On tight links its attempts are slow, and seldom succeed.
+"""
 
 _TRIES_FOR_A_SUCCESSOR = 4
 
@@ -52,7 +55,8 @@ def place(
     within the limits exist with them. Placed `loosely`, they also move wherever that shortens the
     routes. Routes cross `avoid` only if there is no other way. A `successor` must be able to follow it.
 
-    This takes some milliseconds. Where that finds nothing, a `thorough` search goes on for a second or so.
+    This takes some milliseconds. Where the quick search finds nothing, a `thorough` search goes on for a
+    second or so.
     """
     site = Site(network, chain, occupancy, previous=previous, serving=serving, avoid=avoid)
     if successor:
@@ -117,7 +121,10 @@ def _lacks_only_room(reasons: tuple[Reason, ...]) -> bool:
 
 
 def _should_keep_copies_apart(site: Site) -> bool:
-    """Whether to try first for copies that share no machine or domain. Nobody is displaced for that."""
+    """Whether to try first for copies that share no machine or domain.
+
+    No deployment is displaced for that.
+    """
     has_groups = any(len(groups) > 1 for groups in site.network.fabric.risk_groups.values())
     return has_groups and site.chain.service.copies > 1 and not site.contest
 
@@ -164,7 +171,7 @@ def _can_stay(earlier: Placed, site: Site) -> bool:
 
 
 def _must_leave_a_link(earlier: Placed, site: Site) -> bool:
-    """Whether it crosses a link that is drained, or that has been slowed to less than its load."""
+    """Whether a placement crosses a link that is drained, or that has been slowed to less than its load."""
     (chain, placement), fabric = earlier, site.network.fabric
     for link in placement.links(chain) if fabric.drained_links or fabric.slowed_links else ():
         if frozenset(link) in fabric.drained_links:
@@ -179,7 +186,7 @@ def _must_leave_a_link(earlier: Placed, site: Site) -> bool:
 def views_to_try(site: Site) -> Iterator[View]:
     """Yields the network without all of `avoid`, then with the uplinks of racks that it cuts off, then whole.
 
-    One in which some ports cannot reach each other is passed over, unless it is the last.
+    A view in which some ports cannot reach each other is skipped, unless it is the last.
     """
     racks = [site.network.fabric.endpoints[port.endpoint] for port in site.chain.service.ports]
     cut_off = [rack.switches for rack in racks if site.avoid.issuperset(rack.switches)]

@@ -2,7 +2,8 @@
 
 A deployment is charged for each of its tables and arrays once for each of its `copies`. A table that the
 compiler repeats, or a copy that the placer adds, is the system's own choice and costs the tenant nothing.
-Only a new version is held to the reserve, and only in a resource of which it wants more than the last one.
+Only a new version is held to the reserve, and only in a resource of which it wants more than the last
+version.
 """
 
 from collections import Counter
@@ -79,7 +80,10 @@ def growth_faults(
 
 
 def memory_faults(program: p4.Program, copies: int, left: StageUse, capacity: StageUse) -> tuple[Reason, ...]:
-    """Say why no split could fit what is `left`. The splitter proves that of what exceeds the `capacity`."""
+    """Say why no split could fit what is `left`.
+
+    A program that exceeds the whole `capacity` is left to the splitter's proof.
+    """
     blocks = total(StageUse(0, *table_blocks(table, program)) for table in program.tables().values())
     reasons = []
     for unit, needed, available, limit in zip(UNITS, _times(copies, blocks), left, capacity, strict=True):

@@ -19,7 +19,7 @@ from tasuki.split.result import Carving
 _LARGE_SHARES_OF_A_SWITCH = (0.6, 0.5, 0.4, 0.33, 0.27, 0.22)
 _SMALL_SHARES_OF_A_SWITCH = (0.18, 0.14, 0.1)
 _CHOICE = 1.5
-"""The scraps should hold so many times the pieces, since they differ in shape and others want them too."""
+"""The scraps should hold this many times the pieces, since their shapes differ and they are contested."""
 
 _USABLE_SHARE = 0.9
 _FULL_SHARE = 0.85
@@ -31,7 +31,8 @@ _HOSTS_PER_COPY = 0.8
 def plan_carving(site: Site, model: SwitchModel, *, spares_idle_switches: bool) -> Carving | None:
     """Return what to carve so that the chain fits, or None if it fits already or no carving would help.
 
-    `model` is the one that it was cut for. One that `spares_idle_switches` is to fit into switches in use.
+    `model` is the model that the chain was cut for. With `spares_idle_switches`, the chain must fit into
+    switches that are in use.
     """
     room, segments = Room(site), site.chain.segments
     usable = site.open & ~site.idle if spares_idle_switches else site.open
@@ -69,7 +70,7 @@ def saves_room(whole: Chain, carved: Chain) -> bool:
 
 
 def hosts_wanted(chains: Sequence[Chain], deployments: int) -> int:
-    """Estimate the switches that so many deployments like these would take, if none were carved."""
+    """Estimate the switches that this many deployments like these would take, if none were carved."""
     copies = fmean(len(chain.segments) * chain.service.copies for chain in chains)
     return int(_HOSTS_PER_COPY * copies * deployments)
 

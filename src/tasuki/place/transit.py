@@ -4,8 +4,8 @@ The invariant: a route crosses only the *backbone*, its own racks' uplinks and i
 switch is crossed only by the deployments that have a copy on it. Once its last copy retires it carries
 nothing, and the next edit can reprogram it with no detour. An edit thus frees as many switches as it takes.
 
-It is a courtesy, and no promise rests on it. A path goes anywhere if that alone finds room on links, keeps
-`max_hops`, avoids a failure, or saves more than `COURTESY_HOPS`.
+This is only an optimisation, and no promise depends on it. A path goes anywhere if that alone finds room on
+links, keeps `max_hops`, avoids a failure, or saves more than `COURTESY_HOPS`.
 """
 
 from collections.abc import Iterable

@@ -1,10 +1,10 @@
 """Which deployments a step of the planner looks at.
 
 An edit takes a dozen steps, and on a large fabric nearly all deployments have nothing to do with it. So most
-steps look only at those that are `changing`, and have been *woken*: their own records, their generations'
-progress or their switches have changed since the last step. Once a tick, a step looks at all that are
-changing or on detours, and at the next few of all others in turn. After any mishap it looks at all. A reason
-to act that this file does not know of therefore costs only time.
+steps look only at the deployments that are `changing`, and have been *woken*: their own records, their
+generations' progress or their switches have changed since the last step. Once a tick, a step looks at all
+that are changing or on detours, and at the next few of all others in turn. After any mishap it looks at all.
+A reason to act that this file does not know of therefore costs only time.
 """
 
 import math
@@ -46,7 +46,7 @@ def _woken(before: Situation, plans_before: Mapping[str, Plan], now: Situation) 
 
 
 class Focus:
-    """One leader's."""
+    """One leader's record of which deployments its next step must look at."""
 
     def __init__(self) -> None:
         self.ticked_s = self._mishap_s = -math.inf

@@ -64,7 +64,8 @@ def step(given: Situation) -> Procedure[State]:
         switches.advance(situation)
     if not stopping.awaits_silent_nodes(situation):
         sweep(situation)
-    if situation.state.stop:  # Repairs let its last packets out. All other work waits for the start.
+    # During a stop, repairs let the last packets out. All other work waits for the start.
+    if situation.state.stop:
         return situation.state
     if not restarts.awaiting_a_rack(situation):
         situation = yield from _roll_out(situation, has_news=has_news, has_laid_repairs=bool(repairs))
@@ -80,8 +81,8 @@ def step(given: Situation) -> Procedure[State]:
 def _roll_out(situation: Situation, *, has_news: bool, has_laid_repairs: bool) -> Procedure[Situation]:
     """Claim switches and renew routes. Returns the draft to go on with.
 
-    Beside repairs only that goes on which changes nobody else's routes. The rest gets a step now and then,
-    and must do all that it can in that one, so it waits for its routes.
+    During repairs, only work that changes no other deployment's routes goes on. All other work gets a step
+    now and then, and must do all that it can in that step, so it waits for its routes.
     """
     memory, is_repairing = situation.memory, _is_repairing(situation)
     gives_way = is_repairing and (_gives_way(situation, has_laid_repairs=has_laid_repairs) or has_news)
@@ -162,7 +163,10 @@ def _has_urgent_news(before: Situation, after: State) -> bool:
 
 
 def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tuple[str, Need]]:
-    """Yield the deployments that need new routes, and might get them. Those with the oldest go first."""
+    """Yield the deployments that need new routes, and might get them.
+
+    The deployments with the oldest routes go first.
+    """
     state = situation.state
     waiting = _first_versions_that_wait(situation) | restarts.awaiting_a_rack(situation)
     for deployment in sorted(
@@ -197,7 +201,10 @@ def _may_wait(situation: Situation, *, has_news: bool) -> bool:
 
 
 def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> dict[str, Need]:
-    """Order routes for those that need them. Somebody waits for a flip, and nobody for better routes."""
+    """Order routes for the deployments that need them.
+
+    Flips go first, since nobody waits for better routes.
+    """
     state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
     ready: dict[str, Need] = {}
     needs = dict(_needs(situation))
@@ -223,9 +230,9 @@ def _is_awaited(state: State, name: str) -> bool:
 
 
 def _first_versions_that_wait(situation: Situation) -> set[str]:
-    """Return those that are part of a crowd from one tenant, of which more are still coming.
+    """Return the first versions that are part of a crowd from one tenant, of which more are still coming.
 
-    Routes laid now would have to leave the switches of each that comes later, again and again.
+    Routes laid now would have to leave the switches of each later version, again and again.
     """
     state, policy = situation.state, situation.policy
     acknowledged_s: dict[str, dict[str, float]] = defaultdict(dict)
@@ -243,7 +250,7 @@ def _first_versions_that_wait(situation: Situation) -> set[str]:
 
 
 def _gives_way(situation: Situation, *, has_laid_repairs: bool) -> bool:
-    """Say whether other work stands back for repairs. It gets a step now and then, even if they never end."""
+    """Say whether other work waits for repairs. It gets a step now and then, even if they never end."""
     memory = situation.memory
     if memory.giving_way_since_s is None:
         memory.giving_way_since_s = situation.now_s

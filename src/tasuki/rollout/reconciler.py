@@ -7,7 +7,7 @@ Its safety rests on one rule: **nobody hears of a state before it is durable.** 
 time, and nothing else is decided meanwhile. Only `Saved` puts that state in force, sends the nodes their
 configs, and lets the requests in it be answered. So a new leader finds all that anyone was ever told.
 
-The one exception is a change to nothing but the nodes' counts. No config depends on those, so they may
+The one exception is a change to nothing but the nodes' counts. No config depends on the counts, so they may
 wait for a later save. Clients are shown the counts in `stored`, since a node may die with the leader.
 """
 
@@ -44,21 +44,21 @@ from tasuki.rollout.view.situation import Counted, Situation
 
 @dataclass(frozen=True, slots=True)
 class Submit:
-    """Answered with a `Receipt` or a `Refusal`."""
+    """Submits a version. Answered with a `Receipt` or a `Refusal`."""
 
     submission: Submission
 
 
 @dataclass(frozen=True, slots=True)
 class DryRun:
-    """Answered with a `Proposal` or a `Refusal`."""
+    """Plans a version, and stores nothing. Answered with a `Proposal` or a `Refusal`."""
 
     submission: Submission
 
 
 @dataclass(frozen=True, slots=True)
 class DryRunDrain:
-    """Answered with a `DrainForecast`."""
+    """Plans a drain, and stores nothing. Answered with a `DrainForecast`."""
 
     name: str
     switches: tuple[str, ...]
@@ -162,7 +162,10 @@ class SaveBlobs:
 
 @dataclass(frozen=True, slots=True)
 class Send:
-    """While a link is cut, all of it `is_urgent`: a switch may not hear of a commit from its neighbours."""
+    """Send configs to nodes.
+
+    While a link is cut, every config `is_urgent`: a switch may not hear of a commit from its neighbours.
+    """
 
     configs: Mapping[str, NodeConfig]
     is_urgent: bool = True
@@ -170,7 +173,7 @@ class Send:
 
 @dataclass(frozen=True, slots=True)
 class Solve:
-    """Run a job in a worker, within a tenant's share of them. None is the operator."""
+    """Run a job in a worker, within a tenant's share of the workers. A tenant of None is the operator."""
 
     ticket: int
     job: Job
@@ -224,7 +227,7 @@ class Reconciler:
 
     The time that it is given must never go back (see `clock.py`).
 
-    `state` is the one in force, and never changes in place. `frozen` says why nothing may change, if so.
+    `state` is the state in force, and never changes in place. `frozen`, if set, says why nothing may change.
     """
 
     def __init__(
@@ -263,7 +266,7 @@ class Reconciler:
 
         self._write: _Write | None = None
         self._counts_saved_s = self._counted_s = -float("inf")
-        # The reports whose counts are in `stored`, and those whose counts are in `state`.
+        # The reports whose counts are in `stored`, and the reports whose counts are in `state`.
         self._counts_stored = self._counts_in_force = Counted(now_s)
         self._reports_trusted_s = now_s
         self._undecided_since_s: dict[str, float] = {}
@@ -275,7 +278,7 @@ class Reconciler:
         self._hit_before_step: frozenset[int] = frozenset()
 
     def situation(self) -> Situation:
-        """Every sleeping procedure asks for this at every turn, so it is made only once."""
+        """Return the present situation. It is cached, since every waiting procedure asks at every turn."""
         last = self._situation
         if not (last.state is self.state and last.observed is self._observed and last.now_s == self._now_s):
             self._situation = Situation(
@@ -304,7 +307,10 @@ class Reconciler:
 
     @property
     def is_superseded(self) -> bool:
-        """Whether the stored fabric is no longer its own. It then decides nothing, and the term must end."""
+        """Whether the stored fabric differs from this reconciler's.
+
+        It then decides nothing, and the term must end.
+        """
         return _fabric_revision(self.state) != self._fabric_revision
 
     @property
@@ -321,7 +327,7 @@ class Reconciler:
 
     def handle(self, event: Input, now_s: float) -> list[Output]:
         """Take in one event, and return what is to be done, in order."""
-        if now_s > self._now_s + self.policy.stall_s:  # It was not running, and reports are still unread.
+        if now_s > self._now_s + self.policy.stall_s:  # The leader was paused, and reports are still unread.
             self._reports_trusted_s = now_s + self.policy.tick_s
         self._now_s = self._memory.clock_s = now_s
         self._has_new_events = not isinstance(event, Tick)
@@ -404,7 +410,7 @@ class Reconciler:
     def _give_way_to_repairs(self) -> None:
         """Drop a step that began with nothing to repair and now waits for a worker, if something has failed.
 
-        The planner is level-triggered, so the next step does all that this one would have.
+        The planner is level-triggered, so the next step does all that this step would have done.
         """
         ticket, has_anything_failed = self._step_ticket, self._observed.down or self._observed.troubled
         if (
@@ -426,7 +432,7 @@ class Reconciler:
             self._put_off_claims(was_slow=True)
 
     def _put_off_claims(self, *, was_slow: bool) -> None:
-        """That is never done twice in a row, or slow steps would claim nothing at all."""
+        """Put off claims after a slow step, but never twice in a row, or slow steps would claim nothing."""
         self._memory.are_claims_put_off = was_slow and not self._memory.are_claims_put_off
 
     def _drop_step(self, ticket: int) -> None:
@@ -437,7 +443,7 @@ class Reconciler:
         self._timing.note_dropped_step()
 
     def _set_deadline(self, ticket: int, request: Request) -> None:
-        """A stop has none, since it cannot be left half done."""
+        """Set a request's deadline. A stop has no deadline, since it cannot be left half done."""
         if not isinstance(request, Stop):
             arrived_s = request.submission.arrived_s if isinstance(request, Submit | DryRun) else None
             self._deadlines_s[ticket] = (arrived_s or self._now_s) + self.policy.answer_within_s
@@ -445,7 +451,7 @@ class Reconciler:
     def _turn_away_overdue_requests(self) -> None:
         """End each request whose time is up, so that nothing is applied after its client has gone.
 
-        One whose decision is being saved goes on, and hears the truth.
+        A request whose decision is already being saved goes on, and gets its real answer.
         """
         being_saved = self._write.outcomes if self._write else {}
         for ticket, deadline_s in list(self._deadlines_s.items()):
@@ -472,7 +478,7 @@ class Reconciler:
         self._runnable[ticket] = None
 
     def _run_procedures(self) -> None:
-        """Resume those whose outcome has come, and then those that can wake, first come first served."""
+        """Resume the procedures whose outcome has come, and then any that can wake, in order of arrival."""
         runnable, self._runnable = self._runnable, {}
         for ticket, outcome in runnable.items():
             self._resume(ticket, outcome)
@@ -485,7 +491,8 @@ class Reconciler:
                 outcome = error
             del self._sleeping[ticket]
             self._resume(ticket, outcome)
-            self._has_new_events = True  # It may have ended, and so freed one that fell asleep earlier.
+            # The procedure may have ended, and so unblocked a procedure that began to wait earlier.
+            self._has_new_events = True
 
     def _resume(self, ticket: int, outcome: object) -> None:
         procedure = self._procedures[ticket]
@@ -523,7 +530,7 @@ class Reconciler:
             self._outputs.append(Answer(ticket, outcome))
 
     def _report_faults(self) -> None:
-        """Report each once, since a step that meets one will meet it again."""
+        """Report each fault once, since a step that meets a fault will meet it again."""
         for deployment, error in self._memory.faults:
             if (deployment, repr(error)) not in self._logged_faults:
                 self._logged_faults.add((deployment, repr(error)))
@@ -547,7 +554,7 @@ class Reconciler:
         self._memory.put_off_drains(situation.now_s, rest_s, was_slow=was_slow)
         self._put_off_claims(was_slow=was_slow)
         if self.state is not situation.state:
-            state = accounts.with_latest_counts(state, self._observed)  # Some were saved meanwhile.
+            state = accounts.with_latest_counts(state, self._observed)  # Some counts were saved meanwhile.
             until_s, reports = self._date_of_reports_s(), self.situation()
         if not self.frozen:
             counted = self._counted_from(reports, state, until_s)
@@ -561,7 +568,7 @@ class Reconciler:
     def _save_counts_during_a_step(self) -> None:
         """Keep the counts that clients are shown from ageing while the planner waits for a worker.
 
-        This takes no serial, since the step is giving those out.
+        This takes no serial, since the step is giving serials out.
         """
         if self._step_ticket is None or self._write or self.frozen or not self._are_counts_due():
             return

@@ -1,4 +1,4 @@
-"""Runs etcd members, and keeps one whose disk is empty or old from costing an acknowledged write."""
+"""Runs etcd members, and keeps a member with an empty or old disk from losing an acknowledged write."""
 
 from tasuki.cluster.etcd.member import Member, find_etcd
 

@@ -8,19 +8,20 @@ disk lie untouched, and while in doubt it does not run. With one bad disk among 
 write is on one of the other two, and so in the longest log. A member in doubt may run as soon as no pair
 that it could be part of lacks a write:
 
-1. Both others have answered a linearizable read since it went down. Each then holds every write.
+1. Both other members have answered a linearizable read since it went down. Each then holds every write.
 2. Or its own log is the longest.
 3. Or its log is the second longest, and the shortest is held back too. It can then pair only with the
    longest, and catches up from it. The shortest follows by rule 1.
 4. Or a third member keeps crashing as it starts, and the other two lack nothing that it has. A crash is no
-   proof of a bad disk, since a port may be taken. So one of the two must have a log as long as its own.
+   proof of a bad disk, since a port may be taken. So one of the two must have a log at least as long as the
+   crashing member's.
 5. Or the files of that third member are seen to be damaged. Then it has the one bad disk, and the other two
-   hold every write between them. Its log is still heard: if it shows a commit that both lack, they wait.
+   hold every write between them. Its log is still consulted: if it shows a commit that both lack, they wait.
 
-A member that is passed over by these two rules is held back in turn, unless its log is longest and whole.
+A member that rule 4 or 5 passes over is held back in turn, unless its log is the longest and undamaged.
 
-The first rule is for a single member's return, and `member` applies it. The others, here, are for a
-restart of all three.
+The first rule is for a single member's return, and `member` applies it. The other rules, in this module, are
+for a restart of all three.
 """
 
 from collections.abc import Mapping

@@ -1,4 +1,4 @@
-"""Holds a running member's keys against those of the other two, to find damage that etcd does not notice.
+"""Compares a running member's keys with the other two members', to find damage that etcd does not notice.
 
 etcd's database has no checksums, and each member applies the log to its own copy. So after one changed bit
 a member can answer wrongly, and decide a transaction otherwise than the rest, for ever and without a crash.
@@ -7,9 +7,10 @@ Sound members go through the same revisions, and a linearizable read sees the la
 differ if one's revision is not between two readings of the other's, or if they hold different keys at one
 revision.
 
-That two agree does not make them right: etcd sends a member that lags far its leader's whole database, with
-any damage in it. So members that differ are judged by our own checksums (`etcd_sums`), and by their number
-only where those do not tell them apart. No member is given up for one that fails a sum which it passes.
+Two members that agree may both be wrong: etcd sends a member that lags far behind the leader's whole
+database, with any damage in it. So members that differ are judged by our own checksums (`etcd_sums`), and by
+majority only where the checksums do not tell them apart. A member is never replaced from a member that fails
+a checksum which the first one passes.
 
 etcd's own checks will not do. They end whichever member starts last, or stop all writes, and hash the whole
 database while they hold up commits.
@@ -37,7 +38,8 @@ _TURN_S = 3.0
 async def until_found_damaged(own: EtcdConnection, others: Sequence[EtcdConnection], *, rank: int) -> None:
     """Go through all keys again and again. Returns once `own` should give way to a sounder member.
 
-    If two should, the quorum needs them to go one at a time. So the higher its `rank`, the longer one waits.
+    If two members should give way, the quorum needs them to go one at a time. So the higher its `rank`, the
+    longer a member waits.
     """
     start, is_judged = _FIRST_KEY, False
     while True:
@@ -106,7 +108,10 @@ async def _add_missing_sums(own: EtcdConnection, page: Any) -> None:
 
 
 def _next_start(page: Any, start: bytes) -> bytes | None:
-    """None at the end. A damaged key may lie before the page's start, and must not lead round in circles."""
+    """Return the next page's first key, or None at the end.
+
+    A damaged key before the page's start must not cause a loop.
+    """
     onward = [pair.key for pair in etcd_sums.whole_pairs(page) if pair.key >= start]
     return etcd_sums.after(onward[-1]) if page.more and onward else None
 

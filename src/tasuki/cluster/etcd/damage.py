@@ -50,8 +50,8 @@ def is_damaged(data: Path) -> bool:
 def restore_length(data: Path) -> bool:
     """Give a database back the unused pages that were cut off its end. Returns whether there were any.
 
-    etcd runs without them, and holds the right keys. But it sends the whole file to a member that lags, and
-    fails at that for ever. Its member must not be running.
+    etcd runs without those pages, and holds the right keys. But it sends the whole file to a member that
+    lags, and fails at that for ever. Its member must not be running.
     """
     with suppress(OSError, struct.error), database_file(data).open("r+b") as database:
         if (header := _header_in_force(database)) is None:

@@ -1,4 +1,4 @@
-"""The supervisor's care of one etcd member: its settings, its admission, and its word to the others."""
+"""Manages one etcd member for the supervisor: its settings, its admission, and its status for its peers."""
 
 import asyncio
 import shutil
@@ -32,7 +32,7 @@ _WITNESS_TIMEOUT_S = 5.0
 _RETRY_PAUSE_S = 0.1
 _COMPLAIN_EVERY_S = 10.0
 _CRASHES_OF_A_FAILING_MEMBER = 3
-"""So many in a row, each within `_STEADY_AFTER_S` of its start."""
+"""This many crashes in a row, each within `_STEADY_AFTER_S` of its start."""
 _STEADY_AFTER_S = 60.0
 _FAR_BEHIND_ENTRIES = 1_000
 """From here on a member may well be sent a whole database, and then to read that first costs no more."""
@@ -55,7 +55,7 @@ log = structlog.get_logger()
 
 
 def find_etcd() -> str | None:
-    """The one that `make install` put beside the interpreter, or else the one on PATH."""
+    """Find the etcd that `make install` put beside the interpreter, or else the one on PATH."""
     return shutil.which("etcd", path=Path(sys.executable).parent) or shutil.which("etcd")
 
 
@@ -183,7 +183,7 @@ class Member:
             with suppress(UnavailableError):
                 await self._see_others_catch_up()
                 if await self._takes_a_new_seat() and log_files(self._disk):
-                    self._set_disk_aside()  # It is from an earlier stay on this machine.
+                    self._set_disk_aside()  # The disk is from an earlier stay on this machine.
                 if self._is_found_damaged or (self._is_failing() and not self._has_started_afresh):
                     self._set_disk_aside()
                 await self._give_the_lead_to_the_sounder()
@@ -223,7 +223,11 @@ class Member:
         return EtcdConnection(str(self.blueprint.address(name, "client")), self._tls)
 
     async def _see_others_catch_up(self) -> None:
-        """Rule 1. The two then swap the lead, since a leader never resends what it was once told is saved."""
+        """Apply rule 1 of `admission`.
+
+        The two other members then swap the lead, since an etcd leader never resends what it was once told is
+        saved.
+        """
         first, second = map(self._connect, self._others)
         with closing(first), closing(second):
             for connection in (first, second):
@@ -233,7 +237,7 @@ class Member:
             await _hand_over(*await _leader_first(first, second))
 
     async def _give_the_lead_to_the_sounder(self) -> None:
-        """A member that lags far is sent its leader's database, which should not be a damaged one.
+        """Make the sounder member lead, since a member that lags far is sent its leader's database.
 
         If the others do not answer, the quorum may need this member at once. The audit then mends it later.
         """

@@ -1,11 +1,11 @@
-"""Gives a store member that has moved to another machine the seat of its former self.
+"""Replaces a store member in etcd's membership after the member has moved to another machine.
 
 The former member may still be running, out of reach. Were the new one only to take its id, both could vote
 under it. So the old id is removed, which etcd never takes back, and the new member joins under a new one.
 In between there are two members, and every write needs both.
 
-Each step looks only at etcd's list of members, so one that is cut short is simply done again. A machine with
-an old cluster file can remove no later member, since a peer's address is never used twice.
+Each step looks only at etcd's list of members, so a step that is interrupted is simply done again. A machine
+with an old cluster file can remove no later member, since a peer's address is never used twice.
 """
 
 from tasuki.cluster.layout.blueprint import Blueprint

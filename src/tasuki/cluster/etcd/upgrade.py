@@ -46,7 +46,8 @@ async def finish(blueprint: Blueprint, state: StateFolder) -> Blueprint:
         for name in names:
             await call(name, "KV/Range", messages.RangeRequest(key=b"any"))
 
-    await wait_until_all_have_caught_up()  # One with an empty disk can join only under the old addresses.
+    # A member with an empty disk can join only under the old addresses.
+    await wait_until_all_have_caught_up()
     listed = await call(names[0], "Cluster/MemberList", messages.MemberListRequest())
     for member in listed.members:
         moved = messages.MemberUpdateRequest(

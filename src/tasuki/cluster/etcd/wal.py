@@ -1,7 +1,8 @@
 """How far an etcd member's Raft log reaches, read from its disk.
 
-etcd will not say without a quorum, and that is when we need to know. The format of its write-ahead log
-is the same from 3.4 to 3.6: frames of a 64-bit length and a protobuf record, with a running CRC.
+etcd reports its log position only while it has a quorum, and we need the position when it has none. The
+format of its write-ahead log is the same from 3.4 to 3.6: frames of a 64-bit length and a protobuf record,
+with a running CRC.
 """
 
 import errno

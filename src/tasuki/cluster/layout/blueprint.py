@@ -101,7 +101,7 @@ class Blueprint:
 
     @property
     def id(self) -> str:
-        """Tells clusters apart. It comes from the first secret, and outlasts it."""
+        """The cluster's id. It is derived from the first secret, and survives rotations."""
         return self.inherited_id or hashlib.sha256(self.secret).hexdigest()[:16]
 
     @property
@@ -194,7 +194,10 @@ class Blueprint:
         return url
 
     def process_probe(self, machine: str) -> Address | None:
-        """It takes UDP at the port where the machine's first node takes links, even once that is retired."""
+        """The probe's UDP address.
+
+        It has the link port number of the machine's first node, even once that node is retired.
+        """
         if machine in self.probe_ports:
             return Address(self.machines[machine].host, self.probe_ports[machine])
         nodes = (name for name, process in self.share(machine).items() if process.role.is_node)

@@ -2,7 +2,7 @@
 
 A blueprint's **layout** is its machines, and where the control plane runs. Each change makes a cluster file
 with the next number, which every machine is then given. They need not agree meanwhile. An added machine is
-only ignored by those that do not know it, and a process that has moved only seems to be down.
+only ignored by the machines that do not know it, and a process that has moved only seems to be down.
 
 Where the nodes run is no part of the layout. The leader keeps that: see `rollout/hardware/moves.py`.
 """

@@ -3,10 +3,10 @@
 A machine takes three steps, each once all machines have taken the one before:
 
 1. It accepts the new secrets besides the old.
-2. It shows the new ones.
-3. It forgets the old ones.
+2. It presents the new secrets.
+3. It forgets the old secrets.
 
-So nobody is shown what it does not accept yet, or accepts no longer. The step is part of the machine's
+So no process is ever presented with a secret that it does not accept. The step is part of the machine's
 blueprint, and a machine that crashes carries on from there.
 """
 

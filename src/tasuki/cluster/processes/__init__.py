@@ -1,1 +1,1 @@
-"""The `supervisor` decides what to start, and the `fork_server` forks it. `roles` is what each one runs."""
+"""The `supervisor` decides what to start, the `fork_server` forks it, and `roles` has each process's code."""

@@ -1,7 +1,8 @@
 """The supervisor's side of its fork servers.
 
-There is one, but for the time of an upgrade. The supervisor then becomes the new version, and keeps the pipes
-to the old version's fork server until that has no child left. Every new child comes from its own.
+There is one fork server, except during an upgrade. The supervisor then becomes the new version, and keeps the
+pipes to the old version's fork server until that server has no child left. Every new child comes from the new
+version's fork server.
 """
 
 import asyncio
@@ -22,7 +23,7 @@ from tasuki.errors import TasukiError, UnavailableError
 # Otherwise numpy starts a thread for each core: unsafe to fork, and thousands in all.
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 _MOST_STARTING = 128
-"""So few requests always fit a pipe, and writing one never waits."""
+"""This many requests always fit in a pipe, so writing a request never blocks."""
 
 _decode_event = msgspec.json.Decoder(Event).decode
 
@@ -46,7 +47,10 @@ class Child:
 
 
 class Children:
-    """Those of one fork server. One of each name runs at a time. An `inherited` server ends with its last."""
+    """The children of one fork server, at most one of each name.
+
+    An `inherited` server ends with its last child.
+    """
 
     def __init__(self, pipes: Pipes, *, inherited: bool) -> None:
         self._loop = asyncio.get_running_loop()
@@ -123,7 +127,7 @@ class Children:
 
 @asynccontextmanager
 async def open_fork_servers(state: StateFolder, inherited: Sequence[Pipes]) -> AsyncIterator[list[Children]]:
-    """Give those that are inherited, and last a new one. On leaving, every child has ended."""
+    """Yield the inherited fork servers, and last a new one. On leaving, every child has ended."""
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     (its_input, requests), (events, its_output) = os.pipe(), os.pipe()

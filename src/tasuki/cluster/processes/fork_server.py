@@ -55,7 +55,10 @@ class ForkServer:
         self._signalled, self._wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
 
     def serve(self, *, warm: bool) -> None:
-        """One that is `warm` gets ready for nodes at once, so that the first to restart is not away long."""
+        """Serve requests.
+
+        A `warm` server prepares for nodes at once, so that the first node to restart is not away long.
+        """
         _prctl(_PR_SET_CHILD_SUBREAPER, 1)
         with suppress(OSError):
             self._state.mark_as_in_use()
@@ -179,7 +182,10 @@ def _tell(event: Event) -> None:
 
 
 def _end_group(pid: int) -> None:
-    """SIGKILL would also hit multiprocessing's tracker, which removes the others' semaphores and exits."""
+    """End a process group with SIGTERM.
+
+    SIGKILL would also kill multiprocessing's tracker, which cleans up the group's semaphores.
+    """
     with suppress(ProcessLookupError):
         os.killpg(pid, signal.SIGTERM)
         os.killpg(pid, signal.SIGCONT)

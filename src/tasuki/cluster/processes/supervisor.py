@@ -38,10 +38,12 @@ log = structlog.get_logger()
 
 
 class Supervisor:
-    """Whoever starts or stops a process holds that name's turn. New ones come from the last fork server.
+    """Keeps processes running.
 
-    `first_death` names the first process to end unasked, and `unfit` one that cannot work with the store.
-    The store does without any one of its members, so the first of those does not count.
+    Starting or stopping a process takes that name's lock. New processes come from the last fork server.
+
+    `first_death` names the first process to end unasked, and `unfit` one that cannot work with the store. The
+    store survives the loss of any one member, so the first member to end does not count.
     """
 
     def __init__(
@@ -81,7 +83,7 @@ class Supervisor:
         self._limits = {name: limits[switch.model] for name, switch in switches.items()}
 
     async def start_all(self) -> list[str]:
-        """Start those that have never run, and return their names."""
+        """Start the processes that have never run, and return their names."""
         missing = [name for name in self._share if name not in self._latest]
         order = sorted(missing, key=lambda name: list(Role).index(self._share[name].role))
         await asyncio.gather(*map(self.start, order))
@@ -104,7 +106,7 @@ class Supervisor:
             await self._launch(name, _FIRST_RESTART_DELAY_S)
 
     async def stop(self, name: str) -> None:
-        """Like pulling its plug. It stays down until it is started."""
+        """Kill a process. It stays down until it is started."""
         self._check_name(name)
         async with self._turns[name]:
             self._stopped.add(name)
@@ -172,14 +174,17 @@ class Supervisor:
         return self.blueprint.labels()
 
     def _has_old_certificates(self, name: str) -> bool:
-        """etcd and the API's server read theirs once. All other processes follow the files."""
+        """Say whether a process has old certificates.
+
+        Only etcd and the API's server read theirs just once.
+        """
         role, blueprint = self._share[name].role, self.blueprint
         is_store = role is Role.STORE and (blueprint.authority or blueprint.store_authority)
         is_api = role is Role.ORCHESTRATOR and blueprint.authority
         return bool(is_store or is_api) and self._lives[name].secret_labels != self.blueprint.labels()
 
     def boot_of(self, name: str) -> str | None:
-        """None unless that process is running here."""
+        """Return a process's boot, or None unless it is running here."""
         return self._lives[name].boot if name in self._latest and self._latest[name].running else None
 
     async def bequeath(self) -> Inheritance:
@@ -220,7 +225,7 @@ class Supervisor:
             await self.start(name)
 
     def pid_of(self, device_id: int) -> int | None:
-        """None unless that node has a process here."""
+        """Return a node's pid, or None unless it has a process here."""
         child = self._nodes.get(device_id)
         return child.pid if child and child.running else None
 
@@ -265,7 +270,7 @@ class Supervisor:
         self._look_after(name, child, restart_delay_s)
 
     def _keep_api_port(self, name: str) -> None:
-        """Without TLS, a browser or Prometheus sends its token to whoever listens. So nobody else may."""
+        """Reserve the API's port. Without TLS, a browser or Prometheus sends its token to whoever listens."""
         is_plain_api = self._share[name].role is Role.ORCHESTRATOR and not self.blueprint.authority
         if is_plain_api and name not in self._api_ports:
             address = self.blueprint.address(name, "api")

@@ -61,7 +61,7 @@ from tasuki.trial import Sandbox
 from tasuki.writes import Kept
 
 _MOST_DRAFTED_ROWS, _MOST_DRAFTED_CATALOG_BYTES = 4_000_000, 32 << 20
-"""So many usual rows take about 6 s to compile if the memo lacks them, and under 1 s if it has them."""
+"""This many ordinary rows take about 6 s to compile if the memo lacks them, and under 1 s otherwise."""
 
 
 class Target(Protocol):
@@ -74,7 +74,10 @@ class Target(Protocol):
 
 MeterRates = Mapping[str, Mapping[bytes, bytes]]
 TargetCompiler = Callable[[Program], Target]
-"""What a switch does with a segment. It raises UnsupportedError for one that the switch could not run."""
+"""What a switch does with a segment.
+
+It raises UnsupportedError for a segment that the switch could not run.
+"""
 
 
 def blobs_needed(job: CompileJob) -> set[str]:
@@ -102,9 +105,9 @@ def compile_version(
 ) -> Compiled | Refusal:
     """Split a request's program and its entries, or those `kept`. `blobs` are those of `blobs_needed`.
 
-    It does without any of those that is missing, since it is damaged in the store.
-    `written_rows` counts, by table, the rows that writes have put beside the earlier builds' banks.
-    `on_draft` is called once at most, as soon as new segments are written. It changes no result.
+    A blob that is missing from `blobs` is damaged in the store, and is done without. `written_rows` counts,
+    by table, the rows that writes have put beside the earlier builds' banks. `on_draft` is called once at
+    most, as soon as new segments are written. It changes no result.
     """
     key_changes = msgspec.json.encode(request.key_changes) if request.key_changes else b""
     source = digest(request.program + read_settings(request.entries).encode() + key_changes)
@@ -211,7 +214,10 @@ def _chain(request: Request, result: Split, ids: Sequence[str], arrays: Arrays) 
 
 
 def _has_few_rows(request: Request, kept: Kept | None) -> bool:
-    """A draft holds room until its rows are compiled, and other tenants' refusals wait for that."""
+    """Say whether a request has few enough rows to be drafted.
+
+    A draft holds room until its rows are compiled, and other tenants' refusals wait for that.
+    """
     if kept:
         return len(kept.catalog) <= _MOST_DRAFTED_CATALOG_BYTES
     return sum(chunk.count for chunk in request.chunks or ()) <= _MOST_DRAFTED_ROWS
@@ -348,13 +354,13 @@ def _is_up_to_date(job: CompileJob, source: str) -> bool:
 
 @dataclass(slots=True)
 class _Trial:
-    """A segment as a switch holds it, once some bank has needed that."""
+    """A segment as a switch holds it. It is compiled only once some bank needs it."""
 
     loaded: tuple[Program, Target] | None = None
 
 
 class _Targets:
-    """Loads segments and banks as a switch would. That would find a fault only after the acknowledgement."""
+    """Loads segments and banks as a switch would, so that a fault is found before the acknowledgement."""
 
     def __init__(self, job: CompileJob, target_compiler: TargetCompiler) -> None:
         self._target_compiler = target_compiler
@@ -369,7 +375,7 @@ class _Targets:
         return self._compiled[segment.program]
 
     def load_banks(self, segments: Sequence[Segment], banks: Sequence[bytes]) -> None:
-        """A worker only ever has one target compiler, so that is no input of what it recalls."""
+        """Load each segment's bank. The target compiler is no memo input, since a worker has only one."""
         for segment, bank in zip(segments, banks, strict=True):
             text = segment.program
             trial = recall("trial", text, (), _Trial, size_bytes=_trial_bytes(segment))
@@ -381,7 +387,7 @@ class _Targets:
 
 
 def _trial_bytes(segment: Segment) -> int:
-    """Its registers are never touched, but they count against a worker's limit on memory."""
+    """Estimate a trial's memory. Registers are never touched, but count against a worker's limit."""
     registers_bytes = sum(each.size * (1 + 8 * words(each.width_bits)) for each in segment.registers)
     return MEMORY_FOR_A_BYTE_OF_CODE * len(segment.program) + registers_bytes // 8
 
@@ -428,7 +434,7 @@ def _fits_beside(
 
 
 def _as_heir(job: CompileJob, kept: Kept | None) -> CompileJob:
-    """Leave out the builds on the other side of a clearing, where it is known on which side this one is."""
+    """Drop the earlier builds of other counter epochs, if this build's own epoch is known."""
     epoch = job.own_counter_epoch
     if epoch is None and kept and kept.follows_the_latest and job.earlier:
         epoch = job.earlier[-1].counter_epoch
@@ -436,7 +442,7 @@ def _as_heir(job: CompileJob, kept: Kept | None) -> CompileJob:
 
 
 def _counter_epoch(job: CompileJob) -> int:
-    """Return that of the build which traffic will come from, unless this version begins one."""
+    """Return the counter epoch of the build that traffic will come from, unless this version begins one."""
     if job.clears_arrays:
         return job.new_counter_epoch
     if job.own_counter_epoch is not None:

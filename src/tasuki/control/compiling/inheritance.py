@@ -44,7 +44,7 @@ def inherit_arrays(
     given_presets: Mapping[str, Mapping[int, int]],
     ended_rows: Sequence[Reason],
 ) -> Arrays | Refusal:
-    """Name a version's registers. One that is given no presets keeps those that it had.
+    """Name a version's registers. A register that is given no presets keeps its earlier presets.
 
     A version that is only split again keeps its presets too, since that must change no cell.
     `ended_rows` warn of direct counters and meters, and join the warnings of what the other arrays lose.
@@ -142,7 +142,7 @@ def _can_become(before: Register, register: Register) -> bool:
 
 
 class _Banks:
-    """Finds presets in earlier builds' banks, and reads each bank once. A damaged one is missing."""
+    """Finds presets in earlier builds' banks, and reads each bank once. A damaged bank counts as missing."""
 
     def __init__(self, blobs: Mapping[str, bytes]) -> None:
         self._blobs = blobs
@@ -200,7 +200,7 @@ def _sizes(registers: Iterable[Register], counter_sizes: Mapping[str, int]) -> d
 
 
 def _refuse_if_too_large(unused: Sequence[Register]) -> Refusal | None:
-    """No switch's room bounds these, and the leader keeps their cells."""
+    """Refuse too many unused registers. No switch's room bounds them, and the leader keeps their cells."""
     remedy = "Stop declaring those whose cells are no longer needed."
     if len(unused) > MOST_UNUSED_REGISTERS:
         message = f"{len(unused)} unused registers would keep cells, and {MOST_UNUSED_REGISTERS} may."

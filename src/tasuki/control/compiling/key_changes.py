@@ -38,13 +38,14 @@ def inherit_key_changes(name: str, latest: bytes, body: bytes) -> tuple[bytes | 
         old = read_request(name, latest)
         changes = _key_changes(old, new)
     except (InputError, UnsupportedError, msgspec.DecodeError):
-        # The compiler says what is wrong with the new one. An unreadable old one can be mended.
+        # The compiler reports an invalid new document. An unreadable old document must not block its own
+        # repair.
         return None, False
     return _document_with(changes, new, body), changes != old.key_changes
 
 
 def tables_to_check(merged: Merged) -> list[RekeyedTable]:
-    """Only in a table with priorities can a row have two spellings, and so need its change corrected."""
+    """Select the tables with priorities, since only there can a row have two spellings."""
     old, new = merged.set_aside.schema.tables, merged.catalog.schema.tables
     tables = (RekeyedTable(old[name], new[name], rows) for name, rows in merged.successors.items())
     return [each for each in tables if each.old.has_priorities or each.new.has_priorities]

@@ -79,7 +79,7 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
 
 
 def with_settings(body: bytes, added: Settings) -> bytes | None:
-    """Return a document that keeps the present entries and has more settings, or None if it has those."""
+    """Return a document that keeps the present entries and has more settings, or None if it has them."""
     present = _keys_in(body)
     settings = _settings_in(present, present["program"])
     changed = {  # A set that is emptied stays named, or else it would keep its members.
@@ -106,7 +106,7 @@ class KeptSettings:
 def keep_settings(
     latest: bytes, last_file: bytes, body: bytes, mode: Mode, written_tables: Set[str]
 ) -> KeptSettings:
-    """Add to a document those of the latest version's settings that it keeps, though it lacks them.
+    """Add to a document the settings that it lacks and keeps from the latest version.
 
     A meter or a digest stays named while its table has writes, which could not be kept otherwise. An undo
     goes back to its own value sets and CRCs, since each change of those is a version.
@@ -160,7 +160,7 @@ def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
 
 
 def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw) -> Settings:
-    """Return those of a document's settings that apply to a program, which need not be its own."""
+    """Return the settings of a document that apply to a program, which need not be the document's own."""
     settings = read_settings(msgspec.json.encode(_entries_in(keys)))
     if settings.crcs and bytes(program) != bytes(keys["program"]):
         settings = replace(settings, crcs=follow_crcs(settings.crcs, bytes(keys["program"]), bytes(program)))

@@ -154,7 +154,7 @@ def read_request(name: str, body: bytes) -> Request:
 def _has_direct_arrays(program: bytes) -> bool:
     try:
         arrays = msgspec.json.decode(program, type=_Arrays)
-    except (ValueError, RecursionError):  # The compiler says what is wrong with it.
+    except (ValueError, RecursionError):  # The compiler says what is wrong with the document.
         return True
     return any(each.is_direct for each in (*arrays.counter_arrays, *arrays.meter_arrays))
 
@@ -164,7 +164,7 @@ def read_sent_request(
 ) -> tuple[Request, bytes | None]:
     """Read a document that a user has just sent. Also return the body to store, unless that is the same.
 
-    A long one comes in a file. Its rows may name the chunks of an `earlier` stored document.
+    A long document comes in a file. Its rows may name the chunks of an `earlier` stored document.
     """
     body = as_utf8(sent.read_bytes()) if isinstance(sent, Path) else sent
     plain, texts = to_store(body, plain_request, earlier)
@@ -210,7 +210,8 @@ def check_deliveries(service: Service, allowed_networks: Sequence[str], director
             raise InputError(f"{_delivery(port)}, which is outside what is allowed: {allowed}.")
         for own_host in directory.hosts_by_port.get(number, ()):
             listener = ipaddress.ip_address(own_host)
-            # A socket bound to no address in particular has them all, and one sent to none reaches loopback.
+            # A socket bound to the unspecified address listens on all addresses, and a packet sent to it
+            # reaches loopback.
             if address == listener or listener.is_unspecified or address.is_unspecified:
                 raise InputError(f"{_delivery(port)}, which is one of the fabric's own ports.")
 

@@ -77,7 +77,7 @@ class Churn:
 
 
 def _detoured_pps(release: Release, generation: Generation) -> float:
-    """Return the demand on those of a release's usual paths that a generation has to do without."""
+    """Return the demand on the primary paths of a release that a generation cannot use."""
     pps = {(demand.from_port, demand.to_port): demand.pps for demand in release.chain.service.demand}
     broken = (route for route in release.placement.routes if not generation.missing.isdisjoint(route.path))
     return sum(route.share * pps.get((route.from_port, route.to_port), 0) for route in broken)

@@ -81,7 +81,7 @@ log = structlog.get_logger()
 
 
 class FabricChangedError(Exception):
-    """The term is over, since the store has another fabric than this leader. The next takes that one."""
+    """The term is over, because the store has another fabric. The next term begins on the stored fabric."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,7 +120,7 @@ class _Ticket:
 
 
 class Leader:
-    """One orchestrator's one term."""
+    """One term of one orchestrator as the leader."""
 
     def __init__(
         self,
@@ -209,7 +209,8 @@ class Leader:
     def situation(self) -> Situation:
         """Return the state in force, with reports at least as late as any that the reconciler has seen.
 
-        Gathering them takes time with the size of the fabric, so a crowd of requests shares that.
+        Gathering the reports takes time in proportion to the fabric, so concurrent requests share one
+        gathering.
         """
         if time.monotonic() > self._observed_s + REPORTS_LAST_S:
             self._observe()
@@ -223,7 +224,7 @@ class Leader:
         self._observed, self._observed_s = self._observer.observed(), time.monotonic()
 
     async def catch_up(self, *, allow_stale: bool = False) -> None:
-        """Wait until its counts may be shown, as they may unless `Freshness` knows them to be old."""
+        """Wait until the counts may be shown, which is at once unless `Freshness` knows them to be old."""
         deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
         while self._is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
             if now_s > deadline_s:
@@ -236,11 +237,11 @@ class Leader:
         return self._wait_for_drops.withholds(now_s, is_behind=is_behind, is_overdue=is_overdue)
 
     def deaf_s(self) -> float:
-        """Say for how long some nodes' news has been stuck in a controller, or has had none to bring it."""
+        """Say for how long some nodes' reports have been stuck in a controller, or have had no controller."""
         return self._freshness.deaf_s(time.monotonic())
 
     def _stored_age_s(self) -> float:
-        """A frozen leader stores nothing, so there is nothing to wait for."""
+        """Return the stored counts' age. It is 0 for a frozen leader, which will store nothing newer."""
         return 0.0 if self.frozen else self._now_s() - self._reconciler.counted.until_s
 
     # Asking
@@ -250,7 +251,7 @@ class Leader:
         if self._has_ended:
             raise DeposedError("This orchestrator no longer leads.")
         guard = None
-        if isinstance(request, reconciler.Stop):  # Once begun, it must not be left half done.
+        if isinstance(request, reconciler.Stop):  # Once begun, a stop must not be left half done.
             commit_guard()(self.state)
         else:
             guard = commit_guard()
@@ -271,7 +272,7 @@ class Leader:
             self._abandoned_edits.pop(name, None)
             turn.release()
             if not task.cancelled():
-                task.exception()  # Nobody else may be left to take it.
+                task.exception()  # Retrieve the exception, since the caller may be gone.
 
         context = contextvars.copy_context()
         context.run(pacing.is_an_edit.set, True)
@@ -306,7 +307,7 @@ class Leader:
         return await self._document(plain or cast(bytes, sent), request)
 
     async def read_amended(self, original: Document, body: bytes, tenant: str | None) -> Document:
-        """Parse a document that has the rows of the `original`. The store may not have those yet."""
+        """Parse a document that has the rows of the `original`. The store may not have the rows yet."""
         request = await self.workers.run(partial(read_request, original.request.name, body), tenant)
         return await self._document(body, replace(request, row_texts=original.request.row_texts))
 
@@ -370,7 +371,8 @@ class Leader:
 
     def _carry_out(self, outputs: list[reconciler.Output]) -> None:
         if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
-            self.entries.follow(self.situation())  # No node or client may hear of a state before it does.
+            # No node or client may hear of a state before the writer does.
+            self.entries.follow(self.situation())
         for output in outputs:
             match output:
                 case reconciler.Save(before, after):
@@ -400,7 +402,7 @@ class Leader:
         _settle(ticket, outcome)
         ticket.ended.set()
         if ticket.solving:
-            ticket.solving.cancel()  # Its time is up, and its job may still be in line.
+            ticket.solving.cancel()  # The request has timed out, and its job may still be queued.
         if ticket.document and isinstance(outcome, TooLateError):
             self._for_repeats.keep(_edit_of(ticket.document), ticket.compilations)
         else:
@@ -461,7 +463,7 @@ class Leader:
                 return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
 
     async def _route_here(self, ticket: int, batch: RouteBatch) -> dict[str, Routing]:
-        """Route in a thread, until the step is dropped. The repair that drops it needs the interpreter."""
+        """Route in a thread. Stop if the step is dropped, since the repair that drops it needs the GIL."""
         routings: dict[str, Routing] = {}
         for job in batch.jobs:
             if self._reconciler.is_under_way(ticket):
@@ -477,7 +479,8 @@ class Leader:
         with self.blobs.reading(self.state):
             earlier = {}
             for digest in blobs_needed(job):
-                with contextlib.suppress(NotFoundError):  # It is damaged, and this very edit may heal it.
+                # The blob is damaged, and this very edit may repair it.
+                with contextlib.suppress(NotFoundError):
                     earlier[digest] = await self.blobs.get(digest)
             if document is None:
                 document = await self.read(job.name, await self.blobs.get(job.document), tenant)

@@ -38,7 +38,8 @@ class SharedAnswers:
 class Compilations:
     """The compiling that is done for one edit. If its time runs out, it is kept for the repeat.
 
-    Each is a function of its `inputs` alone. One that has not ended goes on, and keeps its place in line.
+    Each compilation is a function of its `inputs` alone. An unfinished compilation goes on, and keeps its
+    place in the queue.
     """
 
     def __init__(self) -> None:
@@ -52,7 +53,7 @@ class Compilations:
         task = next((task for known, task in self._begun if known == inputs), None)
         if task is None:
             task = asyncio.create_task(work())
-            task.add_done_callback(_has_failed)  # Nobody may be left to take its error.
+            task.add_done_callback(_has_failed)  # Retrieve the task's error, since its caller may be gone.
             self._begun.append((inputs, task))
         await asyncio.wait([task, draft], return_when=asyncio.FIRST_COMPLETED)
         outcome: Outcome | Drafted = task.result() if task.done() else draft.result()
@@ -69,7 +70,7 @@ def _has_failed(task: asyncio.Task[Any]) -> bool:
 
 
 class KeptCompilations:
-    """Those of the last few edits whose time ran out, each for a while."""
+    """Keeps the compilations of the last few edits that timed out, each for a while."""
 
     def __init__(self, for_s: float) -> None:
         self._for_s = for_s

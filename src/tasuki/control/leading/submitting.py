@@ -101,7 +101,10 @@ async def _ask_after_trial(leader: Leader, request: reconciler.Request, document
 
 
 def own_deployment(leader: Leader, submission: Submission) -> Deployment | None:
-    """Another tenant's is none, and the reconciler will say that the name is taken."""
+    """Return the named deployment, or None if it is another tenant's.
+
+    The reconciler then rejects the name.
+    """
     known = leader.state.named(submission.name)
     return known if known and submission.caller.tenant in (None, known.tenant) else None
 
@@ -232,7 +235,7 @@ class _Edit:
         if latest.document == latest.file and self._mode is not Mode.KEEP and not written:
             return self.document, Counter()
         present = last_file = self.document.body
-        with contextlib.suppress(NotFoundError):  # One is damaged, and this very edit may heal that.
+        with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
             present = last_file = await leader.blobs.get(latest.document)
             last_file = await leader.blobs.get(latest.file)
         keep = partial(keep_settings, present, last_file, self.document.body, self._mode, written)
@@ -250,7 +253,7 @@ class _Edit:
             return document, False
         try:
             latest = await leader.blobs.get(self._version(self.known.version).document)
-        except NotFoundError:  # It is damaged, and this very edit may heal that.
+        except NotFoundError:  # The blob is damaged, and this very edit may repair it.
             return document, False
         inherit = partial(inherit_key_changes, name, latest, document.body)
         body, is_rekeyed = await leader.workers.run(inherit, self._tenant, deployment=self.known.id)
@@ -273,7 +276,7 @@ class _Edit:
         return Catalog.decode(await self.leader.workers.run(reading, self._tenant, deployment=self.known.id))
 
     async def _earlier_file(self, document: str) -> Catalog:
-        """The latest version's base stands for a file that is damaged, or can no longer be read."""
+        """Load an earlier file's entries. The latest version's base replaces a damaged or unreadable file."""
         try:
             return await self._given_by(*await self.leader.blobs.get_with_texts(document))
         except (NotFoundError, InputError, UnsupportedError):

@@ -36,12 +36,12 @@ class Lineage:
         return earlier.stretch in ends and earlier_commit <= ends[earlier.stretch]
 
     def has_had_the_stretch_of(self, earlier: "Lineage", *, commit: int) -> bool:
-        """The same, except that a store which is still in that stretch may not have reached that `commit`."""
+        """Like `continues`, but a store that is still in that stretch need not have reached `commit`."""
         return self.continues(earlier, commit=commit, earlier_commit=commit)
 
 
 def of(stored: Mapping[str, bytes]) -> Lineage | None:
-    """None for a store that no version which keeps a lineage has led."""
+    """Read a store's lineage. It is None if no version that keeps lineages has led the store."""
     return msgspec.msgpack.decode(stored[_KEY], type=Lineage) if _KEY in stored else None
 
 

@@ -12,7 +12,7 @@ from tasuki.store import Term
 async def note_presets(term: Term, state: State, deployment: Deployment) -> None:
     """Have each saved page say which presets its cells have had, lest a switch set those again.
 
-    They are those of the first release that has the register, which is the one that served.
+    The presets are those of the first release that has the register, which is the one that served.
     """
     registers = {}
     for release in reversed(state.releases_of(deployment)):

@@ -56,7 +56,7 @@ class _OldCatalog(msgspec.Struct):
 
 
 async def conversion(term: Term, stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
-    """Return the changes that convert a migrated ledger. The blobs that those name are stored by then."""
+    """Return the changes that convert a migrated ledger. The blobs that they name are stored by then."""
     versions = ledger.load_state({k: v for k, v in stored.items() if k.startswith("versions/")}).versions
     unconverted = {version.deployment for version in versions.values() if not version.file}
     if not unconverted:
@@ -101,7 +101,10 @@ class _Converter:
         self.state.releases[release.serial] = replace(release, build=replace(release.build, catalog=name))
 
     async def convert_versions(self, deployment: Deployment) -> None:
-        """Give each version its file. What one had kept, and has been replaced, the next sets aside."""
+        """Give each version its file.
+
+        Entries that a version had kept, and the next replaced, are set aside.
+        """
         target = self.state.release(deployment.target)
         replaced_before = log.origin_of(target.build.lineage) if target else 0
         versions = [each for each in self.state.versions.values() if each.deployment == deployment.id]

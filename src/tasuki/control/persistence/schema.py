@@ -121,7 +121,9 @@ def _rename_what_receipts_discarded(tables: Tables) -> None:
 
 
 def _mark_running_copies_as_counting(tables: Tables) -> None:
-    """Version 3 stored no counts of a copy that routes could run. Unless a stop ended those, they are lost.
+    """Version 3 stored no counts of a copy that routes could run.
+
+    Unless a stop ended the routes, the counts are lost.
 
     Whether a segment has counters is not in the tables, so any segment may have.
     """
@@ -183,7 +185,8 @@ def _registers_in(build: dict[str, Any]) -> list[dict[str, Any]]:
 def _describe_saved_cells(tables: Tables) -> None:
     """Have each saved page say its register's shape, and each register its presets' digest.
 
-    An id that ended in `+` and a digest named a register with presets. `old_cells.py` gives its pages those.
+    An id that ended in `+` and a digest named a register with presets. `old_cells.py` gives its pages the
+    presets.
     """
     registers = {}
     for release in tables["releases"].values():

@@ -23,7 +23,10 @@ LONG_QUEUE_S, DEEP_QUEUE_S = 0.5, 5.0
 """In the link's own time: the queues from which a deployment's excess is limited, and then all it sends."""
 GROWTH_WINDOW_S = 1.0
 _LEAST_DRAINING_SHARE = 0.5
-"""Of the link's rate. A deep queue that is only kept from growing would hold up every drain for as long."""
+"""A share of the link's rate.
+
+A deep queue that is only kept from growing would hold up every drain for as long.
+"""
 _LOOK_EVERY_S = 0.08
 _FLOOD_WINDOW_S = 0.19
 """A deep queue is *flooded* if twice the link's rate has come for it in two such windows in a row."""
@@ -107,9 +110,9 @@ class _LongQueue:
 class Backlog:
     """Decides which deployments have too much waiting for one link.
 
-    A stall, or a snapshot of registers, leaves a queue that drains by itself. However long that is, it costs
-    no packet within demand. Only one that goes on growing does, or one for which there is no memory.
-    Where it is the neighbour that cannot keep up, a queue is measured by what that reads.
+    A stall, or a snapshot of registers, leaves a queue that drains by itself. However long that queue is, it
+    costs no packet within demand. Only a queue that keeps growing does, or a queue for which there is no
+    memory. Where it is the neighbour that cannot keep up, a queue is measured by what the neighbour reads.
     """
 
     def __init__(self) -> None:

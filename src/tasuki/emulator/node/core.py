@@ -166,7 +166,9 @@ class Node:
                 self._hosts.close()
 
     async def leave(self) -> None:
-        """Returns once it has dealt with the last packet from each neighbour. Those keep the later ones.
+        """Returns once the node has handled the last packet from each neighbour.
+
+        The neighbours keep any later packets.
 
         An endpoint first leaves its hosts' sockets to its successor, and sends on what it has read.
         """
@@ -345,7 +347,8 @@ class Node:
     ) -> None:
         """Writes as `use_cells` does, unless this or an earlier owner has just had the same order.
 
-        While the standby has yet to get the cells, the write waits unmade, lest it fail and still stand.
+        While the standby has yet to get the cells, the write is not made, since it could otherwise be
+        reported as failed and still take effect.
         """
 
         def carry_out(cells: Cells) -> None:

@@ -47,7 +47,7 @@ class CpuPorts:
         self.put(packets.deployment, messages, lost={OVER_RATE: packets.count - within_rate})
 
     def put(self, deployment: str, messages: Iterable[Message], *, lost: Mapping[str, int]) -> None:
-        """`lost` has, by reason, those that never got as far as the queue."""
+        """`lost` has, by reason, the messages that never got as far as the queue."""
         queue = self._queues[deployment]
         queue.put(messages, time.monotonic())
         self._book(deployment, {**lost, **queue.take_losses()})
@@ -80,7 +80,7 @@ class CpuPorts:
     def enter_once(
         self, deployment: str, sender: str, frames: Mapping[int, bytes], enter: Callable[[list[bytes]], None]
     ) -> None:
-        """Give `enter` those of a sender's numbered packet-outs that it has not taken before."""
+        """Give `enter` each of a sender's numbered packet-outs that it has not taken before."""
         next_numbers = self._next_numbers.setdefault(deployment, LRUCache(_MOST_SENDERS))
         next_number = next_numbers.get(sender, 0)
         if fresh := [frame for number, frame in frames.items() if number >= next_number]:

@@ -47,7 +47,7 @@ _REPORTS_PER_S = 250
 _SEARCH_SHARE, _SAVED_FOR_S = 0.05, 4.0
 # No search takes longer by itself. The rest was a collection of the whole process's garbage.
 _LONGEST_SEARCH_S = 0.04
-# So many fit in a note for a successor, with enough of each to quote its headers.
+# This many frames fit in a note for a successor, with enough of each to quote its headers.
 _MOST_BEQUEATHED_FRAMES, _BEQUEATHED_BYTES = 512, 160
 
 _Original = TypeVar("_Original")

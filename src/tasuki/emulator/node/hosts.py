@@ -35,8 +35,11 @@ _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
 _UNINVOLVED_REST_S = 0.4
 
 SOURCE_PORTS = 8
-"""Of the datagrams to one host. A flow keeps to one, so that ECMP and a card's queues can share flows out.
-More would make shorter trains: see journal/decisions/a-source-port-for-each-flow.md."""
+"""How many source ports the datagrams to one host use.
+
+A flow keeps to one port, so that ECMP and a card's queues can share flows out. More ports would make shorter
+trains: see journal/decisions/a-source-port-for-each-flow.md.
+"""
 
 
 @functools.lru_cache(maxsize=256)
@@ -101,14 +104,14 @@ class Hosts:
         self._intake.bequeath()
 
     def bequeath_large_frames(self) -> None:
-        """Lets the next process answer those of this one's frames that are yet to grow too large."""
+        """Lets the next process answer this process's frames that may yet grow too large."""
         if self._keeper and (frames := self._grown.bequest()):
             with contextlib.suppress(OSError):
                 leave_sockets(self._keeper, self._name_for_frames, frames, [self._notices])
 
     @property
     def sender_rules(self) -> tuple[SenderRule, ...]:
-        """Those in force, which at first are its predecessor's."""
+        """The rules in force, which at first are its predecessor's."""
         return self._intake.sender_rules
 
     def follow_ports(self) -> None:

@@ -46,7 +46,7 @@ from tasuki.wire.trains import (
     fullness,
 )
 
-# Any more share the first socket. This bounds the kernel's buffers, and the program's length.
+# Any further ports share the first socket. This bounds the kernel's buffers, and the program's length.
 MOST_STEERED_PORTS = 128
 TRAINS_FROM_PPS = 2000
 """A port takes trains from this rate on, until it has fallen to half."""
@@ -123,7 +123,8 @@ class Intake:
         """Give each port of a predecessor that has crashed a socket, so that its drops have an owner."""
         self._add_queue(takes_trains=False)
         with contextlib.suppress(OSError):
-            self._attach_program()  # Or the kernel would spread datagrams over the sockets that follow.
+            # Otherwise the kernel would spread datagrams over the sockets that follow.
+            self._attach_program()
         for takes_trains, vni, deployment, _ in bequest.queues:
             if vni is not None and not takes_trains:
                 queue = self._add_queue(takes_trains=False)
@@ -169,13 +170,16 @@ class Intake:
         return self._guarded is not None
 
     def sources(self) -> Iterator[Source]:
-        """A guard may turn a port from trains at any moment, so those are always read first."""
+        """Yields the sockets to read.
+
+        Sockets for trains go first, since a guard may stop trains at any moment.
+        """
         for queue in self._queues:
             elder = None if queue.takes_trains else self._queue_of(queue.vni, takes_trains=True)
             yield Source(queue.socket, queue.vni, elder.socket if elder else None)
 
     def deployment_at(self, descriptor: int) -> str:
-        """Returns whose socket this is. The one that takes all other VNIs is nobody's."""
+        """Returns a socket's deployment. The socket that takes all other VNIs has none."""
         owners = (queue.deployment for queue in self._queues if queue.socket.fileno() == descriptor)
         return next(owners, NO_DEPLOYMENT)
 
@@ -221,7 +225,7 @@ class Intake:
         return []
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
-        """Applies the rules to every socket, and to those that are added later."""
+        """Applies the rules to every socket, and to sockets that are added later."""
         if rules == self._sender_rules:
             return
         if self._address.family != socket.AF_INET:

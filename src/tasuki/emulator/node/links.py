@@ -234,7 +234,7 @@ class Links:
             greeting.cancel()
 
     def _dead_interval(self, link: Link) -> int:
-        """In fence times."""
+        """Returns how long a link's neighbour may be silent, in fence times."""
         process_state = self._process_states.of(link.neighbour)
         # However busy its process is, its kernel would answer.
         is_unacknowledged = link.session and tcp.is_unacknowledged(link.session)

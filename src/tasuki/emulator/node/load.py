@@ -12,11 +12,12 @@ LONGEST_BATCH_S = 0.04
 # The load from which each interval is used. Each is a multiple of the next, so that the instants at which
 # two endpoints read fall together even if they judge the load differently.
 _BATCH_INTERVALS_S = ((0.75, 0.02), (0.55, 0.01), (0.4, 0.005), (0.25, 0.0025))
-# Likewise for an owner's exports, each of which wakes Python on the whole route to its standby.
+# An owner's exports are batched by load too, since each export wakes Python on the whole route to its
+# standby.
 _EXPORT_INTERVALS_S = ((0.55, 0.05), (0.3, 0.025), (0, 0.01))
 # A batch of this many pays for its wake-ups, so a longer interval would only add delay.
 _AMPLE_PACKETS, _AMPLE_FROM_S = 256, 0.02
-# How long batches stay at their longest after a node has fallen behind for want of a core.
+# How long batches stay at their longest after a node has fallen behind for lack of a core.
 _STARVED_FOR_S = 2.0
 # A queue that stands for less than this is most often the burst after a flip.
 _STARVED_FROM_S = 0.25
@@ -26,7 +27,8 @@ _FULL = 0.85
 _FULL_WAIT_S = 0.004
 _CORES = os.cpu_count() or 1
 
-# Made once. A new Path interns its parts, and a forked node would come to copy the whole table of those.
+# Made once. A new Path interns its parts, and a forked node would come to copy the whole table of interned
+# strings.
 _UPTIME, _SCHEDSTAT = Path("/proc/uptime"), Path("/proc/thread-self/schedstat")
 
 
@@ -63,7 +65,10 @@ class MachineLoad:
         return self._load > _FULL
 
     def note_starved(self, stood_s: float, now: float) -> None:
-        """Some node lacks a core, and its queue has stood so long. Longer batches free cores at once."""
+        """Some node lacks a core, and its queue has stood for `stood_s`.
+
+        Longer batches free cores at once.
+        """
         if stood_s >= _STARVED_FROM_S:
             self._starved_until = now + _STARVED_FOR_S
 

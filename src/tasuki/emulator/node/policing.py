@@ -18,7 +18,10 @@ STEP_S = 0.1
 LONG_OVERLOAD_S = 4.0
 """How long a queue must stand before traffic within its demand is first limited."""
 LASTING_OVERLOAD_S = 0.4
-"""Shorter ones come from excess that tries its limit, or from a stall. They never lower the other limit."""
+"""Shorter overloads come from excess that tests its limit, or from a stall.
+
+They never lower the limit on traffic within demand.
+"""
 DROP_REASONS = {TrafficClass.WITHIN_DEMAND: "fabric_overload", TrafficClass.BEYOND_DEMAND: "over_demand"}
 
 # Hosts are processes too, and one that runs late sends a burst.
@@ -88,7 +91,7 @@ class Limit:
 
 @dataclass(slots=True)
 class Policer:
-    """One port's. `limits` is by `TrafficClass`."""
+    """One port's policer. `limits` is by `TrafficClass`."""
 
     deployment: str
     packets: Rate

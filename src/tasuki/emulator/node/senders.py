@@ -59,7 +59,7 @@ def senders_of(vni: int, rules: Sequence[SenderRule]) -> frozenset[str] | None:
 def filter_senders(sock: socket.socket, rules: Sequence[SenderRule]) -> None:
     """Makes an IPv4 socket follow these rules. A VNI that has none is open to all."""
     program = [
-        # A read past the end would drop the datagram. One that short can name no VNI.
+        # A read past the end would drop the datagram. A datagram that short can name no VNI.
         Instruction(_LOAD_LENGTH),
         Instruction(_JUMP_IF_AT_LEAST, _UDP_HEADER_BYTES + _VXLAN_HEADER_BYTES, if_true=1),
         _KEEP,
@@ -83,7 +83,7 @@ def turn_away(rules: Sequence[SenderRule], reload_vni: Sequence[Instruction]) ->
 
 
 def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> list[Instruction]:
-    """Goes on to what follows if the VNI is in one of the ranges, and else skips so many instructions."""
+    """Goes on to what follows if the VNI is in one of the ranges, and else skips `skipped` instructions."""
     tests: list[Instruction] = []
     for first, last in reversed(vni_ranges):
         to_next_range = 0 if tests else skipped

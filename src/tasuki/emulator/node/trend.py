@@ -14,12 +14,15 @@ CLEARED_WITHIN_S = 20.0
 """A queue that shrinks more slowly would hold up drains, and its deferred packets would be dropped."""
 _BAD_WINDOWS = 4
 _PATIENT_WINDOWS = 10
-"""After so many, one bad window is enough. A full socket seems to drain, until its sender refills it."""
+"""After this many windows, one bad window is enough.
+
+A full socket seems to drain, until its sender refills it.
+"""
 
 
 @dataclass(slots=True)
 class Trend:
-    """One queue's. It begins with a first measurement, in which `served_bytes` is a running total."""
+    """One queue's trend. It begins with a first measurement, in which `served_bytes` is a running total."""
 
     measured_at: float
     size_bytes: int

@@ -1,4 +1,4 @@
-"""Whether routes make sense on a node. Checked first, so that bad routes change nothing."""
+"""Validates routes on a node before they are installed, so that bad routes change nothing."""
 
 from collections.abc import Container, Iterator
 

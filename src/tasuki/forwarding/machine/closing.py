@@ -120,7 +120,7 @@ class Closing:
         self.to_examine[vertex] = None
 
     def retire(self, vertex: Vertex) -> None:
-        """Marks an entry closed, and wakes those that waited for it."""
+        """Marks an entry closed, and wakes the entries that waited for it."""
         vertex.closed = True
         self._traffic.holds.deferring.pop(vertex, None)
         self.behind_packets.pop(vertex, None)
@@ -164,13 +164,13 @@ class Closing:
             self._close(vertex)
 
     def review_refusals(self, generation: Generation) -> None:
-        """Brings them up to date at once. Otherwise that waits until the entries are examined."""
+        """Updates a generation's refusals at once, and not only when its entries are next examined."""
         for vertex in generation.vertices:
             if vertex.is_open:
                 self._refuse_while_stuck(vertex)
 
     def _refuse_while_stuck(self, vertex: Vertex) -> None:
-        """Asks its sources to buffer their packets while it can pass none on.
+        """Asks an entry's sources to buffer their packets while it can pass no packet on.
 
         So packets wait as near their ingress as they can. There they have the most ways left, any version can
         take them, and they do not die with this switch.
@@ -205,8 +205,8 @@ class Closing:
     def _strands_some(self, vertex: Vertex) -> bool:
         """Whether this switch has lost all other switches, and an entry needs them for some of its ports.
 
-        It cannot tell those packets from the others before it has run them, and then they have no way out.
-        So the others wait too, if that helps. A port that is merely down does not count.
+        The entry cannot tell which packets are for such ports before it has run them, and then they have no
+        way out. So the other packets wait too, if that helps. A port that is merely down does not count.
         """
         generation, endpoints = vertex.generation, self._traffic.links.endpoints
         if any(neighbour not in endpoints for neighbour in generation.live_neighbours()):

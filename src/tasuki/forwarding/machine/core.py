@@ -1,8 +1,8 @@
 """Binding and committing generations. docs/forwarding.md gives the rules.
 
-Whoever drives a machine feeds it events, calls `advance`, and moves what is `waiting` to the neighbours
-with `take`, until it is `settled`. What waits for a neighbour with no session belongs to the next one:
-dial it, and call `end_session` if that fails.
+The caller feeds a machine events, calls `advance`, and moves what is `waiting` to the neighbours with `take`,
+until it is `settled`. What waits for a neighbour with no session belongs to the next session: dial the
+neighbour, and call `end_session` if that fails.
 """
 
 import math
@@ -90,7 +90,7 @@ class NodeMachine(Inspection):
         digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
         fast_path: FastPath | None = None,
     ) -> None:
-        """`segments` is given a binding's cells by array name. `new_buckets` makes those of meters.
+        """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
         `spare_bytes` says how much excess a neighbour's link could take now.
         """
@@ -168,7 +168,8 @@ class NodeMachine(Inspection):
             self._once_admitted.append((number, dict(generation.admitted)))
         generation.runners.clear()
         generation.digests.clear()
-        generation.vertices.clear()  # They point back at it, and would keep its banks until a collection.
+        # The vertices point back at the generation, and would keep its banks until a collection.
+        generation.vertices.clear()
         self._note_change()
 
     def commit(
@@ -208,13 +209,13 @@ class NodeMachine(Inspection):
         self._note_change()
 
     def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]]) -> None:
-        """Takes a config's word on who is invited to what, and removes what it has withdrawn."""
+        """Takes a config's list of invitations, and removes what it has withdrawn."""
         standing = frozenset(number for number, endpoints in invited.items() if self._name in endpoints)
         for number in self._invitations.confirm(revision, standing):
             self.remove(number)
 
     def sweep(self, deployment: str, number: int) -> None:
-        """Drops, as `no_path`, those of a deployment's buffered packets that the last sweep found."""
+        """Drops, as `no_path`, a deployment's buffered packets that the last sweep found."""
         self._traffic.sweep(deployment, number)
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
@@ -243,7 +244,7 @@ class NodeMachine(Inspection):
             self._note_change()
 
     def keep_registers(self, register_ids: frozenset[str]) -> None:
-        """Keeps these cells even once no generation names them, and drops any others that none names."""
+        """Keeps these registers' cells even if no generation names them, and drops other unnamed cells."""
         self._custody.keep(register_ids)
 
     def restore_cells(self, register: Register, generation: int, page: Page) -> None:
@@ -389,12 +390,15 @@ class NodeMachine(Inspection):
             self._custody.offload.reclaim(vertex.generation.routes.deployment)
 
     def withhold_digests(self) -> None:
-        """To be called before any are read, so that those of packets which wait at a gate are not."""
+        """Withholds the digests of packets that wait at a gate. Call it before reading any digest."""
         if any(vertex.gate and vertex.digests for vertex in self._traffic.vertices.values()):
             self._closing.account()
 
     def deliver_all(self) -> bool:
-        """For an endpoint that has had its last packet. To be called until it says that it holds none."""
+        """Delivers all that an endpoint holds, after its last packet.
+
+        Call it until it says that nothing is held.
+        """
         self._closing.account()
         return self._closing.give_up_order()
 
@@ -553,7 +557,10 @@ class NodeMachine(Inspection):
     # Invitations
 
     def _invite(self, generation: Generation) -> None:
-        """Offers silent endpoints their shares. One that may only be out of the leader's reach is awaited."""
+        """Offers silent endpoints their shares.
+
+        An endpoint that may only be out of the leader's reach is awaited.
+        """
         for endpoint in generation.routes.invitations:
             earlier = [each for each in self._generations.values() if endpoint in each.neighbours][:-1]
             generation.start_down(endpoint)
@@ -601,7 +608,7 @@ class NodeMachine(Inspection):
         if isinstance(message, Recall | Invite | Rebind):
             self._rebinding.receive(neighbour, generation, message)
         elif isinstance(message, Bind):
-            # It has only now installed the generation, so it is not the process that was lost.
+            # This node has only now installed the generation, so it is not the process that was lost.
             self._traffic.send(neighbour, Unbind(generation.number))
         if isinstance(message, Bind | Unbind) and neighbour in generation.recovering:
             self._rebinding.give_up(generation, neighbour)

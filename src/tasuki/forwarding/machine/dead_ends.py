@@ -6,10 +6,10 @@ switch's buffer, perhaps half processed, and be lost as that switch catches up w
 
 But a switch learns at once that a hop is gone for good: the neighbour answers, and no longer has the
 generation. It tells the entries before it, and the ingress then buffers, where any version can take over.
-That holds up the port's packets that could still be delivered too. So it ends if no new routes come,
-and does not begin for a neighbour that has merely restarted.
+That holds up the port's packets that could still be delivered too. So the buffering ends if no new routes
+come, and does not begin for a neighbour that has merely restarted.
 
-An endpoint that has missed several commits needs no such word. The routes that it wakes have been replaced
+An endpoint that has missed several commits needs no such notice. The routes that it wakes have been replaced
 already, so their registers have gone on without them, and its whole backlog would be overtaken there.
 """
 

@@ -41,22 +41,22 @@ class Recovery(enum.Enum):
 
 
 class Digests(Protocol):
-    """Those of one kind that a segment has made, by their numbers. None that is withheld can be read."""
+    """The digests of one kind that a segment has made, by number. A withheld digest cannot be read."""
 
     def take_new(self, *, withhold: bool) -> range: ...
     def let_out(self, numbers: range, /) -> None: ...
 
 
 class Duty(enum.Enum):
-    """What a `Run` does with its packets. One with no registers always runs them."""
+    """What a `Run` does with its packets. A `Run` with no registers always runs them."""
 
     RUN = enum.auto()
     HOLD = enum.auto()
-    """It holds them in order, since it expects to run them or to pass them on in a moment."""
+    """Hold the packets in order, expecting to run them or to pass them on in a moment."""
     PASS = enum.auto()
-    """It sends them to the standby, unrun."""
+    """Send the packets to the standby without running them."""
     BUFFER = enum.auto()
-    """It buffers them at `UNRUN` and refuses more, until a route returns or a later generation takes them."""
+    """Buffer the packets at `UNRUN` and refuse more, until a route or a later generation takes them."""
 
 
 @dataclass(slots=True)
@@ -98,10 +98,9 @@ def _registers_of(action: Action, routes: NodeRoutes) -> tuple[Register, ...]:
 class Vertex:
     """An entry and its state. While `holding`, its packets wait in `held`.
 
-    A resumed one `is_unsorted` until it first lets them go.
-    An `Ingress` that `has_backlog` buffers them behind older ones of its port. See `traffic/ports.py`.
-    A `Run` also holds packets for want of processor time. `deferred_from_s` is then what its generation's
-    `run_s` was at its first turn since.
+    A resumed entry `is_unsorted` until it first lets them go. An `Ingress` that `has_backlog` buffers them
+    behind older ones of its port. See `traffic/ports.py`. A `Run` also holds packets for lack of processor
+    time. `deferred_from_s` is then what its generation's `run_s` was at its first turn since.
 
     `sent_to` and `received_from` have the neighbours with which it has exchanged packets, and `hops_in_use`
     the hop that each ordered group has last chosen. An `Ingress` at a dead end `is_held_back`.
@@ -169,7 +168,7 @@ class Vertex:
 
     @property
     def port(self) -> Port:
-        """That of an `Ingress` or a `Deliver`."""
+        """The port of an `Ingress` or a `Deliver`."""
         number = cast(Ingress | Deliver, self.entry.action).port
         return next(port for port in self.generation.routes.ports if port.port == number)
 
@@ -206,7 +205,7 @@ class Vertex:
 
     @property
     def ordered_groups(self) -> tuple[int, ...]:
-        """Those whose packets have a register ahead."""
+        """The groups whose packets have a register ahead."""
         return self.generation.routes.ordered_groups.get(self.index, ())
 
     def waits(self, group: int) -> bool:
@@ -214,7 +213,7 @@ class Vertex:
         return (self.index, group) in self.generation.routes.waits
 
     def drops(self, group: int) -> bool:
-        """Whether the leader knew that a group would have no route, so that buffering would be in vain."""
+        """Whether the leader knew that a group would have no route, so that buffering would be useless."""
         if group == UNRUN:
             return False
         if not (hops := self.entry.groups[group]):
@@ -227,8 +226,9 @@ class Vertex:
     def next_hop(self, group: int) -> Hop | None:
         """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake.
 
-        A soft refusal counts only if some other hop does not refuse. Otherwise to wait would save no packet.
-        Nor does it if the hop has a twin: its earlier packets have met every segment, and no wait helps them.
+        A soft refusal counts only if some other hop does not refuse, since waiting would otherwise save no
+        packet. It also does not count if the hop has a twin: its earlier packets have run every segment, and
+        no wait helps them.
 
         With a register ahead, a backup is kept while it lives. A better hop that has returned may be faster,
         and the packets on the backup would be lost as overtaken. See `waits.py` for a backup that refuses.
@@ -303,10 +303,10 @@ class Generation:
     """Nothing is sent to a neighbour in `dead`. Its edges are closed, or only down if it is `recovering`.
 
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
-    `unjoined` has the far end of each link of an invited endpoint, until that link first comes up.
-    `refused` has the hops that want no packets for now, with what they have said.
-    `loading` has each neighbour that is yet to bind after its outage, with the messages that wait for that.
-    It `has_invited` if it was committed without some endpoint.
+    `unjoined` has the far end of each link of an invited endpoint, until that link first comes up. `refused`
+    has the hops that want no packets for now, with their `Refuse` messages. `loading` has each neighbour that
+    is yet to bind after its outage, with the messages that wait for that. It `has_invited` if it was
+    committed without some endpoint.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -444,7 +444,8 @@ class Generation:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
         is_wholly_open = self.awake and not self.superseded and 0 < self.open_vertices == len(self.vertices)
         if is_wholly_open and not (self.unbound or self.recovering or self.refused or self.is_doubted):
-            return self._stream_neighbours  # So it is with all but a few of the hundreds on a spine.
+            # This is the case for all but a few of the hundreds of generations on a spine.
+            return self._stream_neighbours
         return self._awaited_amid_changes()
 
     def _awaited_amid_changes(self) -> Iterator[str]:

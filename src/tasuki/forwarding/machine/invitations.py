@@ -7,9 +7,10 @@ that comes back needs neither a leader nor a controller.
 **Versions cannot mix.** The share is the leader's own, it wakes only on a commit, and packets flow only
 behind the promises of `rebinding.py`.
 
-**No generation comes back to life.** The leader's configs list the invitations that still stand. One that is
-older than the endpoint's last config, and not listed there, has been withdrawn. An endpoint that has
-restarted has had no config, or one that lists none from before, so it takes none of those.
+**No generation comes back to life.** The leader's configs list the invitations that still stand. An
+invitation that is older than the endpoint's last config, and not listed there, has been withdrawn. An
+endpoint that has restarted has had no config, or a config that lists no earlier invitation, so it accepts
+none of the earlier ones.
 
 **Tags stay unique.** The leader gives a generation no tag of another that it still knows. So where two need
 the same tag the older has been dropped, though an endpoint that was silent may not have heard.

@@ -1,12 +1,13 @@
 """What waits to be sent to one neighbour.
 
 Each deployment has a queue of its own, in which its packets and messages keep one order. So a `Close` is
-always behind the packets that it ends, and a `Commit` ahead of those that it lets in. No rule of the protocol
-orders two deployments: a tag changes hands only once its edges have closed, or their session has ended.
+always behind the packets that it ends, and a `Commit` ahead of the packets that it lets in. No rule of the
+protocol orders two deployments: a tag changes hands only once its edges have closed, or their session has
+ended.
 
-When the link is short, the queues take turns. First come those that have had less than the share of the link
-that is reserved for their demand, then those within what is reserved for their backups. The rest is divided
-equally. So a deployment that sends more over a link than was planned delays only itself.
+When the link is congested, the queues take turns. First come the queues that have had less than the share of
+the link that is reserved for their demand, then the queues within what is reserved for their backups. The
+rest is divided equally. So a deployment that sends more over a link than was planned delays only itself.
 """
 
 import math
@@ -84,7 +85,7 @@ def _charged_bytes(item: Batch | Message) -> int:
 class _Queue:
     """`owed_bytes` is what the link owes this deployment by each part of its share.
 
-    Its `turn` rises by the bytes that it is given beyond those.
+    Its `turn` rises by the bytes that it is given beyond its share.
     """
 
     def __init__(self) -> None:
@@ -108,7 +109,10 @@ class _Queue:
             self.turn += size_bytes
 
     def earn(self, link_bytes: int) -> None:
-        """The link has carried so much. A queue cannot save up for more than it holds, and a piece."""
+        """Credits the queue once the link has carried `link_bytes`.
+
+        A queue cannot save up for more than it holds, and a piece.
+        """
         for part, share in enumerate(self.share):
             earned_bytes = self.owed_bytes[part] + share * link_bytes
             self.owed_bytes[part] = min(earned_bytes, self.size_bytes + PIECE_BYTES)
@@ -128,7 +132,10 @@ class Outbox:
         return self._count
 
     def put(self, deployment: str, item: Batch | Message, share: Share = NO_SHARE) -> None:
-        """A message stays behind the others of its generation, even once it is not known whose that is."""
+        """Queues an item.
+
+        A message stays behind its generation's other items, even once its deployment is unknown.
+        """
         if not isinstance(item, Batch | Commit | Ping | Pong):
             if deployment == NO_DEPLOYMENT:
                 deployment = self._deployments.get(item.generation, deployment)

@@ -45,7 +45,7 @@ class Rebinding:
 
     def lose(self, generation: Generation, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
-        # It repeats the refusals that stand, ahead of its next `Rebind`.
+        # The neighbour repeats the refusals that stand, ahead of its next `Rebind`.
         generation.refused = {hop: word for hop, word in generation.refused.items() if hop.node != neighbour}
         if neighbour in generation.recovering:
             self._stop_awaiting(generation, neighbour)
@@ -69,7 +69,7 @@ class Rebinding:
         self._refresh(generation)
 
     def supersede(self, generation: Generation) -> None:
-        """Gives up every lost neighbour, except those that have been promised the generation."""
+        """Gives up every lost neighbour, except any that have been promised the generation."""
         generation.superseded = True
         for neighbour, recovery in list(generation.recovering.items()):
             if recovery is not Recovery.PROMISED:

@@ -6,16 +6,17 @@
 entries of their own as far as their last register. Such a `Run` gathers them until its sources have closed,
 and the segment's other entries wait for it.
 
-**Held packets join the resumed ones.** Generations take a register in turn, so the packets that one holds
-would run before those that a later one resumes, although those may be older. An owner that still holds its
-packets when a later generation offers to resume them therefore hands them on, to be sorted with the others.
+**Held packets join the resumed ones.** Generations take a register in turn, so the packets that one
+generation holds would run before the packets that a later generation resumes, although the resumed packets
+may be older. An owner that still holds its packets when a later generation offers to resume them therefore
+hands them on, to be sorted with the others.
 
 **A backup that refuses has earlier packets.** With a register ahead, its source waits for it although a
 better hop has returned, since what has failed together usually returns together.
 
-No wait needs a clock while nothing fails. After a failure one might never end, so there is a limit to
-its patience. It decides only how many packets are lost or reach their port late: `marks.py` keeps late
-ones from registers.
+No wait needs a clock while nothing fails. After a failure a wait might never end, so it has a time-out. The
+time-out decides only how many packets are lost or reach their port late: `marks.py` keeps late packets from
+registers.
 """
 
 from typing import cast
@@ -49,7 +50,7 @@ class Waits:
                 self._resumed[vertex], self._ticks_left[vertex] = None, PATIENCE_TICKS
 
     def retire(self, vertex: Vertex) -> list[Vertex]:
-        """Forgets an entry that has closed. Returns those that may have waited for it."""
+        """Forgets an entry that has closed. Returns the entries that may have waited for it."""
         behind = self.behind(vertex)
         for entries in (
             self._deliveries,

@@ -1,7 +1,7 @@
 """Picks copies: first the chain that carries the traffic, then spares near it.
 
-The chain comes from a dynamic programme over all switches, which gives each the cost of finishing from
-there. That knows only each switch's totals, so the chain is then walked forwards, and at each step takes
+The chain comes from a dynamic programme over all switches, which gives each the cost of finishing from there.
+The programme knows only each switch's totals, so the chain is then walked forwards, and at each step takes
 the best switch in which the segment really packs.
 """
 
@@ -51,7 +51,7 @@ def fewest_hops(view: View, chain: Chain, hosts: Sequence[Sequence[str]]) -> dic
 
 
 def _hops_to(view: View, reached: Mapping[str, int], goals: Sequence[str]) -> int:
-    """The least hops to the furthest goal, by way of one of the nodes that are `reached` in so many."""
+    """The least hops to the furthest goal, by way of one of the `reached` nodes, given with their hops."""
     return min(hops + max(view.hops(node, goal) for goal in goals) for node, hops in reached.items())
 
 
@@ -194,7 +194,7 @@ class Chooser:
         return np.where(shares_a_domain, self._scale * self._prices.shared_risk, 0.0)
 
     def _price_in_parallel_chain(self, segment: int) -> Vector:
-        """Prices the hosts of a segment in a chain that shares only owners with those before it."""
+        """Prices the hosts of a segment in a chain that shares only owners with the chains before it."""
         chosen = self._copies[segment]
         if self._chain.segments[segment].registers:
             return self._only(chosen[:1])
@@ -212,7 +212,7 @@ class Chooser:
         return np.where(self._reachable, self._scale * price + self._tactics.bias[segment], np.inf)
 
     def _spare_price(self, segment: int) -> Vector:
-        """Prices a further copy, which should not fail together with those so far."""
+        """Prices a further copy, which should not fail together with the copies so far."""
         copies = self._copies[segment]
         taken = self._network.mask(copy.switch for copy in copies)
         return np.where(taken, np.inf, self._new_price(segment) + self._price_of_sharing(copies))
@@ -240,7 +240,7 @@ class Chooser:
     def _take_best(self, segment: int, costs: Vector) -> str | None:
         """Takes the cheapest switch in which the segment packs, and returns its name.
 
-        Packing is slow when it fails. So after a miss, switches as full as that one wait till last.
+        Packing is slow when it fails. So after a miss, switches as full as the failed one are tried last.
         """
         needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
         ranked = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
@@ -264,7 +264,7 @@ class Chooser:
         return None
 
     def _take(self, segment: int, copy: Copy) -> None:
-        """Books a copy. If it is new on a busy rack's switch, the rack's other switches get dearer."""
+        """Books a copy. If it is new on a busy rack's switch, the rack's other switches cost more."""
         if copy in self._copies[segment]:
             return
         self._copies[segment].append(copy)

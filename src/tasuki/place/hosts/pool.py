@@ -1,8 +1,9 @@
-"""Prices that send edits to the *pool*, and all else away from it. It is the switches that no route crosses.
+"""Prices that steer edits to the *pool*, the switches that no route crosses, and all else away from it.
 
-An edit that takes only those is live after one outage and one generation. `transit.py` makes the switches
-that it frees join the pool. But a first version's copy on an uplink frees nothing, so the pool shrinks as
-those are edited, and grows again when a deployment is placed `loosely` and pays rent. Prices are in hops.
+An edit that takes only switches of the pool is live after one outage and one generation. `transit.py` makes
+the switches that it frees join the pool. But a first version's copy on an uplink frees nothing, so the pool
+shrinks as first versions are edited, and grows again when a deployment is placed `loosely` and is charged for
+the pool's switches. Prices are in hops.
 """
 
 import numpy as np
@@ -27,7 +28,10 @@ _RENT_OF_A_CHAIN = 1.0
 _RENT_OF_A_SPARE = 3.0
 _RENT_OF_AN_EDITS_SPARE = 0.4
 _SPARE_ON_THE_BACKBONE = 8.0
-"""It would take the place of a copy that carries packets, and that saves them a hop there."""
+"""The price of a spare on the backbone.
+
+It would displace a copy that carries packets, and saves them a hop there.
+"""
 _SCATTER_OF_SPARES = 1.0
 _LIGHT_SHARE_OF_A_LINK = 0.04
 _HEAVY_SHARE_OF_A_LINK = 0.07
@@ -72,7 +76,7 @@ def rents(site: Site, *, loosely: bool) -> tuple[Vector, Vector]:
 
 
 def _scarcity(site: Site) -> Vector:
-    """Is 0 outside the pool. Inside it rises from 1, as those of the same domain and degree run out."""
+    """Rates each switch: 0 outside the pool, and from 1 up as switches of its domain and degree run out."""
     network, free = site.network, _free_without(site)
     kind = network.domain * (network.degree.max() + 1) + network.degree
     return np.asarray(free * (1 + _LAST_OF_ITS_KIND / np.maximum(1, np.bincount(kind, free)[kind])))

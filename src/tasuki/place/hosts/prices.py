@@ -193,7 +193,8 @@ def _scarcity(site: Site) -> Vector:
 def _displacing(site: Site, segment: ChainSegment) -> Vector | float:
     """Prices the switches where deployments that could move would probably have to.
 
-    Past fights multiply that, as in PathFinder. Were they only added, they would soon drown it everywhere.
+    Past conflicts multiply the price, as in PathFinder. If they were only added, they would soon outweigh it
+    everywhere.
     """
     if site.contest is None:
         return 0.0

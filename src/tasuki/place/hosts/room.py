@@ -39,7 +39,10 @@ MANY_SWITCHES = 32
 
 _CROWDED_BELOW_IDLE_SHARE = 0.3
 KEPT_IDLE_SHARE = 0.08
-"""An edit takes these only if nothing else fits, so that drains and repairs find whole switches."""
+"""The share of switches kept idle.
+
+An edit takes them only if nothing else fits, so that drains and repairs find whole switches.
+"""
 
 _SHARES_OF_THE_SLACK = (0.7, 0.35)
 
@@ -178,7 +181,7 @@ class Site:
 
     @cached_property
     def idle_allowance(self) -> float:
-        """How many idle switches it may take without need: an edit those it frees, and any surplus."""
+        """How many idle switches it may take without need: as many as an edit frees, plus any surplus."""
         if not self.is_crowded:
             return math.inf
         if not self.retiring:
@@ -280,7 +283,7 @@ class Room:
         return None
 
     def repack(self, segment: ChainSegment, switch: str, *, may_be_late: bool) -> dict[str, Copy] | None:
-        """Packs a new copy together with those taken there, and returns them all by their segments' ids.
+        """Packs a new copy together with the copies taken there, and returns them all by their segments' ids.
 
         They then share their room, so this is done only if all evict the same and are loaded in one turn.
         """
@@ -318,7 +321,7 @@ class Room:
     ) -> Iterator[tuple[frozenset[str], bool]]:
         """Yields the safe choices of what a new copy evicts and whether it is late, mildest first.
 
-        A copy inherits the evictions of those that it is packed beside.
+        A copy inherits the evictions of the copies that it is packed beside.
         """
         beside = [copy for copy, _ in self._taken[switch].values()]
         inherited = frozenset[str]().union(*(copy.evicts for copy in beside))

@@ -17,7 +17,7 @@ _SEARCHES = 10
 """The whole effort, in thorough searches."""
 
 _NEGOTIATIONS, _SEEDS_APART = 4, 1000
-"""One that goes round in circles ends with effort left. Another start may not meet that circle."""
+"""A negotiation that goes round in circles ends with effort left. Another seed may avoid the circle."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,8 +1,8 @@
 """Makes room on a running fabric, where a deployment holds its old room until it runs in its new one.
 
-The chain makes a wish, that room is claimed, and each deployment in the way is placed again round the claim.
-One that finds no place may make room for itself in the same manner. If it still cannot move, all is undone
-and the chain wishes again.
+The chain makes a *wish* for some room (see `wishes.py`), that room is claimed, and each deployment in the way
+is placed again around the claim. A deployment that finds no place may make room for itself in the same
+manner. If it still cannot move, everything is undone and the chain makes another wish.
 
 Every move is an ordinary transition, valid once the moves before it have finished. So carrying them out in
 order loses nothing, and stopping after any of them leaves every deployment whole.
@@ -69,7 +69,7 @@ class _Mover:
         fixed = request.fixed.plus(self._bookings.occupancy_of(request.old))
 
         for name in sorted(wish.in_the_way, key=lambda name: -self._wishes.failures[name]):
-            # It may have moved already, to make room for one before it.
+            # The deployment may have moved already, to make room for an earlier one.
             present = {(segment.id, copy.switch) for segment, copy in each_copy(self._bookings.placed[name])}
             vacate = frozenset(present & wish.in_the_way[name])
             if vacate and not self._move(name, fixed, Claim(room, vacate), depth):

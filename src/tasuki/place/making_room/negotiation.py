@@ -1,8 +1,8 @@
 """Makes room where nothing runs yet, so that a deployment can simply be taken out and placed again.
 
-It is *negotiated congestion*, as in the PathFinder router for FPGAs. A chain that finds no free room
-takes its wish, and those in its way wait for their turn to do the same. Room that is fought over gets dearer
-each time, so it ends up with whoever has no other choice.
+It is *negotiated congestion*, as in the PathFinder router for FPGAs. A chain that finds no free room takes
+its wish, and the deployments in its way wait for their turn to do the same. Room that is fought over gets
+more expensive each time, so it ends up with the chain that has no other choice.
 """
 
 from collections import deque
@@ -44,7 +44,7 @@ def negotiate(
 
 
 def _take_free_room(wishes: Wishes, splits: Sequence[Chain], fixed: Occupancy) -> bool:
-    """Books the first of these splits that needs nobody to move."""
+    """Books the first of these splits that needs no other deployment to move."""
     for split in splits:
         if placement := wishes.in_free_room(Request(split, None, fixed)):
             wishes.bookings.book(split, placement)

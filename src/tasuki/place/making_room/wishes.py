@@ -1,6 +1,6 @@
-"""A *wish* is placed as if those who could move were not there, but pays for the room that they hold.
+"""A *wish*: a placement made as if movable deployments were absent, but priced for the room that they hold.
 
-Where moving somebody has failed, the room gets dearer, so the next wish goes elsewhere if it can.
+Where moving a deployment has failed, its room gets more expensive, so the next wish goes elsewhere if it can.
 """
 
 from collections import Counter, defaultdict
@@ -79,14 +79,14 @@ class Wishes:
         self._seed = seed
 
     def in_free_room(self, request: Request) -> Placement | None:
-        """Places a chain where nobody has to move for it."""
+        """Places a chain where no other deployment has to move for it."""
         site = self.site_beside_all(request)
         self.last_room[request.chain.name] = site.occupancy
         found = search(site, self._next_seed(), self._part(_SHARE_FOR_FREE_ROOM))
         return found if isinstance(found, Placement) else None
 
     def make(self, request: Request) -> Wish | None:
-        """Places a chain over whoever is cheapest to move."""
+        """Places a chain over the deployments that are cheapest to move."""
         held = self.bookings.occupancy()
         lasting = Occupancy(pinned=self.bookings.lasting_pins(), crossings=held.crossings)
         contest = Contest(held, self._switch_penalties, self._link_penalties)
@@ -100,7 +100,7 @@ class Wishes:
         return self._fit_beside_residents(site, found) if isinstance(found, Placement) else None
 
     def penalise(self, resource: Resource) -> None:
-        """Makes a switch or a link dearer for later wishes."""
+        """Makes a switch or a link more expensive for later wishes."""
         if isinstance(resource, str):
             self._switch_penalties[resource] += 1
         else:
@@ -121,7 +121,7 @@ class Wishes:
         return None
 
     def users_of(self, resource: Resource) -> list[str]:
-        """Lists who uses a link or a switch's route entries, those likeliest to help first."""
+        """Lists the deployments that use a link or a switch's route entries, the likeliest to help first."""
         amounts = {}
         for name, (_, placement) in self.bookings.placed.items():
             if isinstance(resource, str):
@@ -165,9 +165,9 @@ class Wishes:
         return Wish(replace(placement, copies=tuple(rows)), in_the_way)
 
     def _choices_of_who_leaves(self, switch: str) -> Iterator[list[_Resident]]:
-        """Yields nobody, then each resident alone, and then more and more of them, ending with all.
+        """Yields no resident, then each resident alone, and then more and more of them, ending with all.
 
-        One that pins the switch leaves in any case. Those that have failed to move are asked last.
+        A resident that pins the switch leaves in any case. Residents that have failed to move are asked last.
         """
         residents = self.bookings.on_switch(switch)
         pinning = [r for r in residents if switch in self.bookings.pins(self.bookings.placed[r[0]])]

@@ -2,7 +2,7 @@
 
 Two routes join the holders: the direct one of the writes, and the witness's, which goes by the arbiter. A
 register goes on while the direct route is whole, or while either holder has its half of the witness's route.
-No choice made here can give a register two histories. A poor one lets a single failure stop it.
+No choice made here can give a register two histories. A poor choice lets a single failure stop it.
 """
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -22,8 +22,8 @@ _NEW_ARBITER_HOPS = 0.5
 class Exposure(NamedTuple):
     """The single failures that would trouble a register.
 
-    Those that `stop` it leave no holder that can go on. Those that `divide` it break both routes between
-    living holders, so that one goes on alone, and packets that reach the other wait for a leader.
+    Failures that `stop` it leave no holder that can go on. Failures that `divide` it break both routes
+    between living holders, so that one goes on alone, and packets that reach the other wait for a leader.
     """
 
     stop: tuple[RiskGroup, ...]
@@ -54,7 +54,7 @@ def find_witness(
     """Finds the witness's route that the fewest single failures break together with that of the `writes`.
 
     A `known` route is kept while it has no flaw. One of the `racks` is the arbiter only if no third switch is
-    in reach. There is none only if no rack is in reach either.
+    in reach. There is no witness only if no rack is in reach either.
     """
     fabric = finder.view.network.fabric
     for witness in _cheap_guesses(finder, writes, known):
@@ -127,7 +127,10 @@ def _nearest_arbiter(finder: Pathfinder, holders: Sequence[str], bans: _Bans) ->
 
 
 def _by_a_rack(finder: Pathfinder, writes: Path, racks: Collection[str]) -> Witness | None:
-    """The two holders are the only switches. A rack of both is best, and then one of the owner's."""
+    """Finds a witness by way of a rack, when the holders are the only switches.
+
+    A rack of both holders is best, and then a rack of the owner.
+    """
     owner, standby = writes[0], writes[-1]
     routes: Mapping[tuple[bool, bool], tuple[Path, Path]] = {
         (True, True): ((owner,), (standby,)),

@@ -59,7 +59,7 @@ class _Failure:
 class _Course:
     """An ECMP path that is being built. `runs` has the vertex of each segment that is done, the last first.
 
-    Each pass through the program has a course of its own, which leads on to that of the `next_pass`.
+    Each pass through the program has a course of its own, which leads on to the course of the `next_pass`.
     """
 
     ecmp_path: EcmpPath
@@ -90,7 +90,7 @@ class Protector:
         stateful_segments: frozenset[int],
     ) -> None:
         self._stateful_segments = stateful_segments
-        self._lane = 0  # That of the ECMP path which is being added.
+        self._lane = 0  # The lane of the ECMP path which is being added.
         self._closed = closed
         self._graph = graph
         self._finder = finder

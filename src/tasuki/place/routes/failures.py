@@ -70,7 +70,10 @@ def try_failures(
 
 
 def _outlasted_by(racks: Collection[str], view: View, groups: Iterable[RiskGroup]) -> Iterator[RiskGroup]:
-    """Yields the failures that leave each rack alive, and with a switch. No placement outlasts the others."""
+    """Yields the failures that leave each rack alive, and with a switch.
+
+    No placement can survive any other failure.
+    """
     in_full_service = view.network.without(Outage())
     for group in groups:
         if not any(rack in group.nodes or in_full_service.beside(rack) <= group.nodes for rack in racks):

@@ -1,8 +1,8 @@
 """Routes for the packets that are buffered where an earlier generation has no route.
 
-They are older than others of their flow that may be on their way, and would be dropped at a register that
-those had met first. So they get entries of their own as far as their last register. Those entries close
-behind them, and the register's other entries wait for that.
+Buffered packets are older than other packets of their flow that may be in flight, and would be dropped at a
+register that the newer packets had reached first. So they get entries of their own as far as their last
+register. Those entries close behind them, and the register's other entries wait for that.
 """
 
 from collections import Counter
@@ -81,7 +81,7 @@ class _Copier:
         return action if isinstance(action, Run) and action.segment in self._stateful_segments else None
 
     def _uncopied(self, start: int) -> list[int]:
-        """Lists the vertices that lead to a register and have no copy, each after those that it leads to."""
+        """Lists the vertices that lead to a register and have no copy, in postorder."""
         onward: dict[int, list[int]] = {}
         ahead = [start]
         while ahead:

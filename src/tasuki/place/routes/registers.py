@@ -204,8 +204,8 @@ def hand_overs(
 ) -> dict[tuple[str, str], list[Register]]:
     """Lists the registers that must go from an earlier holder to a new one.
 
-    Each earlier holder has a stream to each new one, so that the flip outlasts the loss of any of them.
-    Between the two new holders, that is the route of the writes.
+    Each earlier holder has a stream to each new holder, so that the flip outlasts the loss of any of them.
+    Between the two new holders, the stream is the route of the writes.
     """
     moves: dict[tuple[str, str], list[Register]] = defaultdict(list)
     for segment, new in zip(chain.segments, hosts, strict=True):

@@ -97,8 +97,8 @@ def lay_primary(
 ) -> Routing:
     """Routes a new placement within `max_hops`, so that it fits beside the `serving` version.
 
-    The ECMP paths that are `given` are used as they are. Others follow earlier placements where they can.
-    The entries include those by which the serving version hands its registers over.
+    The ECMP paths that are `given` are used as they are. Other paths follow earlier placements where they
+    can. The entries include those by which the serving version hands its registers over.
     """
     known = list(given)
     for old_chain, old in filter(None, (previous, serving)):
@@ -192,7 +192,10 @@ class _Draft:
         return way_back
 
     def _find_reserved(self, start: str, goal: str, ledger: Ledger, mbps: float) -> Path | None:
-        """Finds a path on what is left of the reservation. Another may take room that a rollout needs."""
+        """Finds a path on what is left of the reservation.
+
+        Any other path may take room that a rollout needs.
+        """
         reserved, has_room = self._reserved, ledger.admits(mbps, Margin(), {})
         if not reserved or has_room is None:
             return None
@@ -232,7 +235,10 @@ class _Draft:
         ledger.add({link: max(0.0, mbps - self._load.get(link, 0.0)) for link, mbps in writes_before.items()})
 
     def add_cells_only_standbys(self, free_sram_blocks: Mapping[str, int]) -> None:
-        """Their writes take only what all other loads leave, and are reserved as those of backups are."""
+        """Adds cells-only standbys.
+
+        Their writes take only what other loads leave, and are reserved like backups.
+        """
         ledger, free = Ledger(self._capacity_mbps, self._occupancy), dict(free_sram_blocks)
         ledger.add(self._load)
         for index in sorted(self._chain.stateful_segments):

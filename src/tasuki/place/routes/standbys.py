@@ -1,8 +1,9 @@
 """Finds a *cells-only* standby for a register whose segment has no other usable copy that is as safe.
 
-Such a switch keeps the cells in SRAM that its pipeline leaves free, and votes like any standby. It cannot
-run the segment, so it gets no packets, and the owner's failure stops flows until a leader hands the cells to
-another copy. That costs time, where two copies on one machine could lose writes, so it is preferred to those.
+Such a switch keeps the cells in SRAM that its pipeline leaves free, and votes like any standby. It cannot run
+the segment, so it gets no packets, and the owner's failure stops flows until a leader hands the cells to
+another copy. That costs only time, whereas two copies on one machine could lose writes, so a cells-only
+standby is preferred.
 """
 
 from collections.abc import Iterator, Mapping

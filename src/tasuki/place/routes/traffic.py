@@ -42,7 +42,8 @@ class EcmpPath:
     Leg i ends at the host of segment i, and leg 0 starts at the port's endpoint. A tail leads from
     the last host to the endpoint of a port for which there is demand.
 
-    The leg after a fork starts at the fork's first segment. Each of the others has one of the `joins`.
+    The leg after a fork starts at the fork's first segment. Each of the fork's other segments has one of the
+    `joins`.
     """
 
     port: int
@@ -130,7 +131,7 @@ def loads_by_port(ecmp_paths: Iterable[EcmpPath], traffic: Traffic) -> dict[int,
 
 
 def loads_by_sender(placed: Placed | None) -> dict[int, Loads]:
-    """Divides a placement's load among its ingress ports. What is left over is that of `WRITES`."""
+    """Divides a placement's load among its ingress ports. What is left over is under `WRITES`."""
     if placed is None:
         return {}
     chain, placement = placed

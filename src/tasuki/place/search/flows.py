@@ -2,9 +2,9 @@
 
 Each variable is the share of a port's traffic on one ECMP path. There are far too many to list, so they are
 added as they are needed (*column generation*): the solution so far puts a price on each full link, and
-`Walks` finds the path that is cheapest at those prices. When no port has a cheaper path than those that it
-uses, the solution is the best of all. A link may be overloaded at a very high cost, so there always is a
-solution, and the traffic fits just if the best one overloads nothing.
+`Walks` finds the path that is cheapest at those prices. When no port has a cheaper path than its present
+paths, the solution is optimal. A link may be overloaded at a very high cost, so there always is a solution,
+and the traffic fits exactly if the optimum overloads nothing.
 """
 
 from collections.abc import Iterator, Mapping, Sequence
@@ -197,7 +197,7 @@ class Flows:
         return path, {link: mbps for link, mbps in load.items() if link in self._links.index}
 
     def _set_cost(self, column: _Column, host_prices: Sequence[Vector]) -> None:
-        """Charges a path its hops and its hosts, or closes it if one of those is ruled out."""
+        """Charges a path its hops and its hosts, or closes it if one of the hosts is ruled out."""
         cost = (column.mbps_hops + self._host_cost(column.path, host_prices)) / self._total_mbps
         column.share.SetUb(self._solver.infinity() if cost < np.inf else 0)
         self._solver.Objective().SetCoefficient(column.share, cost if cost < np.inf else 0)

@@ -48,7 +48,8 @@ def propose(
         if isinstance(found, Placement) or any(reason.code != "route_entries" for reason in found.reasons):
             return found
         full.update(found.missing_entries())
-        # Bypasses took entries that later paths could not do without. They do not if those seem taken.
+        # Bypasses took entries that later paths could not do without. Marking the entries as taken keeps
+        # bypasses off them.
         occupancy = occupancy.plus(Occupancy(route_entries=found.missing_entries()))
     if chain.service.copies > 1:
         return found

@@ -1,4 +1,4 @@
-"""The search that nearly always serves: choose hosts, route between them, and learn from what goes wrong."""
+"""The search that nearly always succeeds: choose hosts, route between them, and learn from each failure."""
 
 import math
 from collections.abc import Sequence
@@ -86,7 +86,7 @@ class QuickSearch:
         return Chooser(view, room, self._chain, self._prices, kept, tactics).choose()
 
     def in_turns(self, view: View) -> Placement | None:
-        """Puts each new segment on the hosts of one that retires, if that works."""
+        """Puts each new segment on the hosts of a segment that retires, if that works."""
         room = Room(self._site)
         copies = succeed_in_turns(self._site, room, self._keep_copies(room))
         found = propose(self._site, view, copies, self._effort) if copies else None
@@ -138,7 +138,7 @@ class QuickSearch:
         return self._blaming(faults, copies, tactics)
 
     def _blaming(self, faults: Sequence[Reason], copies: Copies, tactics: Tactics) -> Tactics:
-        """Makes the switches at fault dearer, and if none of them is a host, the hosts as well."""
+        """Raises the price of the switches at fault, and of the hosts too if no host is among them."""
         subjects = {name for fault in faults for name in fault.subjects}
         blamed = self._network.mask(subjects & self._network.index.keys())
         hosts = [self._network.mask(copy.switch for copy in row) for row in copies]

@@ -5,8 +5,8 @@ for it alone. If even that does not fit, nothing below this branch does. Otherwi
 that the traffic uses, and tries both answers: a copy goes there, or none does. Once the traffic uses only
 real copies, spares are chosen in the same way.
 
-Branches that go against the advice least often are tried first (*limited discrepancy search*), so one early
-mistake does not use up the whole effort. With effort enough every choice of hosts is tried.
+Branches that depart from the heuristic least often are tried first (*limited discrepancy search*), so one
+early mistake does not use up the whole effort. With effort enough every choice of hosts is tried.
 """
 
 import heapq
@@ -29,7 +29,7 @@ _EXTRA_COPY = 20.0
 """What a copy beyond `copies` costs, in hops."""
 
 _CROWDED = 2.0
-"""What it costs to visit a switch that is short of route entries, for each time that it has been."""
+"""The cost of visiting a switch that is short of route entries, for each time that it has been short."""
 
 _NOISE = 0.05
 _NOISE_PER_PENALTY = 200.0

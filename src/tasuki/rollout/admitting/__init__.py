@@ -1,1 +1,1 @@
-"""The way of a version up to its acknowledgement. Start at `admission.py`."""
+"""Admits a version: all the steps up to its acknowledgement. Start at `admission.py`."""

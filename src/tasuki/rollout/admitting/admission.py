@@ -1,6 +1,6 @@
-"""The way of an edit up to its acknowledgement: check, split, place, rehearse, store.
+"""The steps of an edit up to its acknowledgement: check, split, place, rehearse, store.
 
-Workers split, place and rehearse. The gate has the last word, on the state that the version is stored in.
+Workers split, place and rehearse. The gate makes the final check, on the state that the version is stored in.
 """
 
 import contextlib
@@ -93,7 +93,7 @@ class Admission:
             if isinstance(outcome, Refusal) and not outcome.is_final:
                 decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
                 outcome = (yield from self.fitter.make_room(subject, decide, tried)) or outcome
-        except GeneratorExit:  # Its time is up.
+        except GeneratorExit:  # The request has timed out.
             self._note_cut_short(edit, searches)
             raise
         finally:
@@ -114,7 +114,7 @@ class Admission:
         )
 
     def _take_up(self, edit: intent.Edit) -> tuple[intent.Edit, SearchLog]:
-        """Give an edit what was found for the last one of its version, if that ran out of time."""
+        """Give an edit the results of an earlier attempt at the same version, if that attempt timed out."""
         situation = self._now()
         since_s = situation.now_s - situation.policy.repeat_within_s
         self._cut_short = {name: each for name, each in self._cut_short.items() if each.at_s > since_s}
@@ -240,11 +240,12 @@ def _subject(edit: intent.Edit, submission: Submission) -> Subject:
 def _acknowledge(
     edit: intent.Edit, build: Build, situation: Situation, placement: Placement
 ) -> State | Refusal:
-    """Rights and quota are checked on the state that the version is stored in, which may have others."""
+    """Store a version. Rights and quota are checked again, since they may have changed meanwhile."""
     if edit.rights and (rights := situation.state.tenants.get(edit.author)):
         tenancy.check_rights(rights, build.chain.service)
         tenancy.check_quota(situation.state, edit.author, rights, edit.name, set())
-        if rights.receivers != edit.rights.receivers:  # Those were checked before it came here.
+        # The receivers were checked before the request came here.
+        if rights.receivers != edit.rights.receivers:
             raise UnavailableError(f"The receivers of {edit.author} changed meanwhile. Send it again.")
     if quota := quota_of(situation, edit.author, edit.deployment):
         quota.check(build.chain, placement)

@@ -7,9 +7,9 @@ state in which a release is stored is not the one on which it was rehearsed. Fou
    which every candidate is accepted already. Of two releases, the later is thus rehearsed beside the earlier.
 2. The gate runs again on the state that is stored. The rehearsal is repeated if its deployment has changed,
    or if something has been granted that would have had to respect the release.
-3. What fails beside a candidate that is then turned back itself is tried again. So is what passed
-   beside one that hid an unfinished rollout.
-4. Whichever is stored first, the schedule that stays is that of the later, since only that allows for both.
+3. A release that fails beside a candidate is tried again if that candidate is then rejected. So is a release
+   that passed beside a rejected candidate which hid an unfinished rollout.
+4. Whichever of two releases is stored first, the later one's schedule is kept, since only it allows for both.
 """
 
 import contextlib
@@ -32,11 +32,11 @@ from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.walkthrough import Obstacle
 
 Decide = Callable[[Situation], State | Refusal]
-"""Gives the state in which one deployment has a new release, unless the gate turns that back."""
+"""Gives the state in which one deployment has a new release, unless the gate rejects it."""
 
 _OUT_OF_DATE = Refusal(())
 _MOST_SECOND_CHANCES = 2
-"""After that many, the caller had better try another placement."""
+"""After this many second chances, the caller should try another placement."""
 
 
 @dataclass(eq=False, slots=True)
@@ -70,7 +70,7 @@ class _Turn(NamedTuple):
 
 
 class Candidates:
-    """One leader's. `now` gives the latest situation, which any wait makes stale."""
+    """One leader's candidates. `now` gives the latest situation, which any wait makes stale."""
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
@@ -79,7 +79,7 @@ class Candidates:
         self._awaited: dict[str, Callable[[], Procedure[None]]] = {}
         self._turns = itertools.count(1)
         self._latest = _Turn(0, Schedule())
-        # Planning goes on, and takes the serial that a candidate was given. No stored one is negative.
+        # Planning goes on, and takes the serial that a candidate was given. No stored serial is negative.
         self._own_serials = itertools.count(-1, -1)
 
     @contextlib.contextmanager
@@ -100,7 +100,8 @@ class Candidates:
         finally:
             for each in held:
                 self._held.remove(each)
-                each[1].is_accepted = False  # Whoever failed beside it tries again, beside what came of it.
+                # A release that failed beside this one tries again, beside its outcome.
+                each[1].is_accepted = False
 
     @contextlib.contextmanager
     def awaiting(self, deployment: str, procedure: Callable[[], Procedure[None]]) -> Iterator[None]:
@@ -112,11 +113,11 @@ class Candidates:
             del self._awaited[deployment]
 
     def outlook(self, deployment: str, *, has_held_room: bool = False) -> tuple[Situation, list[Candidate]]:
-        """Return the situation that a deployment meets if all candidates are accepted, and those."""
+        """Return the situation that a deployment sees if all candidates are accepted, and the candidates."""
         situation = self._now()
         for name, candidate in list(self._by_deployment.items()):
             if situation.state.deployments.get(name) != candidate.before:
-                del self._by_deployment[name]  # It has been stored, or it has been overtaken.
+                del self._by_deployment[name]  # The candidate has been stored, or overtaken.
         rivals = list(self._by_deployment.values())
         if not has_held_room:
             rivals += [candidate for owner, candidate in self._held if owner != deployment]
@@ -149,7 +150,7 @@ class Candidates:
             elif outcome is not _OUT_OF_DATE:
                 return outcome
             else:
-                # Two that each began again beside the other would turn each other back for ever.
+                # Two candidates that each began again beside the other would invalidate each other for ever.
                 yield from until(lambda: not any(c.hides_a_rollout for c in self._by_deployment.values()))
 
     def _rehearse_and_store(
@@ -196,7 +197,10 @@ class Candidates:
                 del self._by_deployment[name]
 
     def _load_first(self, candidate: Candidate) -> Procedure[frozenset[str]]:
-        """Have the switches that an edit lacks reprogrammed at once, if they are idle. Return those."""
+        """Have the switches that an edit lacks reprogrammed at once, if they are idle.
+
+        Return the switches.
+        """
         subject = candidate.after, candidate.release
         if not candidate.is_an_edit:
             return frozenset()
@@ -206,7 +210,7 @@ class Candidates:
 
 
 def were_all_accepted(rivals: Sequence[Candidate]) -> Procedure[bool]:
-    """Wait until these candidates are decided. A refusal that was found beside them stands only if so."""
+    """Wait for these candidates, and say if all were accepted. Only then does a refusal beside them stand."""
     yield from until(lambda: all(rival.is_accepted is not None for rival in rivals))
     return all(rival.is_accepted for rival in rivals)
 

@@ -34,7 +34,7 @@ def idle_share(situation: Situation) -> float:
 
 
 def drains_exceed_idle_switches(situation: Situation) -> bool:
-    """Say whether more switches in use are asked for than others are idle, and nothing needs repair."""
+    """Say whether drains ask for more switches in use than there are idle ones, and nothing needs repair."""
     requested = situation.state.requested()
     if not requested or situation.observed.down.keys() - requested or not is_crowded(situation):
         return False
@@ -44,7 +44,10 @@ def drains_exceed_idle_switches(situation: Situation) -> bool:
 
 
 def twins(situation: Situation) -> dict[str, set[str]]:
-    """Return for each switch those that cannot be reprogrammed with it: together they hold some segment."""
+    """Map each switch to the switches that cannot be reprogrammed with it.
+
+    Such a pair holds both copies of some segment.
+    """
     found = defaultdict(set)
     for release in situation.state.releases.values():
         for one, other in (copies for copies in release.placement.copies if len(copies) == 2):
@@ -66,7 +69,7 @@ def undoes_carving(situation: Situation, old: Chain, new: Chain) -> bool:
 
 
 class Arrivals:
-    """Lets only a few first versions be placed at a time, once those under way might crowd the fabric.
+    """Lets only a few first versions be placed at a time, once the ones under way might crowd the fabric.
 
     Otherwise all of a burst would be cut for an empty fabric, and the last would find no idle switch.
     """
@@ -88,7 +91,7 @@ class Arrivals:
     def would_fill_the_fabric(self) -> bool:
         """Say whether the first versions that wait would leave too few switches idle.
 
-        Those that are still being split are taken to be like those that have been.
+        Versions that are still being split are assumed to be like the versions that have been split.
         """
         situation = self._now()
         programmable = situation.network.census.switches

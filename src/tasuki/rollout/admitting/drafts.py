@@ -1,8 +1,8 @@
 """Places an edit, and begins its outage, while its worker is still compiling it.
 
-A switch needs only its segments to be reprogrammed. So a worker sends a *draft* as soon as it has written
-those, and then reads the rows and tries the segments. The draft is placed, loaded first and rehearsed. Only
-the finished build is ever stored, and only if it has the draft's chain. Otherwise the edit goes on as if
+A switch needs only its segments to be reprogrammed. So a worker sends a *draft* as soon as it has written the
+segments, and then reads the rows and tries the segments. The draft is placed, loaded first and rehearsed.
+Only the finished build is ever stored, and only if it has the draft's chain. Otherwise the edit goes on as if
 there had been no draft, and has at most cost some idle switches a reprogramming (see `loading_first.py`).
 """
 

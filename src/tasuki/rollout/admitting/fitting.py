@@ -37,7 +37,7 @@ FitDraft = Callable[[Unfinished], Procedure[Fitted | None]]
 
 
 class Fitter:
-    """One leader's. `now` gives the latest situation, which any wait makes stale."""
+    """Finds splits that fit, for one leader. `now` gives the latest situation, which any wait makes stale."""
 
     def __init__(self, now: Callable[[], Situation], placer: Placer, splitters: int) -> None:
         self._now = now
@@ -91,7 +91,8 @@ class Fitter:
                     and not outcome.is_final
                     and self._is_kept_beyond(limits, subject, compiled.build)
                 ):
-                    kept.append(attempt)  # It says nothing of these limits, which are yet to be tried.
+                    # A kept split says nothing about these limits, which are yet to be tried.
+                    kept.append(attempt)
                     continue
                 attempts.append(attempt)
             room = occupancy(self._now(), besides=subject.deployment)
@@ -108,7 +109,10 @@ class Fitter:
     def _fit_or_carve(
         self, subject: Subject, compiled: Compiled, fit: Fit[Fitted]
     ) -> Procedure[Fitted | Refusal]:
-        """Give a split to `fit`. Pieces that add no byte go before a wait for room, and others after it."""
+        """Give a split to `fit`.
+
+        Carving is tried before waiting for room if it adds no byte, and otherwise after.
+        """
         carved = None
         if crowding.is_crowded(self._now()) and not rest.is_at_rest(self._now()):
             self._placer.would_rather_carve.add(subject.deployment)
@@ -251,9 +255,9 @@ class Fitter:
     def make_room(
         self, subject: Subject, decide: making_room.Decide, tried: list[Build]
     ) -> Procedure[State | None]:
-        """Move others for one of these builds, and commit what `decide` makes of its placement.
+        """Move other deployments for one of these builds, and commit what `decide` makes of its placement.
 
-        Only one that has a plan holds up the other edits.
+        Only a build that has a plan holds up the other edits.
         """
         room_maker = self.room_maker(subject, decide)
         for build in worth_making_room_for(tried):

@@ -1,6 +1,6 @@
 """Begins an edit's outage as soon as its hosts are chosen. Routing takes most of a placement's time.
 
-The choice binds nobody. It only has idle switches loaded, which no tenant can tell: see `loading_first.py`.
+The choice is not binding. It only loads idle switches, which no tenant can notice: see `loading_first.py`.
 The placement that follows finds the segments on those switches, and so prefers them.
 """
 

@@ -104,7 +104,7 @@ class RoomMaker:
     def carry_out(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
         """Make the moves and acknowledge the version. If a drain or a failure gets in the way, plan again.
 
-        A refusal changes nothing, so once another deployment has moved there is none.
+        A refusal must change nothing, so the version is never refused once another deployment has moved.
         """
         while True:
             with self._candidates.holding(self._releases_of(build, plan)):
@@ -140,7 +140,10 @@ class RoomMaker:
     def _accept(
         self, deployment: str, step: Callable[[Situation], State | Refusal]
     ) -> Procedure[State | Refusal]:
-        """Store a step of a plan. That was made for the fabric at rest, so its room may not be free yet."""
+        """Store a step of a plan.
+
+        The plan was made for the fabric at rest, so its room may not be free yet.
+        """
         deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
         yield from rest.until_free(self._now, deadline_s, lambda: isinstance(step(self._now()), State))
         return (yield from self._candidates.accept(deployment, step, has_held_room=True))
@@ -163,7 +166,10 @@ class RoomMaker:
         )
 
     def _split_the_immovable(self, failure: NoRoom, movable: _Movable) -> Procedure[bool]:
-        """Split those that could not give way into smaller segments. Say whether that gave any new choice."""
+        """Split the deployments that could not move into smaller segments.
+
+        Say whether that gave a new choice.
+        """
         situation, has_new_splits = self._now(), False
         network, avoid = situation.network, situation.switches_to_avoid()
         for name, room in islice(failure.immovable.items(), situation.policy.most_split_to_give_way):

@@ -1,4 +1,4 @@
-"""Whether an edit overtakes the last one of its deployment, or lets that flip first.
+"""Decides whether an edit supersedes its deployment's previous edit, or lets that edit flip first.
 
 An edit that overtakes another begins a new wave, and the other is live only with it. If edits came faster
 than waves end, none would ever be live. So once a deployment has waited for half a wave, its next edit waits

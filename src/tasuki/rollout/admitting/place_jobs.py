@@ -65,7 +65,7 @@ def find_placement(
     if isinstance(placement, Refusal) and move and (keeping := _keeping_loaded_copies(situation, job, move)):
         other = keeping.run(network)
         placement = other if isinstance(other, Placement) else placement
-    # A switch that holds the fabric together may divide none of its flows. The rehearsal will tell.
+    # A cut switch of the fabric may still separate none of this deployment's flows. The rehearsal will tell.
     doubtful = job.occupancy.pinned & situation.fabric.cut_switches
     doubtful -= undrainable.union(situation.state.requested(), situation.observed.down)
     if isinstance(placement, Refusal) and doubtful and not placement.is_final:
@@ -102,7 +102,7 @@ def _keeping_loaded_copies(situation: Situation, job: PlaceJob, move: Move) -> P
         previous=None,
         serving=(old.chain, loaded),
         avoid=job.avoid - blocked,
-        loosely=True,  # Or else it would stay as it is.
+        loosely=True,  # Otherwise the placement would stay as it is.
     )
 
 

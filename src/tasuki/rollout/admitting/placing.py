@@ -45,19 +45,19 @@ class _Placing:
 
     @property
     def stalled(self) -> str | None:
-        """Its deployment, if the release moves ahead of another. At rest that one has not taken over."""
+        """The deployment, if the release moves ahead of a successor, which at rest has not taken over."""
         return self.deployment if self.move and self.move.successor else None
 
 
 class Placer:
-    """One leader's. `now` gives the latest situation, which any wait makes stale."""
+    """Places chains for one leader. `now` gives the latest situation, which any wait makes stale."""
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
         self._tenants_placing: set[str] = set()
         self._races = Races(now)
         self._suspects = Suspects(now)
-        # A drain moves most deployments at once, and an edit must not wait for one of those to end.
+        # A drain moves most deployments at once, and an edit must not wait for one of those moves to end.
         self._placers = Queue(now, lambda rank: max(1, now().policy.placers - (rank is Rank.MOVE)))
         # On thin links most candidates are turned back, and meanwhile hold room that obstructs the others.
         self._obstructed = Queue(now, lambda _: now().policy.obstructed_searches)
@@ -198,9 +198,10 @@ class Placer:
         return Rank.MOVE if placing.move else Rank.FIRST_VERSION if is_new else Rank.EDIT
 
     def _ask_placer(self, placing: _Placing, search: Search) -> Procedure[Placement | Refusal]:
-        """Place beside the candidates, and again if room was lacking for one that came to nothing."""
+        """Place beside the candidates. Retry if a candidate that took the room is then rejected."""
         policy = self._now().policy
-        # With one placer they take turns anyway. To stand back would only let the next want the same room.
+        # With one placer they take turns anyway. Waiting would only let the next placement want the same
+        # room.
         is_favoured = (
             not placing.dry and search.races_lost >= policy.races_before_favour and policy.placers > 1
         )

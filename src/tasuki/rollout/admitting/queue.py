@@ -1,6 +1,7 @@
-"""The line in which procedures wait for one of a few places, by their class and their age.
+"""The queue in which procedures wait for one of a few slots, ordered by class and age.
 
-A place is handed on at the moment when it is freed. So those who wait cost next to nothing, however many.
+A slot is handed on at the moment when it is freed. So waiting procedures cost next to nothing, however many
+there are.
 """
 
 import enum
@@ -13,7 +14,10 @@ from tasuki.rollout.view.situation import Situation
 
 
 class Rank(enum.IntEnum):
-    """Each counts as having come `Policy.head_start_s` after the one before it. So none starves."""
+    """A request's class.
+
+    Each class counts as `Policy.head_start_s` later than the class before, so none starves.
+    """
 
     EDIT = 0
     MOVE = 1
@@ -28,7 +32,10 @@ class _Turn:
 
 
 class Queue:
-    """`places` says how many may be at work, at most, once one of some rank has joined them."""
+    """A queue for slots.
+
+    `places` gives the most procedures that may be at work when one of some rank joins.
+    """
 
     def __init__(self, now: Callable[[], Situation], places: Callable[[Rank], float]) -> None:
         self._now = now

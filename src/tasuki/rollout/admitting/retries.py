@@ -1,8 +1,8 @@
-"""What keeps a placement that must be tried again and again from starting from nothing each time.
+"""Keeps a placement that must be retried many times from starting from nothing each time.
 
 Placements are made side by side, and the first at the gate takes the room. On a full fabric they all want the
-same, so a slow one could lose every race: `Races` lets it win. And a request may run out of time while its
-search is getting on well: its repeat takes up the `Search` where that stopped.
+same room, so a slow placement could lose every race: `Races` lets it win. And a request may run out of time
+while its search is getting on well: its repeat takes up the `Search` where it stopped.
 """
 
 from collections.abc import Callable
@@ -17,8 +17,8 @@ from tasuki.rollout.wishes.walkthrough import Obstacle
 class Races:
     """Favours one placement at a time. Others go on beside it, and let it come to the gate first.
 
-    The `favoured` search waits in no line for a placer. All those ahead of it would be placed on the same
-    fabric while they stand back, and all but one of them would lose.
+    The `favoured` search waits in no line for a placer. All searches ahead of it would be placed on the same
+    fabric while they wait, and all but one of them would lose.
     """
 
     def __init__(self, now: Callable[[], Situation]) -> None:
@@ -27,7 +27,7 @@ class Races:
         self._standing_back = 0
 
     def favour(self, search: "Search", placing: Procedure[Outcome]) -> Procedure[Outcome]:
-        """Make a placement that nobody overtakes. If its turn is long in coming, it takes its chance."""
+        """Make a placement that no other overtakes. If its turn takes too long, it goes ahead unfavoured."""
         deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
         yield from until(lambda: self._is_free() or self._now().now_s >= deadline_s)
         if not self._is_free():
@@ -91,7 +91,7 @@ class Search:
 
 @dataclass(slots=True)
 class SearchLog:
-    """An edit's searches: those that it has `begun`, and those `inherited` from the request it repeats."""
+    """An edit's searches: its own are `begun`, and any of the request that it repeats are `inherited`."""
 
     inherited: list[Search] = field(default_factory=list)
     begun: list[Search] = field(default_factory=list)

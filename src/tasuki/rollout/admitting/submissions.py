@@ -30,11 +30,11 @@ class Submission:
 
     `fresh_id` becomes the deployment's id if the name is new. `restores` is the number of the earlier version
     whose document this is, if that is what was asked for. `sent` is the digest of what the caller sent, if
-    the document was made from that.
-    `as_submitted` is that of the document before settings were added to it, if any were.
+    the document was derived from it. `as_submitted` is the digest of the document before settings were added
+    to it, if any were.
 
-    With its acknowledgement, one that `pauses` pauses the rollout. One that `clears_arrays` has new
-    registers, and has the counters cleared once it is live.
+    A submission that `pauses` pauses the rollout as it is acknowledged. A submission that `clears_arrays` has
+    new registers, and has the counters cleared once it is live.
     """
 
     name: str
@@ -53,9 +53,9 @@ class Submission:
     pauses: bool = False
     clears_arrays: bool = False
     has_a_file: bool = True
-    """A controller's version that keeps the entries has none: its document says nothing of rows."""
+    """False for a controller's version that keeps the entries, whose document says nothing of rows."""
     after: tuple["Proposal", ...] = ()
-    """A dry run takes these for live."""
+    """Proposals that a dry run treats as live."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +66,7 @@ class Proposal:
     placement: Placement
     edit: intent.Edit
     split: bytes
-    """The blob that the build names. A dry run stores none."""
+    """The blob that the build names. A dry run does not store it."""
     moves: tuple[PlannedMove, ...] = ()
 
     def suppose_live(self, draft: Situation) -> None:

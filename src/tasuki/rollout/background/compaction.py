@@ -39,7 +39,7 @@ class Sparse:
 
 
 class Compaction:
-    """One leader's. `now` gives the latest situation, which any wait makes stale."""
+    """Compacts the fabric, for one leader. `now` gives the latest situation, which any wait makes stale."""
 
     def __init__(self, now: Callable[[], Situation], admission: Admission) -> None:
         self._now = now
@@ -53,7 +53,7 @@ class Compaction:
         if situation.observed.down or 0 <= now_s - self._last_s < policy.compact_every_s:
             return None
         self._last_s = now_s
-        # Pieces take many switches out of service for a moment, and edits would wait for those.
+        # Pieces take many switches out of service for a moment, and edits would wait for those switches.
         edited_s = max((version.acknowledged_s for version in state.versions.values()), default=-math.inf)
         is_urgent = crowding.idle_share(situation) < KEPT_IDLE_SHARE / 3
         if not is_urgent and 0 <= now_s - edited_s < policy.compact_after_edits_s:

@@ -55,7 +55,7 @@ def _needless_hops_per_s(release: Release) -> float:
 def release_at_rest(situation: Situation, name: str) -> Release | None:
     """Return a deployment's release, if its tenant has left it alone and no switch is under maintenance.
 
-    On a fabric with no backbone any move gets in the way of others' rollouts, so it waits for those too.
+    On a fabric with no backbone any move gets in the way of other rollouts, so it also waits for them to end.
     """
     state = situation.state
     deployment = state.deployments.get(name)

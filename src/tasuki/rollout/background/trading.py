@@ -1,10 +1,11 @@
-"""A paused version gives its room to the one that serves, and takes that one's on the failed switches.
+"""Swaps a paused version's room with the serving version's room on failed switches.
 
 That is for a deployment that has lost every copy of a segment, on a fabric with no other room. The paused
 version can still finish, since a switch that is down counts as one that will return. If it is resumed before
 then, it is placed again like any other.
 
-Only the paused version moves here. The other is then rebuilt as usual, and every state between is sound.
+Only the paused version moves here. The serving version is then rebuilt as usual, and every state between is
+sound.
 """
 
 from dataclasses import replace
@@ -23,7 +24,7 @@ from tasuki.rollout.wishes.walkthrough import Obstacle
 
 
 def is_worth_trying(situation: Situation, deployment: Deployment, move: Move) -> bool:
-    """Say whether this is the move of a paused deployment that carries no packet for want of a copy."""
+    """Say whether this is the move of a paused deployment that carries no packet for lack of a copy."""
     if not (deployment.paused and move.successor and move.old.serial == deployment.serving):
         return False
     down = situation.observed.down
@@ -31,7 +32,7 @@ def is_worth_trying(situation: Situation, deployment: Deployment, move: Move) ->
 
 
 def find(deployment: Deployment, move: Move, paused: Release, situation: Situation) -> Placement | None:
-    """Place the paused release behind a rebuilt one that has taken no notice of it."""
+    """Place the paused release after a rebuilt release that was placed without regard to it."""
     job = replace(place_job(situation, deployment.id, move.old.chain, move), successor=None)
     rebuilt = job.run(situation.network)
     if isinstance(rebuilt, Refusal):

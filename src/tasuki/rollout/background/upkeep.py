@@ -38,7 +38,7 @@ from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 
 _SPLITTERS_FOR_A_SEARCH = 16
-"""The search for better splits takes one splitter in so many."""
+"""The search for better splits takes one splitter in this many."""
 
 
 _MENDED = "It is split again, since the compiler has been mended."
@@ -46,7 +46,7 @@ _MENDED = "It is split again, since the compiler has been mended."
 
 @dataclass(frozen=True, slots=True)
 class _Failures:
-    """How often a deployment has been split again in vain, and when last."""
+    """How often splitting a deployment again has failed, and when it last did."""
 
     count: int
     last_s: float
@@ -58,7 +58,7 @@ class _Failures:
 
 @dataclass(frozen=True, slots=True)
 class _Insisted:
-    """The searches in vain for room or another split, and the hindrances and releases that the last met."""
+    """The failed searches for room or another split, and the hindrances and releases that the last met."""
 
     failures: _Failures
     hindrances: frozenset[str]
@@ -156,7 +156,7 @@ class Upkeep:
         """Make a move, or report that it cannot be made, so that no drain waits for it."""
         situation = self._now()
         setbacks = situation.memory.moves
-        # It counts as failed until it has succeeded, so that an error is not repeated at once.
+        # The move counts as failed until it has succeeded, so that an error is not repeated at once.
         setback = situation.setback(setbacks.get(deployment.id), facts_of_a_move(situation, move), ())
         setbacks[deployment.id] = setback
         stuck_on = stuck_if_it_fails(situation.state, deployment, move)
@@ -193,7 +193,7 @@ class Upkeep:
         if isinstance(outcome, Refusal) and self._is_worth_insisting(deployment, move):
             outcome = yield from self._insist(deployment, move, outcome)
         elif isinstance(outcome, Refusal) and deployment.is_stuck_on(move.old):
-            # No other split was tried this time, so what was found against those still stands.
+            # No other split was tried this time, so what was found against other splits still stands.
             against_splits = tuple(reason for reason in deployment.stuck if reason.code == "metadata_budget")
             outcome = Refusal(tuple(dict.fromkeys(outcome.reasons + against_splits)))
 
@@ -210,7 +210,7 @@ class Upkeep:
         return outcome
 
     def _move_into_scraps(self, deployment: Deployment, move: Move) -> Procedure[State | None]:
-        """Where a drain takes more switches than are idle, leave those to segments that cannot be carved."""
+        """If a drain takes more switches than are idle, keep idle ones for segments that cannot be carved."""
         is_plain = move.old.serial == deployment.target == deployment.serving and not deployment.stuck
         if not (is_plain and crowding.drains_exceed_idle_switches(self._now())):
             return None
@@ -245,7 +245,10 @@ class Upkeep:
         return earlier.failures.allow_another(situation) and not is_too_soon
 
     def _is_worth_insisting(self, deployment: Deployment, move: Move) -> bool:
-        """That takes long, so it is repeated once a switch is back or a deployment gone, or else rarely."""
+        """Say whether to try `_insist` again.
+
+        It is slow, so it is repeated once a switch is back or a deployment is gone, and otherwise rarely.
+        """
         if move.successor:
             return False
         earlier = self._insisted.get(deployment.id)
@@ -257,7 +260,7 @@ class Upkeep:
         return earlier.targets != _targets(situation) and earlier.failures.allow_another(situation)
 
     def _insist(self, deployment: Deployment, move: Move, refusal: Refusal) -> Procedure[State | Refusal]:
-        """Have others moved for a release that fits nowhere, or else split it again."""
+        """Move other deployments for a release that fits nowhere, or else split it again."""
         old, fit = move.old, partial(self._rearrange, deployment, move, _WHY_IT_MOVES)
         hindrances, targets = self._now().hindrances(), _targets(self._now())
         self._first_refusals[deployment.id] = refusal
@@ -337,7 +340,7 @@ class Upkeep:
         """Replace a split that may be wrong. If that would add bytes, or does not fit, say so."""
         situation = self._now()
         earlier = self._splits_again.get(deployment.id, _Failures(0, 0.0))
-        # It counts as failed until it has succeeded, so that an error is not repeated at once.
+        # The attempt counts as failed until it has succeeded, so that an error is not repeated at once.
         self._splits_again[deployment.id] = _Failures(earlier.count + 1, situation.now_s)
         fit = partial(self._rearrange, deployment, Move(old, situation.switches_to_avoid()), _MENDED)
         outcome = yield from self._admission.fitter.first_split_that_fits(
@@ -395,7 +398,7 @@ class Upkeep:
     # Copies that fail together
 
     def _next_to_spread(self, situation: Situation) -> tuple[Deployment, Release] | None:
-        """One moves at a time, and only while no other must."""
+        """Choose a deployment to spread: one at a time, and only while no other deployment must move."""
         deployments = situation.state.deployments
         for name in self._tried_to_spread.keys() - deployments.keys():
             del self._tried_to_spread[name]
@@ -435,7 +438,7 @@ class Upkeep:
         return name if name and not self._are_edits_crowding() else None
 
     def _shorten(self, name: str) -> Procedure[None]:
-        """Try once. If the gate turns the placement back, others are busy and come first."""
+        """Try once to shorten a deployment's routes. If the gate rejects it, other work comes first."""
         situation = self._now()
         old = release_at_rest(situation, name)
         if old is None:

@@ -17,7 +17,7 @@ from tasuki.rollout.wishes import intent
 def wanted_moves(situation: Situation) -> dict[str, Move]:
     """Give the move of each deployment that ought to be placed again, even if that has failed before.
 
-    Those that are dropping packets come first.
+    Deployments that are dropping packets come first.
     """
     state = situation.state
     avoid = situation.switches_to_avoid()
@@ -55,7 +55,8 @@ def forget_what_is_unstuck(situation: Situation) -> None:
     for deployment in [each for each in unsettled_deployments(state) if each.stuck]:
         goes_first = deployment.serving is not None and not deployment.paused
         if goes_first and deployment.stuck_release == deployment.interim:
-            # It went ahead of the target only to get there sooner, and must not hold that back for good.
+            # The interim release went ahead of the target only to get there sooner, and must not block the
+            # target for ever.
             situation.update_deployment(deployment, interim=None, stuck=(), stuck_release=None)
             continue
         moves = _moves_of(situation, deployment, situation.switches_to_avoid())
@@ -136,7 +137,8 @@ def _long_blocked(situation: Situation, release: Release) -> set[str]:
 def _cannot_flip(situation: Situation, deployment: Deployment, coming: Release) -> bool:
     """Say whether its copies have long been ready, and the routes to them would do harm.
 
-    A target may wait for a rack that is down. A move ahead of it may not: drains and edits wait for that.
+    A target may wait for a rack that is down. A move ahead of the target may not, since drains and edits wait
+    for the move.
     """
     setback = situation.memory.routes.get(deployment.id)
     if setback is None or coming.serial == deployment.serving:

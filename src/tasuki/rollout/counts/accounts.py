@@ -108,8 +108,9 @@ def date_silences(situation: Situation, before: State, reporters: Iterable[str])
 def silent_since_s(situation: Situation, node: str, state: State) -> float:
     """Say when a node that is out of reach was last heard, or an earlier time if that is not known.
 
-    One that this leader has never heard, and that the last did not miss, fell silent after that one's end.
-    A rack with ports reports every 2 s, and may answer keepalives for a while after its stream has died.
+    A node that this leader has never heard from, and that the previous leader did not miss, fell silent after
+    that leader's term. A rack with ports reports every 2 s, and may answer keepalives for a while after its
+    stream has died.
     """
     observed, tally = situation.observed, state.tallies.get(node)
     if node in situation.fabric.endpoints and node in observed.reports and observed.reports[node].generations:
@@ -168,7 +169,9 @@ def book_dead_queues(situation: Situation) -> None:
 
 
 def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> None:
-    """Count what waited for controllers on a node that is gone. Only it knew of any since its report.
+    """Count the messages for controllers on a node that is gone.
+
+    Any queued since its last report are unknown.
 
     The gap for packet-ins is left to `settlement.py`, which reports one for every crash of a rack.
     """
@@ -185,7 +188,8 @@ def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> N
 def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tuple[str, ...]:
     """Return the segments that may be counting. On a switch that was found empty, none can have begun to.
 
-    It may still install routes that had been called off by then. It reports those, and no packet takes them.
+    Such a switch may still install routes that had been cancelled by then. It reports them, but no packet
+    takes them.
     """
     node = state.node(switch)
     was_emptied = node.pipeline.number > report.pipeline or node.admin_state is AdminState.DRAINED
@@ -216,7 +220,7 @@ def with_latest_counts(given: State, observed: Observed) -> State:
 def _with_buffered(balances: Mapping[int, int], report: NodeReport) -> Mapping[int, int]:
     """Raise a node's balances where it buffers packets, of which no other node could tell after its crash.
 
-    None may fall here. What has come out is dated against its sources' reports, as only a step can do.
+    No balance may fall here. What has come out is dated against its sources' reports, as only a step can do.
     """
     raised = dict(balances)
     for number, progress in report.generations.items():
@@ -305,7 +309,7 @@ def unexplained_packets(state: State, deployment: str) -> int:
 
 
 def report_count_gap(situation: Situation, deployment: str, why: str) -> None:
-    """Report that a deployment's packet counts may lack packets, and that nobody can know how many."""
+    """Report that a deployment's packet counts may lack packets, and that their number is unknown."""
     add_to_totals(situation.state, deployment, count_gaps=1)
     message = f"An unknown number of packets may be missing from the counts. {why}"
     situation.record("packets_lost", message, deployment=deployment)

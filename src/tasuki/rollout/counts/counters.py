@@ -52,7 +52,10 @@ def is_overruled(state: State, copy: CopyId) -> bool:
 
 
 def take_checkpoints(given: Situation, read: Mapping[CopyId, Arrays]) -> State:
-    """Store all that these copies have counted. Cancel what one has in cells that were set without it."""
+    """Store all that these copies have counted.
+
+    Cancel a copy's counts in cells that were set while it was silent.
+    """
     state = given.draft().state
     for copy, arrays in read.items():
         if not _is_loaded(state, copy):
@@ -103,7 +106,7 @@ def set_counters(
 def adopt_counts(given: Situation, deployment: str, before: State, after: State) -> State:
     """Take over a change of a deployment's stored counts that was worked out aside, from an earlier state.
 
-    It takes no time with the number of cells. Raises ConflictError if those counts have changed since.
+    Its time does not depend on the number of cells. Raises ConflictError if those counts have changed since.
     """
     if _all_stored(given.state, deployment) != _all_stored(before, deployment):
         raise ConflictError("The stored counts changed meanwhile.")

@@ -7,9 +7,9 @@ What crossed into the dead part is read where it is final soonest. While the gen
 the dead links, since nothing crosses them any more. Once it has closed, nothing is in flight anywhere, so it
 is the sum of every node's balance. That also covers a dead endpoint, where packets enter on no link.
 
-Copies also enter on no link, at the *copier* that makes them. Nobody knows of those that it had not reported
-when it failed. So a packet of which such copies are lost counts once, however many they were.
-Counts that come after their generation is forgotten, or never, are left to `settlement.py`.
+Copies also enter on no link, at the *copier* that makes them. The copies that a copier had not reported when
+it failed are unknown. So a packet of which such copies are lost counts once, however many they were. Counts
+that come after their generation is forgotten, or never, are left to `settlement.py`.
 """
 
 import math
@@ -87,7 +87,8 @@ def _was_emptied(situation: Situation, switch: str, generation: Generation) -> b
 def _read_dead_links(situation: Situation, generation: Generation) -> int | None:
     """Add up what went into the dead links, less what was dropped behind them with a reason.
 
-    That is unknown while the live end of one has yet to report, or while an endpoint or a copier is silent.
+    The sum is unknown while the live end of a dead link has yet to report, or while an endpoint or a copier
+    is silent.
     """
     live, silent = {}, set()
     for node in generation.routing.entries:
@@ -164,7 +165,8 @@ def _unreported(situation: Situation, closed: Generation, source: str) -> int:
         return 0
     reported = state.tallies[source].admitted.get(closed.number, {}).get(source, 0)
     if source in closed.routing.copiers or (situation.up(source) and not situation.holds(source, closed)):
-        # It will never say more. Some of what it did report may have died on a link, and hide later packets.
+        # The source will never report again. Some of what it did report may have died on a link, and hide
+        # later packets.
         reported = min(reported, _at_last_report(state, closed, source).received)
     return max(0, _elsewhere(state, closed, source).received - reported)
 
@@ -238,7 +240,7 @@ def _unwitnessed_copies(situation: Situation, closed: Generation) -> int:
 
 
 def may_hide_a_crash(situation: Situation, closed: Generation) -> bool:
-    """Say whether a copier is still out of reach that was so with all its neighbours. It may have crashed."""
+    """Say whether a copier that went out of reach with all its neighbours still is. It may have crashed."""
     for copier in closed.routing.copiers & closed.unheard:
         is_silent = not situation.up(copier) and copier not in situation.observed.dead
         if is_silent and closed.unheard.issuperset(neighbours_in(closed).get(copier, ())):
@@ -390,10 +392,10 @@ class Damage:
         return ages_s
 
     def _awaited(self) -> Iterator[Generation]:
-        """Yield those that are worth waiting for.
+        """Yield the damaged generations that are worth waiting for.
 
-        One that the planner has left with no successor is out of reach, and waiting tells nothing. A deleted
-        deployment shows no counts, and is slow to close, since nothing resumes its buffered packets.
+        A generation that the planner has left with no successor is out of reach, and waiting tells nothing. A
+        deleted deployment shows no counts, and is slow to close, since nothing resumes its buffered packets.
         """
         state = self._situation.state
         for hit in self._hit:

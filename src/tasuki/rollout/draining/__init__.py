@@ -1,1 +1,1 @@
-"""Takes switches out of service and back, and proves beforehand that a rollout can."""
+"""Takes switches out of service and back, and proves beforehand that a rollout can finish."""

@@ -1,6 +1,7 @@
 """Chooses the switches that begin to drain, to be reprogrammed or for maintenance.
 
-A switch is claimed only together with new routes for all that cross it, and only if those do no harm.
+A switch is claimed only together with new routes for every deployment that crosses it, and only if the new
+routes do no harm.
 """
 
 import enum
@@ -50,7 +51,7 @@ def _unloaded(
 
 
 _FEW_SWITCHES = 8
-"""To halve so many takes about as many attempts as to try each by itself."""
+"""For this many switches, bisection takes about as many attempts as trying each switch alone."""
 
 
 class Claims(enum.Enum):
@@ -64,7 +65,7 @@ class Claims(enum.Enum):
 def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situation]:
     """Begin to drain as many more switches as can safely go together. Maintenance goes first.
 
-    Returns the draft to go on with, which may be another than the one that it was given.
+    Returns the draft to go on with, which may not be the draft that was passed in.
     """
     state, wanted = situation.state, wanted_segments(situation.state)
     end_recalls(situation, wanted)
@@ -84,12 +85,14 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     _forget_unexplained_setbacks(situation, [*ready, *lacking])
     to_drain = _due(situation, ready) if claims is Claims.ALL else []
     if situation.reprogramming():
-        # One that needs its leave to drop must be due at the moment when none is away, however short that is.
+        # A drain that relies on `allow_drops` must be due at the moment when no switch is away, however short
+        # that moment is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
     to_drain = _least_decided(situation, to_drain)
     if to_drain and lent_releases(situation):
-        # Detours for maintenance last, so none may start from borrowed room. That is soon given back.
+        # Detours for maintenance last long, so they must not start from borrowed room. The room is soon given
+        # back.
         return situation
     # To seek the harmless ones among switches that are off takes dozens of rehearsals, and saves no packet.
     off = [
@@ -102,12 +105,13 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     situation = yield from _claim_harmless(situation, to_drain, claims)
     if not situation.reprogramming():
         refused = [s for s in to_drain if situation.admin_state(s) is AdminState.IN_SERVICE]
-        if _has_taken_long(situation):  # Some have yet to be tried without drops.
+        if _has_taken_long(situation):  # Some switches have yet to be tried without drops.
             refused = [switch for switch in refused if switch in situation.memory.drains]
         to_force = [switch for switch in refused if switch in state.may_drop()]
         situation = yield from _claim_or_halve(situation, to_force, allow_drops=True)
     elif any(situation.in_service(switch) for switch in state.may_drop().intersection(ready)):
-        # Drops are allowed only once all that are away for a moment are back, so no more may leave.
+        # Drops are allowed only once all switches that are briefly away are back, so no more switches may
+        # leave.
         return situation
 
     if to_drain and _has_taken_long(situation):
@@ -115,7 +119,7 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
     if claims is not Claims.ALL and _awaits_leave_to_drop(situation, ready):
         return situation
     if are_flows_waiting(situation):
-        # They have no routes yet, so nothing would show that they need the next switch too.
+        # The waiting flows have no routes yet, so nothing would show that they need the next switch too.
         return situation
     to_load = _due(situation, _longest_awaited_first(state, lacking))
     is_rest_awaited = _awaiting_rest(situation) and not rest.are_routes_at_rest(situation)
@@ -154,7 +158,8 @@ def _update_right_of_way(situation: Situation, awaited: list[str]) -> None:
 def _forget_unexplained_setbacks(situation: Situation, awaited: list[str]) -> None:
     """Have each awaited switch tried again that is not shown as blocked, even against the same facts.
 
-    Its reasons went with an earlier request or edit, and nothing else would ever store new ones.
+    Such a switch's reasons were removed with an earlier request or edit, and nothing else would ever store
+    new ones.
     """
     memory = situation.memory
     for switch in memory.drains.keys() & awaited:
@@ -176,9 +181,9 @@ def is_a_drain_overdue(situation: Situation) -> bool:
 def _ready_to_drain(situation: Situation) -> list[str]:
     """List the switches under maintenance that no copy is still to leave.
 
-    While a crowd of deployments is moving, those that routes cross wait for a while too. Otherwise each that
-    became free would have everyone who crosses it routed again. The others then go in batches, since each
-    claim must rehearse all the moves.
+    While a crowd of deployments is moving, the switches that routes cross wait for a while too. Otherwise
+    each switch that became free would reroute every deployment that crosses it. The other switches then go in
+    batches, since each claim must rehearse all the moves.
     """
     state, policy, plan = situation.state, situation.policy, situation.memory.drain_plan
     if not (maintained := state.under_maintenance()):
@@ -209,10 +214,10 @@ def _least_decided(situation: Situation, due: list[str]) -> list[str]:
 
 
 def _due(situation: Situation, switches: list[str]) -> list[str]:
-    """Keep the switches that are in service, and have not been tried in vain against the present facts.
+    """Keep the switches that are in service, and have not already failed against the present facts.
 
-    Those with the right of way go first, once the rest that they await has come. Those that were slow to
-    fail go last.
+    Switches with the right of way go first, once the fabric is at rest. Switches whose last attempt was slow
+    to fail go last.
     """
     in_service = [switch for switch in switches if situation.admin_state(switch) is AdminState.IN_SERVICE]
     setbacks, after_s = situation.memory.drains, situation.policy.retry_drain_s
@@ -232,7 +237,7 @@ def _due(situation: Situation, switches: list[str]) -> list[str]:
 
 
 def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -> Procedure[Situation]:
-    """Pick by cheap checks those that might go together, and give routing the last word on them."""
+    """Pick the switches that might drain together by cheap checks, and let routing decide on them."""
     if claims is Claims.UNCROSSED:
         switches = [switch for switch in switches if not situation.state.generations.on(switch)]
     if not switches:
@@ -265,10 +270,10 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
 
 
 def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str]:
-    """Order the detours round these switches, and keep those that need not await any.
+    """Order the detours round these switches, and keep the switches whose detours are all at hand.
 
-    Those that become due together go together, so that a deployment detours once. None joins a wave whose
-    detours are ordered, or those would have to be ordered again.
+    Switches that become due together go together, so that a deployment detours once. No switch joins a wave
+    whose detours are already ordered, since they would have to be ordered again.
     """
     state, orders = situation.state, situation.memory.orders
     waves = [kept for wave in orders.waves if (kept := [switch for switch in wave if switch in switches])]
@@ -292,7 +297,7 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str
 
 
 def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]:
-    """Claim those that a rough routing lets go together. If none can, the others are tried one by one."""
+    """Claim the switches that a rough routing lets drain together. If there are none, try them one by one."""
     rejected: dict[str, tuple[Reason, ...]] = {}
     if len(switches) > 1:
         jobs = []
@@ -303,7 +308,7 @@ def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]
         rejected = yield from in_worker(given, partial(rehearsal.sift, switches, jobs), is_the_planners=True)
     together = [switch for switch in switches if switch not in rejected]
     if any(switch in rejected and switch in given.memory.awaiting_rest for switch in switches[:1]):
-        together = []  # It has the right of way, and may yet go by itself, on borrowed room.
+        together = []  # The switch has the right of way, and may yet go by itself, on borrowed room.
     situation = yield from _claim_or_halve(given, together, allow_drops=False)
     has_tried = bool(together)
     for switch, reasons in rejected.items():
@@ -319,7 +324,8 @@ def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]
 def _has_taken_long(situation: Situation) -> bool:
     """Say whether a step that has decided some switch should leave the others to the next step.
 
-    Nothing is committed while it lasts. If it were dropped for that, all that it has found would be lost.
+    Nothing is committed while a step lasts. If the step were dropped for taking too long, all that it has
+    found would be lost.
     """
     return situation.memory.clock_s > situation.now_s + situation.policy.slow_step_s
 
@@ -327,7 +333,7 @@ def _has_taken_long(situation: Situation) -> bool:
 def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: bool) -> Procedure[Situation]:
     """Claim all these switches at once, or else each half of them, down to single ones that are blocked.
 
-    The last resort for a single one is its step of the schedule.
+    The last resort for a single switch is its step of the schedule.
     """
     if not switches:
         return situation
@@ -371,7 +377,7 @@ def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
 def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
     """Return the releases that do not flip before a switch is loaded, and can lend its detours their room.
 
-    Nothing is lent while switches are drained for maintenance, since detours round those do not end.
+    Nothing is lent while switches are drained for maintenance, since detours round such switches do not end.
     """
     state, serials = situation.state, set()
     if switch in state.under_maintenance() or rehearsal.granted_switches(situation):
@@ -395,7 +401,7 @@ def _lasting_harm(
 
 
 def _collect(situation: Situation, claims: Claims) -> Procedure[Situation]:
-    """Claim some stale switches. Only those that begin to drain are charged to the budget."""
+    """Claim some stale switches. Only the switches that begin to drain are charged to the budget."""
     stale = _due(situation, stale_to_collect(situation))
     after = yield from _claim_harmless(situation, stale, claims)
     cost = generations_to_reprogram(after.state, [each for each in stale if not after.in_service(each)])

@@ -1,4 +1,4 @@
-"""Chooses *stale* switches to be emptied. Those hold only retired segments.
+"""Chooses the *stale* switches to empty. A stale switch holds only retired segments.
 
 A stale switch is drained and emptied as any other, but only along with a wave that somebody asked for. So a
 fabric at rest, an edit of entries and a refusal reprogram nothing.
@@ -15,7 +15,7 @@ from tasuki.rollout.view.situation import Situation
 
 
 def stale_to_collect(situation: Situation) -> list[str]:
-    """Choose stale switches to join a wave: first those that disturb the fewest, then the oldest."""
+    """Choose stale switches to join a wave: the least disruptive first, then the oldest."""
     state, switches, policy = situation.state, situation.fabric.switches, situation.policy
     wave = _wave_to_join(situation)
     rollouts = sum(each.target != each.serving for each in unsettled_deployments(state)) if wave else 0
@@ -52,7 +52,8 @@ def being_collected(situation: Situation) -> frozenset[str]:
 def _wave_to_join(situation: Situation) -> set[str]:
     """Return the switches that report loading a new release, whose orders no collection can delay.
 
-    There are none while others are still being emptied. Nobody asked for the reloading of a restarted switch.
+    The set is empty while other switches are still being emptied. The reloading of a restarted switch does
+    not count.
     """
     state, away = situation.state, situation.reprogramming()
     loading = {switch for switch in away if situation.observed.reports[switch].reprogramming}
@@ -68,7 +69,7 @@ def _wave_to_join(situation: Situation) -> set[str]:
 
 
 def _is_calm(situation: Situation) -> bool:
-    """Say whether few drains and repairs are under way, since those may need any switch."""
+    """Say whether few drains and repairs are under way, since they may need any switch."""
     recently_s = situation.now_s - situation.policy.calm_after_failure_s
     failed = {name for name, since_s in situation.observed.down.items() if since_s > recently_s}
     drained = situation.switches_in(AdminState.DRAINED)

@@ -1,9 +1,9 @@
 """Begins the outage of a release's switches while the release is still being rehearsed and stored.
 
-That is done only if all the switches that it lacks are *idle*: no route crosses them, and no stored release
-has a copy there. So if the release is refused after all, no tenant can tell. Those switches then hold only
-retired segments, and are emptied like any others that do. No packet can meet a segment before a generation
-of a stored release leads to it.
+This is done only if all the switches that it lacks are *idle*: no route crosses them, and no stored release
+has a copy there. So if the release is refused after all, no tenant can notice. Those switches then hold only
+retired segments, and are emptied like any stale switch. No packet can meet a segment before a generation of a
+stored release leads to it.
 """
 
 from collections import defaultdict
@@ -28,7 +28,7 @@ def is_allowed(situation: Situation, deployment: Deployment) -> bool:
 
 
 def possible_orders(situation: Situation, deployment: Deployment, release: Release) -> Orders:
-    """Return all that a release which is not stored yet needs ordered, if all that can begin at once."""
+    """Return the segments to load on each switch for an unstored release, if all can begin at once."""
     if not is_allowed(situation, deployment):
         return {}
     segments: dict[str, dict[str, LoadedSegment]] = defaultdict(dict)
@@ -43,7 +43,7 @@ def possible_orders(situation: Situation, deployment: Deployment, release: Relea
 
 
 def give_orders(deployment: Deployment, release: Release, given: Situation) -> State | Refusal:
-    """Decide the state in which those switches are being reprogrammed, unless they are no longer idle."""
+    """Return the state in which the switches of `possible_orders` are being reprogrammed, if still idle."""
     if not (orders := possible_orders(given, deployment, release)):
         return Refusal(())
     situation = given.draft()
@@ -79,7 +79,7 @@ def _is_idle(situation: Situation, switch: str) -> bool:
 
 
 def _is_quiet(situation: Situation) -> bool:
-    """Say whether nothing is going on for which the planner might want an idle switch, or none to be away."""
+    """Say whether nothing is under way for which the planner might need an idle switch, or every switch."""
     state, observed, memory = situation.state, situation.observed, situation.memory
     if state.stop or state.may_drop() or (state.topology and state.topology.change):
         return False

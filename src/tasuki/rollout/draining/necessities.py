@@ -1,4 +1,4 @@
-"""The sets of switches of which traffic needs one each: a cheap test of whether some can drain together."""
+"""A cheap test of whether switches can drain together, from sets of which traffic needs one switch each."""
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
@@ -13,14 +13,14 @@ from tasuki.rollout.view.situation import Situation
 
 
 class Necessity(NamedTuple):
-    """Traffic needs one of these switches, and `reason` says so to whoever asks for the last."""
+    """Traffic needs one of these switches. `reason` is the refusal for a drain of the last one."""
 
     one_of: frozenset[str]
     reason: Reason
 
 
 def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[str, list[Necessity]]:
-    """List for each of these the segments of which it runs a copy, and the endpoints that it serves."""
+    """List for each switch the segments of which it runs a copy, and the endpoints that it serves."""
     state, needs = situation.state, defaultdict(list)
     fabric, users = situation.fabric, _serving_by_host_or_rack(plans_of(state))
     racks = fabric.endpoints.keys() & set[str]().union(*(fabric.neighbours[switch] for switch in switches))

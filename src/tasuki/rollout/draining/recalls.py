@@ -28,7 +28,8 @@ def recall_for_edits(situation: Situation) -> None:
 def recall_before_first_routes(situation: Situation) -> None:
     """Have the copies that a restore has emptied loaded on switches under maintenance too.
 
-    Those stay in service until their copies have moved, and once routes cross them they may never be free.
+    Such switches stay in service until their copies have moved, and once routes cross them they may never be
+    free.
     """
     state = situation.state
     for deployment in [
@@ -50,7 +51,7 @@ def end_recalls(situation: Situation, wanted: Wanted) -> None:
         return
     recalled = {name: node.recalled[0].code for name, node in state.nodes.recalled.items()}
     done = {s for s in recalled if situation.in_service(s) and not lacks_a_segment(situation, s, wanted)}
-    # Stranded flows may need all of theirs together, and none once they have a path.
+    # Stranded flows may need all their recalled switches together, and none of them once they have a path.
     for_flows = {switch for switch, code in recalled.items() if code == "no_path"} - state.may_drop()
     if not any(each.routing.stranded for each in state.newest_generations().values()):
         done.update(for_flows.difference(state.nodes.out_of_service))

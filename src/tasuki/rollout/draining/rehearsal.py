@@ -1,9 +1,10 @@
 """Proves that a rollout can finish, before it is acknowledged.
 
 The gate proves that a placement fits once it is there. Getting there means draining each switch that lacks a
-segment, flipping, and draining those of the late copies. On full links any of those may do harm, and the
-planner would then wait for ever. So they are tried here first, one switch at a time, with the planner's own
-routing and its own idea of harm. The routes that are found are the schedule, which `schedule.py` explains.
+segment, flipping, and draining the switches of the late copies. On full links any of these steps may do harm,
+and the planner would then wait for ever. So they are tried here first, one switch at a time, with the
+planner's own routing and its own idea of harm. The routes that are found are the schedule, which
+`schedule.py` explains.
 
 The rehearsal starts from a fabric at rest, with every passing detour ended and every failure healed. The
 planner may get through sooner. But if it does not, the fabric does come to rest, and it tries again then.
@@ -89,7 +90,7 @@ def _obstacle_on_the_coming_fabric(
 
 
 def _absences(situation: Situation, absent: frozenset[str]) -> list[frozenset[str]]:
-    """List the switches that are away, and then those that stay so once every leave to drop has ended.
+    """List two sets: the switches that are away, and those that stay away once drops are no longer allowed.
 
     While flows are cut off they hinder no drain, but they may return at any moment.
     """
@@ -119,7 +120,7 @@ def grants(situation: Situation) -> frozenset[Hashable]:
 def _reserve_detour(
     draft: Situation, deployment: Deployment, release: Release, granted: frozenset[str]
 ) -> Routing:
-    """Reserve a release's way round drained switches, if it needs and has one, or others may take it."""
+    """Reserve a release's way round drained switches, if it needs and has one, so that no other takes it."""
     if granted.isdisjoint(release.carrying):
         return NO_ROUTES
     detour = Walkthrough(draft, granted).healed_routes(deployment.id, release)
@@ -134,9 +135,9 @@ def rehearse_drain(
 ) -> Refusal | Rehearsed:
     """Say what granting these switches for maintenance would cost later, though it costs nothing now.
 
-    A rollout may need them, and so may flows that a failure has hit, once that has healed. So may flows that
-    another drain has leave to cut off, once that has ended. If it costs nothing, give what must be stored
-    for that to stay so.
+    A rollout may need them, and so may flows that a failure has hit, once that has healed. Flows that another
+    drain is allowed to cut off may need them too, once that drain has ended. If the grant costs nothing,
+    return the schedule and detours that must be stored with it.
     """
     if reasons := harm_on_the_coming_fabric(situation, switches, allow_drops=allow_drops):
         return Refusal(reasons)
@@ -208,7 +209,7 @@ def rehearse_change(before: Situation, after: Situation, releases: Collection[in
 
 
 def sift(switches: list[str], jobs: list[RouteJob], situation: Situation) -> dict[str, tuple[Reason, ...]]:
-    """Drain one switch after another from the present routes, and return those that would do harm.
+    """Drain one switch after another from the present routes, and return the switches that would do harm.
 
     Only the traffic that crosses each is routed, and with no backups. So a large wave is found at a small
     part of the cost of trying real ones.
@@ -261,7 +262,7 @@ def _damaged(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
 
 
 def _needed_by(situation: Situation, deployment: Deployment) -> Reason:
-    """Explain a drain that waits for a rollout. One that is paused, and cannot move, may take long."""
+    """Explain a drain that waits for a rollout. A rollout that is paused, and cannot move, may take long."""
     state, name = situation.state, deployment.name
     if deployment.paused and state.is_held(deployment) and deployment.stuck:
         message = f"Version {deployment.version} of {name}, which is paused, could not go live without it."
@@ -280,7 +281,8 @@ def _spoiled_rollout(
 ) -> Deployment | None:
     """Walk through the unfinished rollouts, and find one that meets an obstacle which it did not `before`.
 
-    One whose stored schedule is still valid met none, so only a failure can excuse an obstacle.
+    A rollout whose stored schedule is still valid met no obstacle before, so only a failure can excuse one
+    now.
     """
     for deployment, coming in unfinished(after):
         if deployment.id == besides or walkthrough.has_only_the_flip_left(deployment, coming):
@@ -307,7 +309,7 @@ def _failing_steps(walkthrough: Walkthrough, deployment: Deployment, coming: Rel
 
 
 def _with_others_finished(given: Situation, deployment: Deployment) -> Situation:
-    """Return a draft in which the others' rollouts that can end have, and have let go of their old room."""
+    """Return a draft in which all other rollouts that can end have ended, and released their old room."""
     draft = given.draft()
     for other in given.state.deployments.values():
         is_rolling_out = other.serving != other.target and not (other.stuck or given.state.is_held(other))

@@ -1,4 +1,4 @@
-"""Moves on the switches that have been claimed: reprograms or grants them once empty, and brings them back.
+"""Advances the claimed switches: reprograms or grants them once they are empty, and brings them back.
 
 A switch is touched only once it has reported that every entry on it is closed. `claims.py` decides which
 switches begin to drain, and `lifecycle.py` has the legal moves.
@@ -21,7 +21,7 @@ from tasuki.rollout.wishes import fairness
 
 
 def advance(situation: Situation, *, may_take: bool = True) -> None:
-    """Move on the switches that have begun to drain. Empty ones stay, unless it `may_take` those."""
+    """Advance the switches that have begun to drain. Empty switches are taken only if `may_take` is set."""
     state = situation.state
     if not state.nodes.out_of_service:
         return
@@ -65,7 +65,7 @@ def take_back_loaded(situation: Situation) -> None:
 
 
 def reload(situation: Situation, restarted: list[str]) -> None:
-    """Load switches that have restarted, before routes return: on full links those may never leave again."""
+    """Reload restarted switches before routes return, since on full links routes may never leave again."""
     wanted, maintained = wanted_when_empty(situation.state), situation.state.under_maintenance()
     for switch in restarted:
         if situation.admin_state(switch) is AdminState.REPROGRAMMING:
@@ -99,7 +99,7 @@ def is_empty(situation: Situation, switch: str) -> bool:
 
 
 def may_carry_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
-    """Say why a switch that is out of reach is not taken for empty. Leave to drop packets overrules that."""
+    """Say why a switch that is out of reach is not taken for empty. `allow_drops` overrules that."""
     if situation.up(switch) or switch in situation.state.may_drop():
         return ()
     return generations.out_of_reach(situation, switch)
@@ -164,7 +164,7 @@ def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
 
 def _finish_loading(situation: Situation, switch: str) -> None:
     if not situation.up(switch):
-        # It stays out of service, since its order may yet be carried out.
+        # The switch stays out of service, since its order may yet be carried out.
         if switch in situation.state.under_maintenance():
             _grant_while_away(situation, switch)
         return
@@ -209,7 +209,7 @@ def _grant_while_away(situation: Situation, switch: str) -> None:
 def _end_loading(situation: Situation, switch: str) -> None:
     situation.transition(switch, Cause.LOADING_ENDED)
     if switch in situation.state.under_maintenance():
-        # It was claimed only for a moment. To stay away, it must be claimed for that.
+        # The switch was claimed only briefly. To stay away, it must be claimed for maintenance.
         situation.transition(switch, Cause.RELEASED)
 
 
@@ -239,7 +239,10 @@ def reserve_detours(situation: Situation, verdict: Refusal | rehearsal.Rehearsed
 def mark_blocked(
     situation: Situation, switch: str, reasons: tuple[Reason, ...], *, may_pass: bool = False
 ) -> None:
-    """Note why a switch cannot be drained. If that `may_pass` with others' detours, it first awaits rest."""
+    """Note why a switch cannot be drained.
+
+    If the obstacle `may_pass` when other detours end, the switch first waits for rest.
+    """
     node, memory = situation.state.node(switch), situation.memory
     memory.drains[switch] = situation.setback(memory.drains.get(switch), situation.facts(), reasons)
     is_awaited = switch in situation.state.under_maintenance() or lacks_a_segment(

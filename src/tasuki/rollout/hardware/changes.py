@@ -1,8 +1,9 @@
 """The steps from one fabric to the next. Each is stored, so a new leader just carries on.
 
 1. **Starting.** The machines start the nodes that are added, and say so.
-2. **Moving.** The planner has both fabrics in hand. Releases move off what is retired, slowed or shrunk. It
-   ends when none uses that, all routes have been laid again, and the retired switches are drained.
+2. **Moving.** The planner has both fabrics in hand. Releases move off what is retired, slowed or shrunk. The
+   step ends when no release uses such a part, all routes have been laid again, and the retired switches are
+   drained.
 3. **Restarting.** Switches whose model changes are drained and restarted, until no machine runs an old one.
 
 Only then is the new fabric stored as the present one, and only then do the machines stop what is retired.
@@ -43,7 +44,7 @@ from tasuki.rollout.wishes import intent
 
 @dataclass(frozen=True, slots=True)
 class Wait:
-    """What a change or a link's drain is waiting for. With `reasons`, that will not come by itself."""
+    """What a change or a link's drain is waiting for. With `reasons`, it is blocked."""
 
     what: str
     reasons: tuple[Reason, ...] = ()
@@ -202,7 +203,7 @@ def advance(situation: Situation) -> None:
 
 
 def follow_drained_links(situation: Situation) -> None:
-    """Take from the planner the links that any maintenance names, and give it back the others."""
+    """Take the links that any maintenance names out of the planner's fabric, and put all other links back."""
     state = situation.state
     asked = links_asked_for(state)
     if asked != (state.topology.drained_links if state.topology else frozenset()):
@@ -264,7 +265,10 @@ def waiting_for(situation: Situation) -> Wait | None:
 
 
 def _waiting_for_added_nodes(state: State, topology: Topology) -> Wait | None:
-    """No machine starts any until all have their addresses, so the one that has not chosen is to blame."""
+    """Name the machines that added nodes wait for.
+
+    No machine starts a node until all nodes have addresses, so a machine that has not chosen any comes first.
+    """
     homes = [topology.homes[name] for name in topology.difference.added_nodes]
     late = {home.machine for home in homes if not home.addresses}
     current = {name for name, machine in state.machines.items() if machine.edition == topology.edition}
@@ -346,7 +350,7 @@ def _waiting_for_restarts(situation: Situation, topology: Topology) -> Wait | No
 
 
 def lasting_blocks(situation: Situation, switches: list[str]) -> Iterator[Reason]:
-    """Yield why any of these cannot be drained, if it is under maintenance and that has long been so."""
+    """Yield why any of these switches cannot be drained, if it has long been under maintenance."""
     for name in switches:
         node = situation.state.node(name)
         asked_s = [each.created_s for each in situation.state.maintenance.values() if name in each.switches]

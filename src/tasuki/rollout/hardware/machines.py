@@ -85,7 +85,7 @@ def hear(given: Situation, name: str, report: Report) -> State:
 
 
 def orders(situation: Situation, name: str) -> dict[str, str]:
-    """Return the boots that are to end now, by process. A machine passes over those that are not its own."""
+    """Return the boots that are to end now, by process. A machine ignores boots that are not its own."""
     machine = situation.state.machines.get(name)
     if machine is None:
         return {}
@@ -96,7 +96,10 @@ def orders(situation: Situation, name: str) -> dict[str, str]:
 
 
 def _next_to_restart_control(situation: Situation) -> str | None:
-    """Only for a new version do the switches go first. A rotation must not wait for blocked drains."""
+    """Choose the machine to restart its control plane next.
+
+    Switches go first only for a new version. A rotation must not wait for blocked drains.
+    """
     machines = situation.state.machines
     if borrower := next((name for name, machine in machines.items() if machine.has_borrowed_turn), None):
         return borrower

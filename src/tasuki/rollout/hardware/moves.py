@@ -1,10 +1,11 @@
 """Moves nodes from one machine to another, in waves. Each step is stored, so a new leader just carries on.
 
-1. The switches are put under maintenance. Those that traffic cannot yet do without stay in service.
+1. The switches are put under maintenance. Switches that traffic cannot yet do without stay in service.
 2. A **wave** gives each empty node a home on its new machine, with a new device id. That machine chooses the
    addresses. Every supervisor then follows: the old one stops the node, and the new one starts it.
 3. Once the old processes have ended, a new term tells the controllers and the neighbours of the addresses.
-4. A switch that answers there returns to service. Those that had to stay can then drain, for the next wave.
+4. A switch that answers there returns to service. The switches that had to stay can then drain, for the next
+   wave.
 
 To the planner, a node that has moved has only restarted. Its old process is nobody's neighbour any more,
 since a link's handshake names device ids.

@@ -1,4 +1,4 @@
-"""The operator's word that a whole machine is off.
+"""Handles the operator's declaration that a whole machine is off.
 
 It is a maintenance of the machine's switches that allows drops, so `giving_up.py` says what follows from it.
 It ends by itself as soon as the machine's supervisor, or any of its nodes, reports again.
@@ -21,7 +21,7 @@ def nodes_on(situation: Situation, machine: str) -> list[str]:
 
 
 def say_off(given: Situation, machine: str, author: str) -> State:
-    """Store the word. It is refused while any of the machine's nodes answers."""
+    """Store that a machine is off. It is refused while any of the machine's nodes answers."""
     nodes = nodes_on(given, machine)
     if answering := [node for node in nodes if node not in given.observed.down]:
         raise ConflictError(f"Machine {machine} is not off: {answering[0]} answers.")
@@ -34,7 +34,10 @@ def is_said_off(state: State, machine: str) -> bool:
 
 
 def seconds_until_off(situation: Situation, machine: str) -> float | None:
-    """Say when the word will count: 0 once it does, and None if it is not given or a node has answered."""
+    """Return the seconds until a machine counts as off.
+
+    None if it was not declared off, or a node has answered.
+    """
     request = situation.state.maintenance.get(maintenance_of(machine))
     if request is None or request.said_off != request.switches:
         return None
@@ -64,7 +67,7 @@ def end(situation: Situation, machine: str, why: str = "is back, and its switche
 
 
 def forget_switches(situation: Situation, moved: Collection[str]) -> None:
-    """Take switches that now run on another machine out of the word for their old one."""
+    """Remove switches that now run on another machine from the declaration that their old machine is off."""
     for name in map(maintenance_of, situation.state.machines) if moved else ():
         request = situation.state.maintenance.get(name)
         if request and not set(request.switches).isdisjoint(moved):

@@ -1,11 +1,12 @@
 """A switch whose process is to be replaced is drained first, just as one that is to be reprogrammed.
 
-So its copies stay where they are, and traffic uses their twins for a moment. Once no generation is left on
-it, its boot is marked as ended. It stays out of service from then until another boot has reported, so the
-order cannot meet a switch that has been taken back into use.
+So its copies stay where they are, and traffic uses the segments' other copies for a moment. Once no
+generation is left on it, its boot is marked as ended. It stays out of service from then until another boot
+has reported, so the order cannot meet a switch that has been taken back into use.
 
-One that traffic cannot leave so, such as the host of an only copy, is put under maintenance, and its copies
-move. One that flows cannot do without, such as a rack's only switch, waits for the operator's leave to drop.
+A switch that traffic cannot leave in this way, such as the host of an only copy, is put under maintenance,
+and its copies move. A switch that flows cannot do without, such as a rack's only switch, waits until the
+operator allows drops.
 """
 
 import math
@@ -23,7 +24,10 @@ from tasuki.rollout.wishes import intent
 
 
 def may_restart(state: State, machine: Machine) -> bool:
-    """Say whether its nodes may. A switch's model changes only once all that it holds fits the new one."""
+    """Say whether a machine's nodes may restart.
+
+    A switch's model changes only once all that it holds fits the new model.
+    """
     change = state.topology.change if state.topology else None
     return machine.is_upgrading or change is None or change.step is Step.RESTARTING
 
@@ -41,7 +45,7 @@ def due(situation: Situation) -> list[str]:
 
 
 def advance(situation: Situation) -> None:
-    """End the boots of those that are empty."""
+    """End the boots of the switches that are due to restart and are empty."""
     for switch in due(situation):
         admin_state = situation.admin_state(switch)
         if admin_state not in (AdminState.DRAINING, AdminState.DRAINED) or _is_in_use(situation, switch):
@@ -70,7 +74,7 @@ def _is_in_use(situation: Situation, switch: str) -> bool:
 
 
 def to_claim(situation: Situation) -> list[str]:
-    """List those that may begin to drain now, the ones that have not been blocked first."""
+    """List the switches that may begin to drain for a restart, with any that were blocked last."""
     if not (switches := list(filter(situation.in_service, due(situation)))):
         return []
     switches = sorted(set(switches) - situation.state.requested())
@@ -81,7 +85,7 @@ def to_claim(situation: Situation) -> list[str]:
 def follow_hard_cases(situation: Situation) -> None:
     """Put one blocked switch at a time under maintenance, once no other can go, and end that afterwards.
 
-    Placements keep off such a switch. So a change of the fabric goes first: its moves may need that one.
+    Placements keep off such a switch. So a change of the fabric goes first: its moves may need that switch.
     """
     state, switches = situation.state, due(situation)
     request = state.maintenance.get(RESTART)
@@ -112,8 +116,8 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
     """End the boots of a few of a machine's racks that are in use, and of all that are not.
 
     What a rack's hosts send waits until it has new routes, and those take longer the more there are to lay.
-    Packets for it may wait at their own rack meanwhile, and so may those of a flip. They would end with that
-    rack. So a deployment's racks go one at a time, and once its routes are at rest.
+    Packets for it may wait at their own rack meanwhile, and so may the packets of a flip. They would be lost
+    with that rack. So a deployment's racks go one at a time, and once its routes are at rest.
     """
     state, policy = situation.state, situation.policy
     users: dict[str, set[str]] = defaultdict(set)

@@ -140,14 +140,14 @@ def forecast_drain(
 def suppose_vacated(
     present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool = False
 ) -> Procedure[tuple[Situation, set[str], Reasons]]:
-    """Return a draft in which copies have left these switches, those who moved, and those who could not."""
+    """Return a draft with no copies on these switches, and which deployments moved and which could not."""
     asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
     draft = replace(present, state=asked, memory=Memory(), policy=replace(present.policy, wait_for_rest_s=0))
     moved, stuck = set[str](), {}
     for key, move in wanted_moves(draft).items():
         deployment = draft.state.deployments[key]
         if deployment.name in moved:
-            continue  # It has made room for another.
+            continue  # The deployment has already moved to make room for another.
         outcome = yield from _suppose_move(draft, deployment, move)
         if isinstance(outcome, Refusal):
             stuck[deployment.name] = outcome.reasons

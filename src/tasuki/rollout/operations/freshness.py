@@ -1,8 +1,8 @@
 """How old a leader's counts are, and whether they may be shown.
 
-Only stored counts are shown. Their **age** is the time since the last moment of which they are known to lack
-nothing. It is worked out from the very reports that those counts came from. So delays that follow one another
-add up, and no later good news can make old counts look fresh. Those reports lack three things:
+Only stored counts are shown. Their **age** is the time since the last moment up to which they are known to be
+complete. It is worked out from the very reports that those counts came from. So delays that follow one
+another add up, and no later good news can make old counts look fresh. Those reports lack three things:
 
 - what a node has counted since it was last heard,
 - what a failure has taken, until its links are reported,
@@ -70,14 +70,17 @@ def _gaps_s(then: Situation, deployment: str) -> Iterator[float]:
 
 
 def _unheard_since_s(then: Situation, generation: Generation) -> Iterator[float]:
-    """A silent node may be counting unheard. A dead one is not, but what it took with it may be unknown."""
+    """Find since when a generation's counts may be incomplete.
+
+    A silent node may be counting unheard. A dead node is not, but what was lost with it may be unknown.
+    """
     observed, racks = then.observed, set(then.endpoints_of(generation))
     for rack in racks - generation.invited:
-        if then.holds(rack, generation):  # Its reports can stop before it is found to be silent.
+        if then.holds(rack, generation):  # A rack's reports can stop before it is found to be silent.
             yield observed.heard_s[rack]
     is_open = generation.stage is Stage.COMMITTED
     counting = racks.union(generation.routing.carrying if is_open else ())
-    if generation.release is None:  # It stands for routes that a restore has ended.
+    if generation.release is None:  # The generation stands for routes that a restore has ended.
         counting = set(generation.unheard)
     unheard = counting & observed.down.keys()
     is_troubled = unheard or (is_open and generation.number in observed.troubled)
@@ -123,7 +126,10 @@ class WaitForDrops:
         self._open_until_s = -math.inf
 
     def withholds(self, now_s: float, *, is_behind: bool, is_overdue: bool) -> bool:
-        """`is_behind` is for any other cause. Its time counts too."""
+        """Say whether to withhold counts.
+
+        `is_behind` is set if there is another cause, whose time also counts.
+        """
         since_s = min(self._withheld_since_s, now_s)
         if now_s >= since_s + self._policy.show_counts_every_s:
             self._open_until_s = now_s + self._policy.show_counts_for_s
@@ -170,7 +176,7 @@ class Freshness:
             self._all_counted_s, self._behind_from_s, self._was_absent = now_s, math.inf, False
 
     def deaf_s(self, now_s: float) -> float:
-        """Say for how long some nodes' news has been stuck in a controller, or has had none to bring it."""
+        """Say for how long some nodes' reports have been stuck in a controller, or have had no controller."""
         return now_s - max(self._heard_until_s(), self._began_s)
 
     def is_behind(self, now_s: float, *, allow_stale: bool = False) -> bool:

@@ -44,8 +44,9 @@ def restored(
 ) -> State:
     """Return the state to start from. No running node has seen a serial above `after_serial`.
 
-    `latest` is the state that it replaces, if that is the same store's. That knows what became of the
-    backup's cells only if the backup `is_its_past`: it may be an old copy, or come from an earlier backup.
+    `latest` is the state that is replaced, if it is the same store's. It knows what became of the backup's
+    cells only if the backup `is_its_past`. Otherwise `latest` may be an old copy, or come from an earlier
+    backup.
     """
     state = saved.draft()
     state.serial = max(state.serial, after_serial)
@@ -56,7 +57,7 @@ def restored(
     if latest:
         _keep_losses(state, latest, now_s)
     if latest and latest.serial < saved.serial:
-        latest = None  # It is an old copy. Serials never fall, even in a restore.
+        latest = None  # `latest` is an old copy. Serials never fall, even in a restore.
     _book_unsaved_registers(situation, latest if is_its_past else None)
     for deployment in saved.deployments.values():
         _take_back(situation, deployment, latest)
@@ -167,7 +168,8 @@ def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
         state.maintenance[name] = replace(request, switches=switches, links=links)
     state.maintenance.pop(RETIREMENT, None)
     for switch in state.requested():
-        if saved.node(switch).admin_state is AdminState.DRAINED:  # Its operator may have unplugged it.
+        # The operator may have unplugged the switch.
+        if saved.node(switch).admin_state is AdminState.DRAINED:
             state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
 
 
@@ -200,7 +202,8 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
         for name, in_backup in state.tallies.get(node, Tally()).counts.items():
             if name in counts or is_kept(latest, name):
                 continue
-            if name in tally.deleted:  # It was deleted since, and the node has yet to forget its counts.
+            # The deployment was deleted since, and the node has yet to forget its counts.
+            if name in tally.deleted:
                 counts[name] = in_backup
             else:
                 add_to_totals(state, name, counts=in_backup)
@@ -227,7 +230,7 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
 
 
 def _raise_packet_counts(state: State, saved: State) -> None:
-    """A deployment that an earlier backup has brought back has lower counts than this one."""
+    """Raise packet counts to the backup's, for deployments that an earlier backup had brought back."""
     present = accounts.packet_counts(state)
     for name, counts in accounts.packet_counts(saved).items():
         if counts["entered"] > present[name]["entered"]:
@@ -237,8 +240,8 @@ def _raise_packet_counts(state: State, saved: State) -> None:
 def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
     """Book the registers whose cells were on the switches, and so are in no backup, or have changed since.
 
-    One with no standby has an older copy in the store. It starts afresh all the same, like the others.
-    If the store is lost, nobody knows whether the cells of a stop are the latest. They are used, and booked.
+    A register with no standby has an older copy in the store. It starts afresh all the same, like the others.
+    If the store is lost, it is unknown whether the cells of a stop are the latest. They are used, and booked.
     """
     state = situation.state
     for name, deployment in state.deployments.items():

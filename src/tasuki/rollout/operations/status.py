@@ -102,7 +102,7 @@ def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
 
 
 def lost_copies(situation: Situation, deployment: Deployment) -> int:
-    """Count the serving copies that a failure has taken. One that is away by plan is not lost."""
+    """Count the serving copies that a failure has taken. A copy that is away by plan is not lost."""
     if deployment.lacks_routes:
         return 0
     serving, lost = situation.state.release(deployment.serving), 0

@@ -155,7 +155,7 @@ def _save_batch(given: Situation, *, numbers: list[int], found: Mapping[str, Cel
 
 
 def _save_cells(situation: Situation, number: int, found: Mapping[str, CellsRead]) -> None:
-    """Store the best copy of each register. Its keepers may go only if that has the last writes of all."""
+    """Store the best copy of each register. Its keepers may go only if that copy has the very last writes."""
     state, empty = situation.state, situation.state.generations.get(number)
     if empty is None or empty is not state.current(empty.deployment):
         return
@@ -242,7 +242,7 @@ def _unsaved(situation: Situation, deployment: Deployment) -> list[str]:
 
 def _silent_racks(situation: Situation, generation: Generation) -> list[str]:
     """List the racks that are not heard, and have not given their final counts for a generation."""
-    if generation.release is None:  # It stands for routes that a restore has ended, if it waits for any.
+    if generation.release is None:  # The generation stands for routes that a restore has ended.
         return sorted(generation.unheard)
     silent = (rack for rack in situation.endpoints_of(generation) if not situation.up(rack))
     tallies = situation.state.tallies
@@ -252,7 +252,7 @@ def _silent_racks(situation: Situation, generation: Generation) -> list[str]:
 def awaits_silent_nodes(situation: Situation) -> bool:
     """Say whether a stop has only just begun. It then drops no packet that waits for a silent switch.
 
-    No later packet can be held up by that one, and the stop would wait as long for the switch anyway.
+    No later packet can be held up by such a packet, and the stop would wait as long for the switch anyway.
     """
     asked = situation.state.stop
     return asked is not None and 0 <= situation.now_s - asked.asked_s < situation.policy.stop_waits_s

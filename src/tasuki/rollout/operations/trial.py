@@ -4,8 +4,9 @@ The deployments that are in the way are moved by the real placer, through the re
 then routed on what will be left, without the switches that are away now. It runs in a worker, and may be out
 of date when it ends. A change that no longer fits by then waits and says why, and still breaks nothing.
 
-Nor may it leave an acknowledged version with no way to go live. The unfinished rollouts are rehearsed in the
-trial, those that began during it when it is stored, and later ones before their own acknowledgement.
+A change must also not leave an acknowledged version with no way to go live. The unfinished rollouts are
+rehearsed in the trial, rollouts that began during the trial are rehearsed when the change is stored, and
+later rollouts before their own acknowledgement.
 """
 
 from collections import defaultdict
@@ -60,7 +61,7 @@ _MOST_RESTARTS_TRIED = 100
 """Each may need every deployment routed. The switches that matter most are tried."""
 
 _Splits = Sequence[tuple[CompileJob, Compiled | Refusal]]
-"""What came of the splits that a trial has asked for. Its worker cannot read their programs."""
+"""The results of the splits that a trial has asked for. The trial's worker cannot read their programs."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -168,7 +169,10 @@ def without_links(
     links: Collection[tuple[str, str]],
     foretell: Callable[[Situation], Procedure[Outcome]],
 ) -> Procedure[Outcome]:
-    """Make a forecast on the fabric that is left once a maintenance has these links. No placer has that."""
+    """Make a forecast on the fabric that is left once a maintenance has these links.
+
+    No placer has that fabric.
+    """
     asked = intent.request_maintenance(present, maintenance, (), OPERATOR, allow_drops=False, links=links)
     draft = _for_a_worker(replace(present, state=asked)), present.observed, present.now_s, present.policy
     splits: _Splits = ()
@@ -239,7 +243,8 @@ def _try(
             reasons += _about(deployment, _harm_to(deployment.id, before, draft)[:1])
     if not reasons and (refusal := rehearsal.rehearse_change(before, draft, state.releases.keys())):
         reasons += refusal.reasons
-    # An undo restarts only those that have restarted once, and must not be refused for the others.
+    # An undo restarts only the switches that have already restarted, and must not be refused on account of
+    # other switches.
     is_new = state.topology and state.topology.change and not state.topology.is_under_way
     if reasons or not is_new:
         return replace(verdict, reasons=tuple(reasons))
@@ -355,9 +360,11 @@ def _under_way(
 
 
 def _move_misfits(draft: Situation, builds: Mapping[str, Build]) -> Verdict:
-    """Move them one at a time. One that finds no room is tried again, once another has left some.
+    """Move misfit releases one at a time.
 
-    Those in `builds` have been split again.
+    A release that finds no room is retried once another has freed some.
+
+    The deployments in `builds` have been split again.
     """
     moved, warnings, to_split = set(), list[Reason](), {}
     failures: dict[str, list[Reason]] = {}

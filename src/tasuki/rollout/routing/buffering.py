@@ -8,8 +8,8 @@ generation goes ahead all the same, so that no other flow waits, and the groups 
 `Wait`: they go on buffering.
 
 Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
-be slow or gone when they do. But those may as well be out for good. So such a wait holds nothing else back,
-and the leader keeps *sweeping* its packets, to count them in time: see `sweeps.py`.
+be slow or gone when they do. But the switches and links may also never return. So such a wait holds nothing
+else back, and the leader keeps *sweeping* its packets, to count them in time: see `sweeps.py`.
 """
 
 from collections.abc import Container, Iterable, Iterator, Sequence
@@ -259,7 +259,7 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
 
 
 def _owners_without_cells(situation: Situation, generation: Generation, release: Release) -> Iterator[_Group]:
-    """Yield where owners that have yet to get their cells would buffer their packets, if those never came.
+    """Yield where owners that have yet to get their cells would buffer their packets, if no cells came.
 
     They find that out only once the next generation is committed, which must then resume the packets.
     """
@@ -293,7 +293,8 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver:
 def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
     """Say whether a release may go on with packets that another has begun.
 
-    Another build may take only those that no segment has run on yet, or that all have, if their port stays.
+    Another build may take only packets on which no segment has run yet, or on which all segments have run,
+    and only if their port stays.
     """
     if begun.build == release.build:
         return True
@@ -324,7 +325,7 @@ def find_waits(
 ) -> tuple[tuple[Wait, ...], tuple[Wait, ...]]:
     """Choose which of a new generation's groups with no hops are to buffer packets, not drop them.
 
-    Returns those that will have a route soon, and those that wait for silent switches.
+    Returns the groups that will have a route soon, and the groups that wait for silent switches.
     """
     candidates = list(_groups_without_hops(release, routing, resumed))
     dead_links = situation.dead_links()
@@ -334,7 +335,8 @@ def find_waits(
     outlook, waits, silent_waits = _Outlook(situation, release, routing), [], []
     for wait in candidates:
         if outlook.has_route_now(wait):
-            # A backup may have no route only because it avoids a failure. If that comes, it needs one.
+            # A backup may have no route only because it avoids a failure. If that failure happens, the backup
+            # needs a route.
             if is_any_returning and isinstance(routing.entries[wait.node][wait.entry].action, Run):
                 waits.append(wait)
         elif outlook.has_route_soon(wait):
@@ -374,7 +376,10 @@ def _wait_at(generation: Generation, group: _Group) -> Wait | None:
 
 
 def _must_all_wait(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> bool:
-    """Say whether these can only go on waiting. An older generation's cannot: it must close."""
+    """Say whether these groups can only go on waiting.
+
+    An older generation's groups cannot, since it must close.
+    """
     state = situation.state
     release = state.release(generation.release)
     has_waits = generation.waits or generation.silent_waits
@@ -414,7 +419,7 @@ def awaited_switches(situation: Situation) -> frozenset[str]:
 
 
 def likely_awake(situation: Situation, *, or_unprobed: bool = False) -> frozenset[str]:
-    """Return the silent switches that answer a neighbour, and those behind them, which nobody has probed.
+    """Return the silent switches that answer a neighbour, and the unprobed switches behind them.
 
     With `or_unprobed`, a neighbour in service whose probe has no outcome yet counts as answered.
     """
@@ -481,7 +486,8 @@ class _Outlook:
         return self._has_route(wait, frozenset(), self._outage.links)
 
     def has_route_soon(self, wait: Wait) -> bool:
-        # A switch cannot empty while it holds packets, so one that is draining waits for no other that is.
+        # A switch cannot empty while it holds packets, so a draining switch never waits for another draining
+        # switch.
         if wait.node in self._outage.draining:
             return self._has_route(wait, self._returning - self._outage.draining, self._dead_links)
         return self._has_route(wait, self._returning, self._dead_links)
@@ -531,6 +537,9 @@ class _Outlook:
             yield owners or [*hosts, *coming]
 
     def _will_have(self, switch: str, segment: str) -> bool:
-        """A silent switch wakes with what it has loaded, even if an edit is to evict that."""
+        """Say whether a switch will have a segment.
+
+        A silent switch wakes with what it has loaded, even if an edit is to evict the segment.
+        """
         has_loaded = switch in self._silent and segment in self._state.node(switch).segments
         return has_loaded or segment in self._wanted.get(switch, ())

@@ -27,7 +27,7 @@ class NodeConfigs:
         self._shares: dict[str, dict[int, NodeRoutes]] = defaultdict(dict)
 
     def of(self, state: State, nodes: Iterable[str]) -> dict[str, NodeConfig]:
-        """Work out the configs of these nodes. One whose boot is not stored yet gets none."""
+        """Work out the configs of these nodes. A node whose boot is not stored yet gets no config."""
         self._forget_outdated_shares(state)
         all_commits, inviting = _commits(state.generations.by_deployment), _inviting(state.generations)
         configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
@@ -113,7 +113,7 @@ def _awaiting_routes(state: State) -> defaultdict[str, list[str]]:
 
 
 def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> dict[int, str]:
-    """Return the deployment of each VNI that these have at an endpoint now, or had before a stop."""
+    """Map each VNI that these deployments have at an endpoint now, or had before a stop."""
     served = {}
     for deployment in dict.fromkeys(deployments):
         # This is the release of its routes. After a stop it has none yet, and its hosts may be sending.
@@ -127,10 +127,10 @@ def _served_ports(state: State, endpoint: str, deployments: Iterable[str]) -> di
 def _stays_on(state: State, release: Release, generation: Generation, switch: str) -> bool:
     """Say whether a switch is to hold a generation.
 
-    One that was out of reach when the generation was closed may still carry it. Packets that it has buffered
-    must yet be picked up. And to remove open routes ends the sessions that they share with all other tenants.
-    So it keeps even a closed generation, unless newer routes there need the room for their own banks.
-    Nor does it keep one with fenced switches, which may have gone on sending it packets.
+    A switch that was out of reach when the generation was closed may still carry it, and packets that it has
+    buffered must yet be picked up. Removing open routes also ends the sessions that they share with all other
+    tenants. So the switch keeps even a closed generation, unless newer routes there need the room for their
+    own banks. It does not keep a generation with fenced switches, which may have gone on sending it packets.
     """
     if switch in generation.fenced:
         return False

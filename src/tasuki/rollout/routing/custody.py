@@ -11,10 +11,11 @@ tell each generation of all earlier ones that may have the latest writes. Those 
 3. A holder is *written off* only if it is known to have lost its memory, or the operator has given it up.
    Silence is not death. That is the one decision here on which a right answer depends.
 4. A holder of routes that were never committed is a *learner*. It may have the only copy of a lone owner's
-   writes. So it is a keeper until those have another, and a recovery asks it as it asks any earlier holder.
+   writes. So it is a keeper until the writes have another copy, and a recovery asks it as it asks any earlier
+   holder.
 
-The rest only foresees what the nodes will find. A generation gets an owner if that is expected to conclude
-all earlier ones. Otherwise its flows wait, as for any silent switch.
+The rest only foresees what the nodes will find. A generation gets an owner if the owner is expected to
+conclude all earlier generations. Otherwise its flows wait, as for any silent switch.
 """
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -43,7 +44,7 @@ Keepers = Mapping[str, tuple[ReplicaSet, ...]]
 
 
 def replica_sets(situation: Situation, generation: Generation | None, register: str) -> list[ReplicaSet]:
-    """List those who have held a register since it was last confirmed, the newest first, as they are now."""
+    """List a register's replica sets since it was last confirmed, the newest first, as they are now."""
     newest_first = sorted(_as_stored(generation, register), key=lambda each: -each.generation)
     return [_as_it_is_now(situation, register, each) for each in newest_first]
 
@@ -83,7 +84,7 @@ def _is_lost(situation: Situation, node: str, register: str, generation: int) ->
 
 
 def _standings(situation: Situation, register: str, replicas: ReplicaSet) -> dict[str, Standing]:
-    """Return each holder's last word, the one that runs the packets first."""
+    """Return each holder's last reported standing, with the holder that runs the packets first."""
     found = {
         switch: _holding(situation, switch, register).standings.get(replicas.generation, Standing())
         for switch in replicas.switches
@@ -274,7 +275,7 @@ def usable_hosts(
 ) -> Hosts:
     """Return the copies that could take traffic, now or once some switches are `back` from loading.
 
-    A segment whose cells are out of reach has none.
+    A segment whose cells are out of reach has no usable copy.
     """
     hosts = early_routes.hosts(situation, release, back) if back else situation.hosts(release)
     if not situation.observed.down:
@@ -317,7 +318,7 @@ def is_outdated(situation: Situation, current: Generation | None, pending: Gener
 def hosts_with_the_cells(
     situation: Situation, current: Generation | None, release: Release, hosts: Hosts, cut_off: Collection[str]
 ) -> Hosts:
-    """Narrow the hosts of registers that cannot be handed over: to those that have them, or to none."""
+    """Narrow the hosts of registers that cannot be handed over to any switches that have the cells."""
     rows = []
     for segment, row in zip(release.chain.segments, hosts, strict=True):
         stuck = [register.id for register in segment.registers if register.id in cut_off]
@@ -330,7 +331,7 @@ def hosts_with_the_cells(
 def pinned_by(
     situation: Situation, current: Generation | None, new: Generation, leaving: Collection[str]
 ) -> tuple[Reason, ...]:
-    """Say why switches could never leave under new routes: they have cells for which those have no owner."""
+    """Say why switches could never leave under new routes, which have no owner for their cells."""
     release = situation.state.release(new.release)
     for register in _registers(release) if release else ():
         rows = () if register in new.routing.holders else needed(situation, current, register)
@@ -530,7 +531,8 @@ def _has_finished(situation: Situation, switch: str, current: Generation) -> boo
 def store_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
     """Store cells in place of a standby, and let their keepers go.
 
-    They are used only if no switch has any, as after a planned stop. No pages means that none was written.
+    Stored cells are used only if no switch has any, as after a planned stop. No pages means that no cell was
+    written.
     """
     situation = given.draft()
     state, current = situation.state, given.state.current(read_in.deployment)
@@ -542,7 +544,7 @@ def store_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple
     stored = set(pages)
     if state.pending(
         current.deployment
-    ):  # It may have been installed without them, to get them from the keepers.
+    ):  # The pending generation may have been installed without the cells, expecting them from the keepers.
         stored.difference_update(_unused(state, current))
     leave_to_the_store(situation, current, stored)
     return state

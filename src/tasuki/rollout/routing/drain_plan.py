@@ -2,7 +2,8 @@
 
 A switch with a copy stays in service until the copy's successor has taken over, which takes an outage. During
 that time every new generation *keeps off* all the switches that are to leave, and the deployments that only
-cross them detour. So each deployment gets one generation, and the claim at the end finds nobody to route.
+cross them detour. So each deployment gets one generation, and the claim at the end has no deployment left to
+reroute.
 
 This grants nothing. To all other code those routes are passing detours round switches that are in service.
 So no failure beside them is final, and the plan is given up as soon as anything is obstructed: the detours

@@ -1,6 +1,6 @@
 """Lets a release be routed and installed during the outage of its last switches, and not after it.
 
-An *early* generation is laid as if some switches that are being reprogrammed were back, and names those in
+An *early* generation is laid as if some switches that are being reprogrammed were back, and names them in
 `Generation.loading`. The other nodes install it at once. A loading switch takes no write, so it gets its
 banks and routes when its outage has ended, and only then binds its links.
 

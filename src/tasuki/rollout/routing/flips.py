@@ -92,9 +92,10 @@ def would_abandon_packets(situation: Situation, deployment: Deployment, coming: 
 def awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release) -> bool:
     """Say whether a release that could run on the copies that it has should wait for the others.
 
-    It is safer on all of them, so it waits a little for a switch that is being loaded. It waits for one that
-    has yet to be drained too, because its own traffic could make that impossible after the flip. It stops
-    only once that copy can be neither loaded nor moved, and a failure that is to blame has had time to heal.
+    A release is safer on all of its copies, so it waits a little for a switch that is being loaded. It waits
+    for a switch that has yet to be drained too, because its own traffic could make that impossible after the
+    flip. It stops only once that copy can be neither loaded nor moved, and a failure that is to blame has had
+    time to heal.
     """
     state = situation.state
     current = state.current(deployment.id)
@@ -110,7 +111,7 @@ def awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release)
             patience_s = situation.policy.waves_to_wait_for_a_copy * wave_s
             is_ordered = segment.id in state.node(switch).segments
             if not (is_ordered or copy.late or is_dropping or switch in state.under_maintenance()):
-                patience_s = situation.policy.wait_for_a_spare_s  # It may yet be recalled.
+                patience_s = situation.policy.wait_for_a_spare_s  # The switch may yet be recalled.
             if situation.now_s < coming.created_s + patience_s:
                 return True
         elif situation.in_service(switch) and not copy.late and not is_dropping:
@@ -147,7 +148,7 @@ def lent_releases(situation: Situation, *, besides: str | None = None) -> set[in
 
 
 def _has_a_free_bank(state: State, deployment: Deployment) -> bool:
-    """Say whether only the serving entries are left. The next were sized to fit beside those alone."""
+    """Say whether only the serving entries are left. The next entries were sized to fit beside them alone."""
     in_use = set()
     for generation in state.generations_of(deployment.id):
         if generation.stage is Stage.COMMITTED and (release := state.release(generation.release)):

@@ -260,9 +260,9 @@ def _has_had_port(situation: Situation, old: Generation, port: Port) -> bool:
 def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) -> Iterator[str]:
     """Yield the racks that may still give one of these ports' packets to the VNI's last user.
 
-    That one's routes have closed wherever the leader can see, but a rack that is silent has not heard.
-    Even if its switches have shut it out, it takes that VNI's packets for the last user, and loses them.
-    So it does for a while after it has heard, unless it sees the new port being installed.
+    The last user's routes have closed wherever the leader can see, but a silent rack has not heard of that.
+    Even if its switches have shut it out, the rack assigns that VNI's packets to the last user, and loses
+    them. It goes on doing so for a while after it has heard, unless it sees the new port being installed.
     """
     state = situation.state
     places = {(port.endpoint, port.vni) for port in _ports_of(state, current) if not port.is_cpu}
@@ -307,7 +307,10 @@ def _admits_nothing(situation: Situation, endpoint: str, old: Generation) -> boo
 
 
 def _passes_nothing(situation: Situation, node: str, old: Generation) -> bool:
-    """A fenced switch may be running after all. It passes nothing on once all nodes in reach have closed."""
+    """Say whether a node passes no packet of an old generation.
+
+    A fenced switch may be running after all, but it passes nothing on once all nodes in reach have closed.
+    """
     is_shut_out = old.stage is Stage.CLOSED and node in old.fenced
     return is_shut_out or node in situation.observed.dead or situation.reached(node, old, Phase.CLOSED)
 
@@ -350,7 +353,7 @@ def out_of_reach(situation: Situation, *nodes: str) -> tuple[Reason, ...]:
 def kept_open_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
     """Say why a switch does not empty, if a rack out of reach has long gone on with superseded routes.
 
-    It learns of new ones from its switches, but not of those in which it has no path.
+    The rack learns of new routes from its switches, but not of routes in which it has no path.
     """
     state, long_ago_s = situation.state, situation.now_s - situation.policy.rebuild_after_s
     for old in state.generations.values():
@@ -371,7 +374,7 @@ def kept_open_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
 def _retire(situation: Situation, old: Generation) -> None:
     """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
     if old.release is None and old.unheard:
-        return  # It stands for routes that a restore has ended: see `restoring.py`.
+        return  # The generation stands for routes that a restore has ended: see `restoring.py`.
     if old.stage is Stage.COMMITTED and _has_closed(situation, old):
         unseen = losses.unseen_entries(situation, old)
         unheard = frozenset(node for node in old.routing.entries if not situation.up(node))

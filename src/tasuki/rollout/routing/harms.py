@@ -29,7 +29,7 @@ def harm(old: Routing, new: Routing, *, allow_drops: bool = False) -> tuple[Reas
         return stranded
     if overloads := worsened_links(old, new):
         return overloads
-    # Leave to drop packets is no leave to lose registers, so their reasons must not look like drops.
+    # Allowing drops does not allow registers to be lost, so their reasons must not look like drops.
     if unrouted := unrouted_hand_overs(new):
         return tuple(replace(reason, code="registers") for reason in unrouted) if allow_drops else unrouted
     if allow_drops and (gone := sorted(old.holders.keys() - new.holders.keys())):
@@ -71,7 +71,7 @@ def unrouted_hand_overs(routing: Routing) -> tuple[Reason, ...]:
 def needless_harm(situation: Situation, current: Generation, proposal: Generation) -> tuple[Reason, ...]:
     """List what a proposal would cost although the present routes are working.
 
-    New routes cannot include a node that is out of reach, and that may be forwarding as well as ever.
+    New routes cannot include a node that is out of reach, although it may be forwarding as well as ever.
     """
     if proposal.release is None:
         return ()
@@ -98,12 +98,14 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
         # But stranded flows do not wait for a failed node to open that way, unless drops are allowed.
         if situation.reprogramming() or situation.state.may_drop() or not newly_stranded(new, old):
-            # One that the present routes lack as well is no reason to drop packets that could be buffered.
+            # A hand-over that the present routes lack as well is no reason to drop packets that could be
+            # buffered.
             excused = unrouted_hand_overs(old) if proposal.waits and not current.waits else ()
             reasons += tuple(each for each in unrouted_hand_overs(new) if each not in excused)
     if not (reasons or overloads) or not buffering.is_dropping(situation, current):
         return reasons + overloads
-    # Any path is better than none after a failure. But flows that a drain had leave to cut off wait for room.
+    # Any path is better than none after a failure. But flows that a drain was allowed to cut off wait for
+    # room.
     return overloads if current.has_leave_to_drop and not is_hit(situation, current) else ()
 
 

@@ -5,11 +5,11 @@ wherever the leader has a doubt:
 
 - A link that broke between two live nodes is in *hold-down*. It stays there until both ends have reached each
   other again, and a little longer, in case it flaps. While their probes fail it is *dead*.
-- A switch with several dead links may have lost more. It probes all of them at once, since routes would
-  find them out one by one, and take seconds over each. Likewise a domain that has lost several of its links
-  to others probes the rest of those, since its machine may be cut off.
+- A switch with several dead links may have lost more. It probes all of them at once, since routes would find
+  them out one by one, and take seconds over each. Likewise a domain that has lost several of its links to
+  others probes the rest of those links, since its machine may be cut off.
 - A node that is out of the leader's reach may or may not be forwarding. Its neighbours probe the links that
-  routes cross, so that those fail if it is not, whether or not there is any traffic.
+  routes cross, so that the links fail if it is not forwarding, whether or not there is any traffic.
 - While packets wait for silent switches, all their neighbours probe them. A cut may heal seconds before the
   controllers are back, and packets that have a path again must not be swept.
 """

@@ -33,7 +33,7 @@ def phases_of(version: Version) -> dict[str, float]:
             phases[phase] = max(0.0, end_s - began_s)
             began_s += phases[phase]
         elif any(ends_s[number:]):
-            phases[phase] = 0.0  # It was not needed.
+            phases[phase] = 0.0  # The phase was not needed.
     return phases
 
 

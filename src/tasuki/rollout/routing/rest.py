@@ -1,8 +1,9 @@
-"""The fabric at rest: every rollout that can finish has, and every passing detour has ended.
+"""The fabric at rest: every rollout that can finish has finished, and every temporary detour has ended.
 
-Each of those holds room twice over, so on full links much that fails beside them would succeed at rest. A
-failure is therefore final only at rest. Until then, whoever has failed has the *right of way*: new work
-stands back, and detours end at once. Without that, steady edits would never let the fabric come to rest.
+Each rollout and each detour holds room twice over, so on full links much that fails beside them would succeed
+at rest. A failure is therefore final only at rest. Until then, the request that has failed has the *right of
+way*: new work waits, and detours end at once. Without that, steady edits would never let the fabric come to
+rest.
 """
 
 from collections.abc import Callable
@@ -34,7 +35,7 @@ def are_routes_at_rest(situation: Situation, *, besides: str | None = None) -> b
 
 
 def is_at_rest(situation: Situation, *, stalled: str | None = None) -> bool:
-    """Say whether nobody holds room that will be released by itself, and no switch is expected back.
+    """Say whether no deployment holds room that will be released by itself, and no switch is expected back.
 
     The rollout of a deployment that is known to be `stalled` is not expected to end.
     """
@@ -129,14 +130,17 @@ def until_free(
 
 
 class RightOfWay:
-    """The line of edits and moves that are known to fit at rest. That of switches is in `claims.py`."""
+    """The queue of edits and moves that are known to fit at rest. The queue of switches is in `claims.py`."""
 
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
         self._line: list[object] = []
 
     def take(self, deployment: str, work: Procedure[Outcome]) -> Procedure[Outcome]:
-        """Do some work once those ahead of it have done theirs. Meanwhile, passing detours end at once."""
+        """Do some work once all work ahead of it in the queue is done.
+
+        Meanwhile, temporary detours end at once.
+        """
         awaiting_rest = self._now().memory.awaiting_rest
         self._line.append(work)
         try:
@@ -149,7 +153,7 @@ class RightOfWay:
             self._line.remove(work)
 
     def give_way(self) -> Procedure[None]:
-        """Wait until nobody is in line. That is bounded, so that one tenant cannot stall the others."""
+        """Wait until the queue is empty. The wait is bounded, so that one tenant cannot stall the others."""
         deadline_s = self._now().now_s + self._now().policy.give_way_s
         yield from until(lambda: not self._line or self._now().now_s >= deadline_s)
 
@@ -173,7 +177,7 @@ def is_between_routes(situation: Situation, deployment: Deployment) -> bool:
 
 
 def _is_rolling_out(situation: Situation, deployment: Deployment) -> bool:
-    """Say whether another release is to take over, or none, and nothing is known to obstruct that."""
+    """Say whether a deployment is on its way to another release or to deletion, with no known obstacle."""
     state = situation.state
     coming = state.next_release(deployment)
     if coming is state.release(deployment.serving) or deployment.is_stuck_on(coming):

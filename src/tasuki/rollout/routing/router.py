@@ -87,8 +87,8 @@ class Router:
     ) -> Procedure["Router"]:
         """Have these deployments routed side by side. They may borrow the room of the `lenders`.
 
-        What one of them has borrowed stays lent meanwhile, or each would seem to be in the others' way.
-        They take the routes of a `step` of the schedule, if one is given. Those that are to rest on the
+        What one of them has borrowed stays lent meanwhile, or each would seem to be in the others' way. They
+        take the routes of a `step` of the schedule, if one is given. Deployments that are to stay on the
         schedule's routes `may_wait` for passing detours to leave them.
         """
         router = Router(lenders | _still_lent(situation, deployments), step, may_wait=may_wait)
@@ -145,7 +145,7 @@ class Router:
     def still_cut_off(
         self, situation: Situation, deployment: Deployment, proposal: Generation | Refusal
     ) -> Procedure[Generation | None]:
-        """Offer other routes, if a proposal has no room for flows that a drain had leave to cut off.
+        """Offer other routes, if a proposal has no room for flows that a drain was allowed to cut off.
 
         Those flows wait for room, and no flip or detour should wait with them. So these routes go on doing
         without the switches that have come back.
@@ -198,8 +198,8 @@ class Router:
         if job.is_explicit and self._is_schedule_void(situation, deployment, routing):
             job = unscheduled
             routing = yield from self._route_with_cells(situation, release, job)
-        # Routes with fewer backups are better than none, and than a later generation that has no entries.
-        # So are routes with no cells-only standby.
+        # Routes with fewer backups, or with no cells-only standby, are better than no routes, and better than
+        # leaving a later generation no entries.
         lacked_entries = job.without_bypasses
         while True:
             first_tags = _allocate_tags(situation, deployment, routing)
@@ -348,7 +348,7 @@ def _keeping_off(job: RouteJob, release: Release, switches: frozenset[str]) -> R
 def _borrowed_from(
     state: State, release: Release, routing: Routing, lenders: frozenset[int]
 ) -> frozenset[int]:
-    """Return those lenders on whose links the routes take more than their own release has reserved."""
+    """Return the lenders on whose links the routes take more than their own release has reserved."""
     reserved = charge_for(release).load if lenders else routing.load
     beyond = {link for link, mbps in routing.load.items() if mbps > reserved.get(link, 0.0) + TOLERANCE_MBPS}
     present = lenders & state.releases.keys()
@@ -409,7 +409,7 @@ def _missing(
 
 
 def usual_nodes(situation: Situation, deployment: str, release: Release) -> set[str]:
-    """Return those that a release's paths and backups use while nothing is away."""
+    """Return the nodes that a release's paths and backups use while nothing is away."""
     usual = set(release.carrying) | schedule.switches_to_rest_on(situation.state, deployment)
     for route in release.placement.routes:
         usual.update(route.path)
@@ -423,7 +423,8 @@ def unreserved_entries(
 ) -> tuple[Reason, ...]:
     """List the nodes on which routes, if they lasted, would take the entries of some next generation.
 
-    All need room for theirs at once, since to drain one switch gives each that crosses it new routes.
+    All deployments need room for their next generation at once, since draining one switch gives new routes to
+    every deployment that crosses it.
     """
     reserved, reasons = charge_for(release).route_entries, []
     needed = {node: GENERATIONS * count for node, count in lasting_entries(routing).items()}

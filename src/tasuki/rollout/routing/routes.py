@@ -117,7 +117,8 @@ def may_need_repair(situation: Situation, deployment: Deployment) -> bool:
 def _gains_from_what_is_back(situation: Situation, current: Generation, release: Release) -> bool:
     """Say whether something that it had to do without has returned, and is worth new routes yet."""
     for name in situation.reprogramming() if current.routing.stranded and not current.waits else ():
-        # It has restarted since, or gets a rebuilt copy. Stranded packets can be buffered until it is loaded.
+        # The switch has restarted since, or gets a rebuilt copy. Stranded packets can be buffered until it is
+        # loaded.
         node = situation.state.node(name)
         lacking = [
             each.id for each, hosts in zip(release.chain.segments, current.hosts, strict=True) if not hosts
@@ -145,7 +146,8 @@ def _gains_from_what_is_back(situation: Situation, current: Generation, release:
 def _is_only_passing_by(situation: Situation, current: Generation, release: Release, back: set[str]) -> bool:
     """Say whether switches that are back are likely to be of no use, and others to be back in a moment.
 
-    Flawed routes miss all that is away. Amid waves they would be renewed for each, and miss the next one.
+    Flawed routes list every absent switch as missing. Amid waves they would be renewed for each switch that
+    returns, and miss the next wave's.
     """
     policy, routing = situation.policy, current.routing
     until_s = min(situation.memory.claimed_s + policy.detour_lasts_s, current.created_s + policy.amid_waves_s)
@@ -166,8 +168,8 @@ def _is_only_passing_by(situation: Situation, current: Generation, release: Rele
 def _is_slow_to_close(situation: Situation, current: Generation) -> bool:
     """Say whether a deployment's earlier routes are still closing, with no failure to keep them.
 
-    Its packets meet registers and ports behind those of all earlier routes. If new ones came faster than old
-    ones close, that line would only grow.
+    Its packets meet registers and ports behind the packets of all earlier routes. If new routes came faster
+    than old routes close, that queue would only grow.
     """
     if situation.now_s > current.created_s + situation.policy.wait_for_closing_s:
         return False
@@ -190,10 +192,10 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
 
 
 def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
-    """Say whether anything has changed since routes were last sought for a deployment in vain."""
+    """Say whether anything has changed since the search for a deployment's routes last failed."""
     earlier = situation.memory.routes.get(deployment.id)
     if earlier and deployment.lacks_routes and situation.now_s > earlier.last_s + 1:
-        return True  # What it waits for runs out with time alone.
+        return True  # The deployment waits for a timer, which expires with no change of the facts.
     return earlier is None or earlier.facts != _facts(situation, deployment)
 
 
@@ -209,7 +211,8 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         and (isinstance(proposal, Refusal) or obstacles or harm(NO_ROUTES, proposal.routing))
         and counted_on(situation, deployment, coming)
     ):
-        # That is no setback. The release gets its routes in the usual way, once its switches are back.
+        # This does not count as a setback. The release gets its routes in the usual way, once its switches
+        # are back.
         situation.memory.too_early[deployment.id] = coming.serial
         return
     if (
@@ -330,7 +333,7 @@ def _holds_unscheduled_room(situation: Situation, proposal: Generation) -> bool:
 
 
 def keep_room_of_detour(state: State, current: Generation, *, is_stopping: bool = False) -> None:
-    """Reserve a way round drained switches that a repair or a stop will end. It may be the only one.
+    """Reserve a detour round drained switches that a repair or a stop will end. It may be the only detour.
 
     After a stop no routes hold any room. So then it is reserved even if it also avoids what will be back.
     """

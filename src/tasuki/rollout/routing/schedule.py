@@ -1,21 +1,22 @@
 """The schedule: the routes by which a rehearsal got every unfinished rollout through, stored for the planner.
 
 Routes are found by a greedy search, whose result depends on the loads of the moment. That a rehearsal found
-some therefore says nothing of what the planner will find. So the rehearsal's are stored, and three rules make
-them a proof that, unless something fails, each acknowledged rollout finishes.
+routes therefore says nothing of what the planner will find. So the rehearsal's routes are stored, and three
+rules make them a proof that, unless something fails, each acknowledged rollout finishes.
 
 1. **It is saved with every grant.** No edit, move or drain is granted without the schedule of a rehearsal in
    which it has taken place. That rehearsal tries the stored routes first, so it never fails for want of luck,
    and whatever would take their room is granted only together with others that serve as well.
-2. **Whoever cannot be on its primary paths rests on the schedule's routes.** Those are the deployments
-   beside a drain, and those that replace their copies in turns. All other routes are passing: they end with
-   the reprogramming or the failure that they go round. So the fabric comes to rest as it was rehearsed.
+2. **A deployment that cannot use its primary paths stays on the schedule's routes.** Those are the
+   deployments beside a drain, and those that replace their copies in turns. All other routes are temporary:
+   they end with the reprogramming or the failure that they go round. So the fabric comes to rest as it was
+   rehearsed.
 3. **The planner falls back on it.** It may drain switches in any order and in waves, on routes of its own.
    If that fails for a switch, it lays the stored step as it is, with no search.
 
-The oldest rollout is rehearsed beside every state that later ones can be in, and later ones beside the first
-and the last state of earlier ones. So no two wait for each other. Where links have ample room nothing is
-stored, since any search succeeds.
+The oldest rollout is rehearsed beside every state that later rollouts can be in, and later ones beside the
+first and the last state of earlier ones. So no two wait for each other. Where links have ample room nothing
+is stored, since any search succeeds.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -81,7 +82,7 @@ def _joined(known: tuple[Record, ...], more: Iterable[Record]) -> tuple[Record, 
 
 @cached_while_alive
 def explicit_routes(chain: Chain, routing: Routing) -> ExplicitRoutes:
-    """Keep of a routing all that loads a link."""
+    """Return the paths of a routing that load a link."""
     routes = tuple(route for route in routing.routes if route.share)
     hosts = []
     for index, segment in enumerate(chain.segments):
@@ -108,7 +109,7 @@ def _shape_of(chain: Chain) -> str:
 
 
 def usable(known: Iterable[ExplicitRoutes], job: RouteJob, fabric: Fabric) -> list[ExplicitRoutes]:
-    """List those that are of a job's chain, and need no copy and no switch that it must do without."""
+    """List the known routes that are for a job's chain, and need no copy or switch that the job lacks."""
     found = []
     for routes in known:
         if routes.shape != _shape_of(job.chain) or not _are_in_service(routes, job.outage, fabric):
@@ -163,7 +164,8 @@ def routes_to_follow(
 def is_displaced(situation: Situation, release: Release, job: RouteJob) -> bool:
     """Say whether the schedule has routes to rest on for a release that cannot be on its primary paths.
 
-    They are not for one that has lost a host, which had better use all the copies that it has left.
+    The routes are not for a release that has lost a host, which had better use all the copies that it has
+    left.
     """
     if job.deployment not in situation.state.resting:
         return False
@@ -174,7 +176,10 @@ def is_displaced(situation: Situation, release: Release, job: RouteJob) -> bool:
 
 
 def switches_to_rest_on(state: State, deployment: str) -> set[str]:
-    """Return the switches that a deployment's routes in the schedule cross. A detour round one is passing."""
+    """Return the switches that a deployment's routes in the schedule cross.
+
+    A detour round such a switch is temporary.
+    """
     return set[str]().union(*map(_switches_of, state.resting.get(deployment, ())))
 
 

@@ -103,8 +103,8 @@ def _note_backlogs(situation: Situation, doubtful: set[tuple[str, str]]) -> None
 def _next_sweep(situation: Situation, last: Sweep | None, every_s: float, *, awaits_probes: bool) -> Sweep:
     """Return the sweep that stands after this step.
 
-    The first only finds the packets, and goes out at once. So the time that it takes to learn that they have
-    no path counts towards their wait. It also replaces any order that an earlier leader has left.
+    The first sweep only finds the packets, and goes out at once. So the time that it takes to learn that they
+    have no path counts towards their wait. It also replaces any order that an earlier leader has left.
 
     A packet is dropped as `no_path` only if it had no path after it was found. So the node must have said
     that it has done the last sweep, and after that the probes get their time to be answered.
@@ -125,7 +125,7 @@ def _next_sweep(situation: Situation, last: Sweep | None, every_s: float, *, awa
 def _sweep_intervals_s(situation: Situation) -> tuple[dict[_Place, float], set[_Place], set[_Place]]:
     """Say for each node and deployment with buffered packets how often they are to be swept.
 
-    Also returns those whose packets are not known to get a path, and of those, the ones that await probes.
+    Also returns the deployments whose packets are not known to get a path, and which of them await probes.
     """
     state, policy = situation.state, situation.policy
     intervals_s: dict[tuple[str, str], float] = defaultdict(float)

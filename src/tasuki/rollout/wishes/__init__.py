@@ -1,1 +1,1 @@
-"""Changes to what tenants and the operator want, and the rules that those must keep."""
+"""Changes to what tenants and the operator want, and the rules that such changes must obey."""

@@ -1,9 +1,9 @@
 """Keeps one tenant from taking what the others need: links, room, the planner's time and the switches'.
 
-Three quotas bound what a tenant may hold. They apply to what it submits itself, never to the operator's
-edits or to the leader's own moves. A tenant whose quota was lowered may keep what it has, and edit that.
+Three quotas bound what a tenant may hold. They apply to what it submits itself, never to the operator's edits
+or to the leader's own moves. A tenant whose quota was lowered may keep what it has, and edit it.
 
-Reprogramming has no quota, but a queue: a tenant that edits without pause waits for those that do not.
+Reprogramming has no quota, but a queue: a tenant that edits without pause waits for tenants that edit less.
 """
 
 from collections import Counter
@@ -27,7 +27,8 @@ _ASK = "Trying again will not help until you hold less, or the operator raises"
 class Quota:
     """What one deployment may take, beside the other deployments of its tenant.
 
-    Each counts with the most that any of its releases holds, since a pause keeps an earlier one for good.
+    Each deployment counts with the most that any of its releases holds, since a pause can keep an earlier
+    release indefinitely.
     """
 
     def __init__(self, situation: Situation, tenant: str, deployment: str, *, at_rest: bool = False) -> None:
@@ -171,8 +172,8 @@ def _load_taken(releases: list[Release], link: tuple[str, str]) -> float:
 def deployments_that_wait(situation: Situation) -> set[str]:
     """Return the edits of busy tenants, for which nothing is reprogrammed while another's is on its way.
 
-    A reprogramming cannot be cut short, so that edit still waits for the wave that is out. Nobody is held
-    back by an edit that has stalled, and nobody for long.
+    A reprogramming cannot be cut short, so that edit still waits for the wave that is out. No edit is held
+    back by an edit that has stalled, and no edit is held back for long.
     """
     state, policy, now_s = situation.state, situation.policy, situation.now_s
     flipping = [each for each in unsettled_deployments(state) if state.awaits_flip(each)]
@@ -190,7 +191,10 @@ def deployments_that_wait(situation: Situation) -> set[str]:
 
 
 def without_waiting(situation: Situation, wanted: Wanted) -> Wanted:
-    """Return what is worth reprogramming a switch for now. One that is reprogrammed anyway gets all."""
+    """Return what is worth reprogramming a switch for now.
+
+    A switch that is reprogrammed anyway gets all its segments.
+    """
     waiting = deployments_that_wait(situation)
     if not waiting:
         return wanted

@@ -1,4 +1,4 @@
-"""Holds a new version against the room that the fabric keeps back, which `place/reserve.py` explains."""
+"""Checks a new version against the fabric's reserve, which `place/reserve.py` explains."""
 
 from operator import sub
 
@@ -41,7 +41,7 @@ def _charge_of_others(state: State, deployment: str) -> StageUse:
 
 
 def charge(state: State, deployment: Deployment) -> StageUse:
-    """Return that of its latest version. A pause may keep a larger one for good, which then counts."""
+    """Return the charge of a deployment's latest version, or of a larger version that a pause keeps."""
     return _charges(plans_of(state))[deployment.id]
 
 

@@ -37,7 +37,7 @@ KEPT_RECEIPTS = 4096
 class Edit:
     """Who asked for a new version of which deployment. The digests are those of its `Submission`.
 
-    `rights` are those that its author had on arrival, unless that is the operator.
+    `rights` are its author's rights when it arrived, and None for the operator.
     """
 
     deployment: str
@@ -117,7 +117,7 @@ def _releases_by_vni(release: Release) -> Mapping[int, bool]:
 
 
 def check_vnis(state: State, deployment: str, service: Service) -> None:
-    """Raise unless its VNIs are free. One is free once its last user's routes have closed."""
+    """Raise unless a service's VNIs are free. A VNI is free once its last user's routes have closed."""
     ports = {port.vni: port.port for port in service.host_ports}
 
     def shared_with(serial: int | None) -> int | None:
@@ -234,7 +234,7 @@ def _fabrics_passed_on(_chain: Chain, _placement: Placement, _after: Release | N
 
 
 def _forget_versions(state: State, deployment: Deployment) -> None:
-    """Keep the latest versions, and those that packets may still meet, as they do during a pause."""
+    """Keep the latest versions, and any that packets may still meet, as they do during a pause."""
     generations = state.generations_of(deployment.id)
     running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
     in_use = {release.version for release in running if release}
@@ -304,7 +304,7 @@ def lowers_the_mtu(old: Release, build: Build, mtu_bytes: int) -> tuple[Reason, 
     """Say why another split may not replace a release of the same version, if it takes shorter frames.
 
     Hosts size their frames by what the release takes now, and nothing would tell them. But a frame that is
-    too big is counted and answered with ICMP, which is better than to be treated wrongly.
+    too big is counted and answered with ICMP, which is better than mishandling it.
     """
     before, after = (chain.tenant_mtu_bytes(mtu_bytes) for chain in (old.chain, build.chain))
     if after >= before or (old.build.is_outdated and build.was_misread):
@@ -324,7 +324,7 @@ def lowers_the_mtu(old: Release, build: Build, mtu_bytes: int) -> tuple[Reason, 
 def _set_interim(
     situation: Situation, deployment: Deployment, version: int, build: Build, placement: Placement
 ) -> tuple[Reason, ...]:
-    """Move the version that serves. The one that is held back must still be able to take over."""
+    """Move the version that serves. The version that is held back must still be able to take over."""
     state = situation.state
     interim = Release(state.next_serial(), version, build, placement, situation.now_s)
     for before, release in (
@@ -477,12 +477,12 @@ def follow_maintenance(before: State, situation: Situation) -> None:
     for switch in sorted(situation.state.under_maintenance() - before.under_maintenance()):
         node = situation.state.node(switch)
         if node.admin_state in (AdminState.DRAINING, AdminState.DRAINED) and not node.is_restarting:
-            # Edits have counted on its return. To stay away, it must be claimed for that.
+            # Edits have counted on the switch's return. To stay away, it must be claimed for maintenance.
             situation.transition(switch, Cause.RELEASED)
 
 
 def _on_leave(state: State) -> set[str]:
-    """Return the switches that may owe their grant to a leave to drop packets."""
+    """Return the switches that may owe their grant to `allow_drops`."""
     switches: set[str] = set()
     for request in state.maintenance.values():
         if request.allow_drops:
@@ -497,7 +497,7 @@ def _claimed_with_no_leave(state: State) -> set[str]:
 
 
 def _withdraw_leave(before: State, situation: Situation) -> None:
-    """Take back the switches that are no longer asked for, or were granted on a leave to drop packets.
+    """Take back the switches that are no longer asked for, or were granted only under `allow_drops`.
 
     If flows are being dropped, the latter are recalled: they return to service, and must be granted anew.
     """
@@ -512,7 +512,7 @@ def _withdraw_leave(before: State, situation: Situation) -> None:
             message = f"Drops are no longer allowed, so {switch} must return. {stranded[0]}"
             reason = Reason("no_path", message, subjects=(switch,), remedy="Power it on, or allow drops.")
             situation.update_node(switch, recalled=(reason,))
-    # One that went on draining could be reprogrammed, on a leave to drop packets that has just ended.
+    # A switch that went on draining could be reprogrammed under an `allow_drops` that has just ended.
     for switch in sorted(before.under_maintenance() - state.under_maintenance()):
         if situation.admin_state(switch) is AdminState.DRAINING:
             situation.transition(switch, Cause.RELEASED)

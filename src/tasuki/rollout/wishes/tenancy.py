@@ -1,7 +1,7 @@
 """Tenants, and what is theirs.
 
-A deployment named `TENANT.NAME` belongs to that tenant, and no two tenants share a VNI. So nothing that
-one tenant may ask for can collide with what another may, and no answer need give the other away.
+A deployment named `TENANT.NAME` belongs to that tenant, and no two tenants share a VNI. So nothing that one
+tenant may ask for can collide with what another may, and no answer need reveal another tenant.
 """
 
 from collections.abc import Iterable, Mapping
@@ -15,7 +15,10 @@ from tasuki.rollout.view.situation import Situation
 
 OPERATOR = "operator"
 MOST_SENDER_TERMS = 512
-"""The VNI ranges and networks of all tenants that have `senders`. They must fit one filter in the kernel."""
+"""The most VNI ranges and networks of all tenants that have `senders`.
+
+They must fit one filter in the kernel.
+"""
 
 
 def full_name(tenant: str | None, name: str) -> str:
@@ -30,7 +33,10 @@ def tenant_of(state: State, name: str) -> str:
 
 
 def deployments_of(state: State, tenant: str | None) -> list[Deployment]:
-    """By name, and without the deleted ones. None is the operator, who sees all."""
+    """List a tenant's deployments by name, without deleted ones.
+
+    A tenant of None is the operator, who sees all.
+    """
     found = (d for d in state.deployments.values() if d.target is not None and tenant in (None, d.tenant))
     return sorted(found, key=lambda deployment: deployment.name)
 

@@ -42,7 +42,7 @@ _ROOMY_SHARE = 0.85
 """Where backups would fill no link beyond this share, a detour is sure to be found, and is not worked out."""
 
 _AMPLE_ENTRIES = 4
-"""Entries are not counted on a switch with room for so many times the most that the movers have anywhere."""
+"""Entries are not counted on a switch with room for this many times the movers' largest use on any switch."""
 
 _Hosts = tuple[tuple[str, ...], ...]
 _Copies = frozenset[tuple[str, str]]
@@ -60,7 +60,8 @@ class Obstacle(Refusal):
 class _Posture(NamedTuple):
     """A deployment at rest: the release that it runs, on which copies, and along which routes.
 
-    One that it is in only on the way to a release, while copies take turns, has that release as its `goal`.
+    A posture that it is in only on the way to a release, while copies take turns, has that release as its
+    `goal`.
     """
 
     deployment: str
@@ -142,7 +143,7 @@ def unfinished(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
         coming = state.next_release(deployment)
         if coming is None:
             continue
-        # One that cannot leave the switches under maintenance does not hold those up.
+        # A deployment that cannot leave the switches under maintenance does not hold their drain up.
         is_in_the_way = deployment.is_stuck_on(coming) and not coming.switches.isdisjoint(state.requested())
         if is_in_the_way and not state.awaits_flip(deployment):
             continue
@@ -171,7 +172,7 @@ class Walkthrough:
         self._releases_by_switch = _releases_by_switch(state.releases)
         self._room = _Room({each.id: self._reserved_by(each) for each in state.deployments.values()})
 
-        # Those who have a route already come first, then the rollouts by their age.
+        # Deployments that have a route already come first, then the rollouts by their age.
         deployments = state.deployments.values()
         for deployment in deployments:
             if serving := state.release(deployment.serving):
@@ -227,7 +228,7 @@ class Walkthrough:
         if not self._is_as_placed(release, hosts):
             routes = self._routes_at_rest(name, release, hosts)
             if is_overloaded(routes) and (goal or release.serial != self._state.deployments[name].serving):
-                return  # The planner will never lay those.
+                return  # The planner will never lay these routes.
             self._room.add(name, routes)
             self._off_their_placement.add(name)
         self._owners[release.serial] = name
@@ -268,7 +269,7 @@ class Walkthrough:
         serving, early = self._loading_before_the_flip(deployment, coming)
         held = early.before
         if serving is not coming:
-            # Nothing is lent while switches are drained, since detours round those do not end.
+            # Nothing is lent while switches are drained, since detours round drained switches do not end.
             lending = (
                 room if self._absent else room.replacing(name, self._reserved_by(deployment, idle=coming))
             )
@@ -334,7 +335,8 @@ class Walkthrough:
     def _posture_on(self, name: str, release: Release, hosts: _Hosts) -> _Posture:
         """Return how a release rests while it has these copies. It may do without some of them.
 
-        That is not so if it would strand flows without them: no drain would then seem to do it any harm.
+        It may not do without copies if that would strand flows, since no drain would then seem to do it any
+        harm.
         """
         for posture in self._postures[name]:
             if isinstance(posture.routes, Routing) and posture.routes.stranded and posture.hosts != hosts:
@@ -345,7 +347,10 @@ class Walkthrough:
         return _Posture(name, release, hosts, self._routes_at_rest(name, release, hosts))
 
     def _others(self, name: str, coming: Release, switch: str) -> list[_Posture]:
-        """List the postures of others who may cross a switch. An earlier rollout ends its turns first."""
+        """List the postures of other deployments that may cross a switch.
+
+        An earlier rollout ends its turns first.
+        """
         serials = self._owners.keys() & self._releases_by_switch.get(switch, {}).keys()
         near = self._off_their_placement.union(map(self._owners.__getitem__, serials)) - {name}
         postures = (posture for other in sorted(near) for posture in self._postures[other])
@@ -378,7 +383,10 @@ class Walkthrough:
         )
 
     def _lost_racks(self, release: Release) -> frozenset[str]:
-        """Return its racks whose switches have all failed, or are said to be off. Nothing serves those."""
+        """Return a release's racks whose switches have all failed or are said to be off.
+
+        Nothing serves such racks.
+        """
         state, racks = self._situation.state, self._situation.fabric.endpoints
         lost = (self._absent - state.requested()) | said_off(state)
         names = {port.endpoint for port in release.chain.service.ports} & racks.keys()
@@ -407,7 +415,7 @@ class Walkthrough:
                 crossing.append(posture)
         moving = [each for each in crossing if carries_through(each.routes, switch)]
 
-        # The backups of some prove nothing, if the detours of others may take their room.
+        # Some deployments' backups prove nothing, if other deployments' detours may take their room.
         spare_load: dict[tuple[str, str], float] = defaultdict(float)
         for link, mbps in (item for each in moving for item in each.routes.spare_load.items()):
             spare_load[link] += mbps
@@ -433,7 +441,7 @@ class Walkthrough:
         return reasons
 
     def _holding(self, given: _Room, postures: list[_Posture]) -> _Room:
-        """Return a copy of some room, in which these postures hold theirs until they have left it."""
+        """Return a copy of `given`, in which these postures hold their room until they have left it."""
         room = _Room(dict(given.charges))
         for posture in postures:
             is_charged = any(posture.routes is each.routes for each in self._postures[posture.deployment])
@@ -469,10 +477,11 @@ class Walkthrough:
     def _with_entries(
         self, job: RouteJob, routes: ExplicitRoutes, room: _Room, most_entries: int
     ) -> ExplicitRoutes | Refusal:
-        """Count a detour's route entries on the switches that may be short. Bypasses keep off those.
+        """Count a detour's route entries on the switches that may be short. Bypasses avoid such switches.
 
         At rest each deployment holds one generation. The rest of what it has reserved can be borrowed, unless
-        it needs that for new routes of its own, as all do that have even a backup on the draining switch.
+        it needs the entries for new routes of its own, as does every deployment with even a backup on the
+        draining switch.
         """
         fabric, free, renewed = self._situation.fabric, {}, []
         for name, charge in room.charges.items():
@@ -527,11 +536,11 @@ class Walkthrough:
     # Copies and routes at rest
 
     def _held(self, release: Release) -> _Copies:
-        """Return those of a release's copies that their switches have been ordered to load."""
+        """Return the copies of a release that their switches have been ordered to load."""
         return frozenset(filter(self._ordered_copies.__contains__, release.copy_ids))
 
     def _hosts(self, release: Release, held: _Copies | None) -> _Hosts:
-        """Return each segment's usable copies: those that are `held`, or else all that can be loaded."""
+        """Return each segment's usable copies: the `held` copies, or else all that can be loaded."""
         if self._absent.isdisjoint(release.switches) and (held is None or release.copy_ids <= held):
             return release.hosts
         rows = []
@@ -541,7 +550,10 @@ class Walkthrough:
         return tuple(rows)
 
     def _hosts_at_rest(self, deployment: str, release: Release) -> _Hosts:
-        """A stuck deployment gets no more copies, unless it is yet to start again on those that it had."""
+        """Return a release's hosts at rest.
+
+        A stuck deployment gets no more copies, unless it is yet to start again on the copies that it had.
+        """
         known = self._state.deployments[deployment]
         is_stuck = known.stuck and not known.lacks_routes
         return self._hosts(release, self._held(release) if is_stuck else None)
@@ -560,7 +572,7 @@ class Walkthrough:
         return generation.missing <= self._absent and generation.routing.lasting.isdisjoint(self._absent)
 
     def _routes_at_rest(self, deployment: str, release: Release, hosts: _Hosts) -> Routing:
-        """Return a release's routes on these copies. Those that are in use will do, if they are to last."""
+        """Return a release's routes on these copies. The routes in use will do, if they are to last."""
         newest = self._newest.get(deployment)
         is_in_use = newest is not None and (newest.release, newest.hosts) == (release.serial, hosts)
         if newest and is_in_use and self._is_at_rest(newest) and not self._uses_a_drained_link(release):
@@ -615,7 +627,7 @@ class Walkthrough:
             routing = None
         if routing and room.has_room_for(job.deployment, routing.load, fabric.capacity_mbps):
             return routing
-        # One that cannot be routed at all stands in nobody's way here.
+        # A release that cannot be routed at all obstructs no other here.
         routing = NO_ROUTES
         with self._situation.containing_faults(job.deployment):
             routing = (along(job, routes) if routes else job).run(self._situation.network, room.charges)

@@ -127,7 +127,7 @@ class Copies:
             copy.generations.discard(number)
 
     def drop_all_but(self, kept: Collection[str]) -> None:
-        """Forget what no installed generation needs, except of these registers."""
+        """Forget what no installed generation needs, except for the `kept` registers."""
         for copy in [each for each in self.by_id.values() if each.id not in kept]:
             copy.standings = {n: each for n, each in copy.standings.items() if n in copy.generations}
             if not copy.generations:

@@ -1,7 +1,7 @@
 """All of a node's holders, relays and arbiters, behind one interface.
 
-Whatever may change a holder's role has all of that deployment's holders and streams on this node reviewed.
-There are few, and a steady stream of writes and receipts needs no review.
+Any event that may change a holder's role triggers a review of all of that deployment's holders and streams on
+this node. There are few of them, and a steady stream of writes and receipts needs no review.
 """
 
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -112,7 +112,7 @@ class Custody:
         return {register.name: self._copies.by_id[register.id].cells for register in run.registers}
 
     def remove(self, generation: Generation) -> None:
-        """Its holders must have been reclaimed, and their packets accounted for."""
+        """Remove a generation, whose holders must have been reclaimed and their packets accounted for."""
         self.offload.reclaim_relays(generation.number)
         if share := self._shares.pop(generation.number, None):
             for holder in share.holders:
@@ -126,7 +126,7 @@ class Custody:
             self.review(generation)
 
     def keep(self, register_ids: Collection[str]) -> None:
-        """Keep the cells and the votes of these registers even if no generation names them, and no others."""
+        """Keep the cells and votes of exactly these registers, even if no generation names them."""
         self._kept = register_ids
         self._copies.drop_all_but(register_ids)
         for register, number in list(self._voters):
@@ -204,7 +204,7 @@ class Custody:
         return is_of_the_same_term and holder.role is Role.RUNNING
 
     def _follows_steadily(self, holder: Holder) -> bool:
-        """Send a receipt for writes that can change no role here, and say whether these were such."""
+        """If some writes can change no role here, send their receipt. Say whether it was sent."""
         own, number = holder.stamp, holder.generation.number
         is_steady = holder.role is Role.FOLLOWING and own.term == (number, holder.standing.round)
         if (
@@ -392,7 +392,7 @@ class Custody:
 
 
 def _holder_at(share: _Share, end: End) -> Holder | None:
-    """Return the holder that an end joins to its partner. That of a hand-over has none."""
+    """Return the holder that an end joins to its partner. The end of a hand-over has no such holder."""
     return None if end.purpose is Purpose.HAND_OVER else share.holder_of[next(iter(end.copies))]
 
 

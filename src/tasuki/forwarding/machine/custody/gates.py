@@ -5,7 +5,8 @@ has gone on alone. So packets, their digests and a controller's answers wait at 
 have one stamp. A lot leaves on a receipt for its stamp, or when its holder goes on alone. Otherwise it is
 dropped, as if it had been on the link that died. This is an output commit.
 
-The ticks here decide only how many packets that costs: while receipts are overdue, packets are held unrun.
+The timers here affect only how many packets are lost: while receipts are overdue, packets are held without
+being run.
 """
 
 from collections.abc import Callable
@@ -21,7 +22,7 @@ OVERDUE_TICKS = 6
 # A route that is slow, and not dead, must not stop its holder. So twice its recent lag is allowed on top.
 _MOST_LAG_TICKS = 60
 _LEAST_LAG_TICKS = 2
-# Once the writes that await a receipt would take their slowest link so long, excess is shed unrun. Its own
+# Once the writes that await a receipt would take their slowest link this long, excess is shed unrun. Its own
 # writes would hold up the receipts for all other packets.
 LONGEST_BACKLOG_S = 0.05
 

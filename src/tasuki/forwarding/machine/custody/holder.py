@@ -2,11 +2,11 @@
 
 `terms.py` has the invariant. A holder keeps it by four rules:
 
-1. It begins only on a *base*: cells of this generation, or those that conclude all earlier ones.
-2. In a paired round only one holder runs packets, behind its gate. That is the one which began the round,
+1. It begins only on a *base*: cells of this generation, or cells that conclude all earlier generations.
+2. In a paired round only one holder runs packets, behind its gate. It is the holder that began the round,
    until it *yields* to the other, which must have all its writes.
 3. It goes on alone only with the arbiter's vote for its own round.
-4. It stops as soon as it hears of a later term, and sends no receipt once it is over.
+4. It stops as soon as it hears of a later term, and sends no receipt once its term is over.
 
 Which routes are thought broken decides only who asks for the vote, and whether packets are held or buffered.
 
@@ -149,7 +149,8 @@ class Holder:
         if self.role is Role.WAITING:
             return Duty.HOLD
         if self.end_in_use is None and self._needs_votes:
-            # Once it has refused packets it takes no more on a hope. They could be stuck here, and overtaken.
+            # Once a holder has refused packets, it accepts no more until it is sure to run them. They could
+            # be stuck here, and overtaken.
             has_refused = any(run.duty is Duty.BUFFER for run in self.runs)
             return Duty.HOLD if self._awaits_a_vote and not has_refused else Duty.BUFFER
         if self.end_in_use is None:
@@ -299,7 +300,7 @@ class Holder:
         if newest.term > max(own.term, (number, 0)) or own.generation > number:
             self._become(Role.BEHIND)
         elif own.generation == number and own != self._written:
-            self.take_receipt(own)  # Whoever wrote this had all before it.
+            self.take_receipt(own)  # The holder that wrote this stamp had all earlier writes.
             self._become(Role.BEHIND if own.is_of_a_lone_holder else Role.FOLLOWING)
             self._round = self._round if own.is_of_a_lone_holder else own.round
 

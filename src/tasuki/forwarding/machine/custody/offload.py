@@ -1,7 +1,7 @@
 """Leaves steady holders and relays to the datapath, and takes them back before anything is decided.
 
-A paired holder spends nearly all its life repeating one step. The running one exports its writes under the
-next serial, and lets a lot out on its receipt. The following one applies the next writes, and sends the
+A paired holder spends nearly all its life repeating one step. The running holder exports its writes under the
+next serial, and lets a lot out on its receipt. The following holder applies the next writes, and sends the
 receipt. Neither step changes a role, a term or a route, so neither needs a review.
 
     **The machine reclaims a deployment's holders before it reads their stamps or changes any of them.**
@@ -53,7 +53,8 @@ class Offload:
             holder.take_from_fast_path(reclaimed := self._fast_path.reclaim(holder.number))
             if reclaimed.has_run:
                 self._unpublished[holder], self._traffic.books.unstamped = None, True
-        self._traffic.sort_output()  # Or packets that the gate lets out next could pass those in outlets.
+        # Otherwise packets that the gate releases next could overtake the packets in outlets.
+        self._traffic.sort_output()
 
     def reclaim_register(self, register_id: str) -> None:
         for holder in list(self._holders):

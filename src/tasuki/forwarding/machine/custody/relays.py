@@ -38,7 +38,7 @@ class Station:
 
     @property
     def is_loading(self) -> bool:
-        """Whether messages for one of its neighbours wait until that is back from its outage."""
+        """Whether messages for one of its neighbours wait until the neighbour is back from its outage."""
         return any(neighbour in self.generation.loading for neighbour, _ in self._ways.values())
 
     def way(self, *, goes_back: bool) -> Way:

@@ -1,4 +1,4 @@
-"""The ends of streams, and how cells get from the one that has them to the one that lacks them.
+"""The ends of streams, and how cells get from the holder that has them to the holder that lacks them.
 
 Each end tells the other its `Status`, whenever that changes. A holder that runs packets *feeds* its changes
 to its partner, and to the later generations' holders that have asked. An end that has missed some *fetches*
@@ -44,7 +44,8 @@ class End(Station):
         self.repairs = 0
         self.peer: Status | None = None
         self.offered: dict[str, Stamp] = dict.fromkeys(copies, UNUSED)
-        self.is_subscribed = self.has_subscribed = False  # The far end to this one, and this one to it.
+        # Whether the far end subscribes to this end, and this end to the far end.
+        self.is_subscribed = self.has_subscribed = False
         self._fetches = self._answered = 0
         self._last_sent: object = None
 

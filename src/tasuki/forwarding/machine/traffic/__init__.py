@@ -1,4 +1,4 @@
-"""Keeps the packet loop's rules in step with the entries, and sees to what comes out of the loop."""
+"""Keeps the packet loop's rules in step with the entries, and handles the loop's output."""
 
 from tasuki.forwarding.machine.traffic.buffering import NoRoute
 from tasuki.forwarding.machine.traffic.core import Traffic

@@ -17,7 +17,8 @@ class Books:
 
     def __init__(self, node: str, loop: Loop, links: Links, vertices: Mapping[int, Vertex]) -> None:
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        # Set whenever packets move. One is cleared when counts are read, and the other at each tick.
+        # Set whenever packets move. `uncounted` is cleared when counts are read, and `unstamped` at each
+        # tick.
         self.uncounted = self.unstamped = False
         self.has_dropped = False  # Since counts were last read.
         self.run_s = 0.0

@@ -1,7 +1,7 @@
 """Packets whose next-hop group has no live hop, until one returns or a later generation resumes them.
 
-A node cannot tell whether a packet has a path, so it gives one up only for lack of room, or on a leader's
-order. With no leader, packets wait for one.
+A node cannot tell whether a packet has a path, so it drops a packet only for lack of room, or on a leader's
+order. With no leader, packets wait until there is a leader.
 """
 
 import heapq
@@ -21,9 +21,10 @@ _TAKEN_FOR_EACH_FREE_BYTE = 4
 
 
 def has_room(size_bytes: int, deployment: str, taken_bytes: Counter[str], most_bytes: int) -> bool:
-    """Says whether a deployment may keep more in memory that all share, of which one may have `most_bytes`.
+    """Says whether a deployment may keep more in shared memory, of which one alone may have `most_bytes`.
 
-    Each may take four times what it leaves free. So one's flood always leaves room for the next.
+    Each deployment may take four times what it leaves free. So one deployment's flood always leaves room for
+    another.
     """
     free_bytes = most_bytes + most_bytes // _TAKEN_FOR_EACH_FREE_BYTE - taken_bytes.total() - size_bytes
     return taken_bytes[deployment] + size_bytes <= _TAKEN_FOR_EACH_FREE_BYTE * free_bytes
@@ -82,7 +83,7 @@ class PacketBuffer:
         return True
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
-        """The same for packets that are older than all that wait there."""
+        """Like `put`, for packets that are older than all that wait there."""
         if not self.put(end, batch):
             return False
         lots = self._lots[end]
@@ -90,7 +91,7 @@ class PacketBuffer:
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
-        """Says how many packets there were. They gain no time by it, and stay ahead of later ones."""
+        """Moves buffered packets, and says how many. They keep their age, and stay ahead of later packets."""
         if end not in self._lots:
             return 0
         lots = self._close(end)
@@ -98,7 +99,7 @@ class PacketBuffer:
         return sum(lot.batch.packets for lot in lots)
 
     def move_ahead(self, end: NoRoute, to: NoRoute) -> int:
-        """The same for packets that are older than all that wait there."""
+        """Like `move`, for packets that are older than all that wait there."""
         lots = self._close(end)
         self._open(to).extendleft(reversed(lots))
         return sum(lot.batch.packets for lot in lots)
@@ -121,10 +122,10 @@ class PacketBuffer:
         return batch
 
     def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, Batch]]:
-        """Gives up those of a deployment's packets that its last sweep found here already.
+        """Drops the packets of a deployment that its last sweep already found here.
 
-        So an order that is late cannot cost a packet that came after a path had returned. One with a negative
-        number only finds them.
+        So an order that is late cannot cost a packet that came after a path had returned. An order with a
+        negative number only finds the packets.
         """
         last = self._sweeps.get(deployment, _Sweep())
         if abs(number) <= last.number:
@@ -138,7 +139,7 @@ class PacketBuffer:
         self._newest_at_retries.append(self._newest_lot)
 
     def take_stale(self, deployment: str) -> Iterator[tuple[NoRoute, Batch]]:
-        """Gives up those of a deployment's packets that have been here for `STALE_AFTER_RETRIES`."""
+        """Drops the packets of a deployment that have been here for `STALE_AFTER_RETRIES`."""
         return self._take_up_to(deployment, self._newest_at_retries[0])
 
     def _take_up_to(self, deployment: str, newest_lot: int) -> Iterator[tuple[NoRoute, Batch]]:

@@ -86,7 +86,7 @@ class Groups:
                 self._links.send_packets(neighbour, fitting)
 
     def _fitting(self, batch: Batch, place: NoRoute, exit_: Exit) -> Batch:
-        """Readdresses the packets that fit an exit, and has the senders of the others told."""
+        """Readdresses the packets that fit an exit, and notifies the senders of the packets that do not."""
         fitting = Batch(*self._loop.readdress(*batch, place.vertex.tag, place.group, exit_))
         if fitting.packets < batch.packets:
             self._on_outgrown(Outgrown(place.vertex.generation.routes, batch.records, exit_.most_bytes))
@@ -94,7 +94,7 @@ class Groups:
 
 
 def by_place(pieces: Iterable[Batch], vertices: Mapping[int, Vertex]) -> dict[NoRoute, list[Batch]]:
-    """Sorts pieces by the entry and the group that they took. Those of removed entries are left out."""
+    """Sorts pieces by the entry and the group that they took. Pieces of removed entries are left out."""
     found: defaultdict[NoRoute, list[Batch]] = defaultdict(list)
     for piece in pieces:
         tag, group = piece.place

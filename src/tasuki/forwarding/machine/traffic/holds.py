@@ -1,4 +1,4 @@
-"""Packets that wait at their entry, in order: for its turn, for its cells, or for processor time."""
+"""Packets that are held at their entry, in order, until the entry's turn, its cells, or processor time."""
 
 import math
 from collections import Counter, deque
@@ -15,15 +15,17 @@ from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, Loop
 MOST_HELD_BYTES = 256 << 20
 """For one deployment. See `has_room`."""
 MOST_DEFERRED_S = 30.0
-"""An entry gives its packets up if it has not caught up while its node's segments, all together, have run so
-long. They would hold up every drain."""
+"""An entry drops its deferred packets if it has not caught up in this much of all segments' run time.
+
+Otherwise the packets would hold up every drain.
+"""
 
 
 class Holds:
     """`size_bytes` is by deployment, and includes the packets that wait at gates.
 
-    `deferring` has the entries that hold packets for want of processor time, with what `Books.run_s` was
-    when each began to.
+    `deferring` has the entries that hold packets for lack of processor time, with what `Books.run_s` was when
+    each began to.
     """
 
     def __init__(
@@ -100,7 +102,7 @@ class Holds:
                 vertex.deferred_from_s, self.deferring[vertex] = vertex.generation.run_s, self._books.run_s
 
     def note(self, vertex: Vertex, size_bytes: int) -> None:
-        """An entry keeps so many more bytes, or if negative, fewer."""
+        """Notes that an entry keeps `size_bytes` more bytes, or fewer if that is negative."""
         self.size_bytes[deployment := vertex.generation.routes.deployment] += size_bytes
         if not self.size_bytes[deployment]:
             del self.size_bytes[deployment]

@@ -6,7 +6,7 @@ from tasuki.forwarding.packets import Loop
 
 
 class Marks:
-    """They belong with a register's cells, and must go wherever those go, in the same message."""
+    """The marks of each register. They belong with its cells, and must travel in the same message."""
 
     def __init__(self, loop: Loop) -> None:
         self._loop = loop

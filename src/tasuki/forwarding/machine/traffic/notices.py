@@ -45,7 +45,7 @@ class Rewritten:
 
 @dataclass(frozen=True, slots=True)
 class Outgrown:
-    """Packets that had waited here. Those over `most_bytes` are too large for the link that they have got."""
+    """Packets that had waited here. Any over `most_bytes` are too large for the link that they have got."""
 
     routes: NodeRoutes
     records: bytes

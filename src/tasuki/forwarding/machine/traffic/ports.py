@@ -2,9 +2,9 @@
 
 **A port's packets leave their endpoint in the order in which they came.** So a new `Ingress` sends nothing
 while an older one of its port has packets here. It keeps what arrives in its *backlog*, at the group `UNRUN`.
-Once none of the older packets waits for a link, it puts those that are buffered at the front, and lets the
-backlog enter. No segment has run on them, so any version may take them, and no later packet has left, so
-they may be numbered anew.
+Once none of the older packets waits for a link, it puts the buffered packets at the front, and lets the
+backlog enter. No segment has run on them, so any version may take them, and no later packet has left, so they
+may be numbered anew.
 """
 
 from collections import defaultdict

@@ -1,8 +1,9 @@
 """Datagrams that came to an endpoint on a VNI for which it had no port, and may be about to get one.
 
-An endpoint that has restarted, or that wakes from a pause, reads its sockets before it hears of its ports.
-So it keeps such *strays*: all of them until its first config, those of a port that the leader has announced
-until its routes have come, and any others for a moment. When the port opens they enter, ahead of later ones.
+An endpoint that has restarted, or that wakes from a pause, reads its sockets before it hears of its ports. So
+it keeps such *strays*: all of them until its first config, the strays of a port that the leader has announced
+until the port's routes have come, and any others for a moment. When the port opens they enter, ahead of later
+ones.
 
 But they must not reach a deployment that they were not sent to. So those that are here before their port has
 even been committed are given up, and those that came before the endpoint heard that their VNI has changed
@@ -28,18 +29,24 @@ from tasuki.forwarding.packets import (
 )
 
 MOST_STRAY_BYTES = 16 << 20
-"""For VNIs that nobody has announced. Packets that wait for a port get as much as any that are buffered."""
+"""The room for strays on unannounced VNIs.
+
+Packets that wait for a known port get as much room as buffered packets.
+"""
 UNANNOUNCED_RETRIES = 10
 ANNOUNCED_RETRIES = 100
 WITHIN_DEMAND_S = 3
-"""So much of a port's demand may have come while its rack restarted. It cannot tell how long that took."""
+"""This many seconds of a port's demand may have come while its rack restarted.
+
+The rack cannot tell how long the restart took.
+"""
 _MOST_REMEMBERED_VNIS = 1024
 _OTHER_VNIS = -1
 
 
 @dataclass(slots=True)
 class Lot:
-    """The records of one VNI that came between two retries. Those that are barred must never enter."""
+    """The records of one VNI that came between two retries. A barred lot must never enter."""
 
     since: int
     records: bytearray
@@ -77,9 +84,9 @@ class Strays:
         self.ports: Mapping[int, str] | None = None
         self._kept_bytes = 0
         self.lots: dict[int, deque[Lot]] = {}
-        # By VNI, those given up since the last config. An invitation may yet tell whose they were.
+        # By VNI, the strays given up since the last config. An invitation may yet tell whose they were.
         self.unclaimed: Counter[int] = Counter()
-        # By VNI, those that found no room and are yet to be counted. None stands for too many VNIs.
+        # By VNI, the strays that found no room and are yet to be counted. None stands for too many VNIs.
         self._overflow: Counter[int | None] = Counter()
         self._retries = 0
         self.arrivals = 0
@@ -113,7 +120,10 @@ class Strays:
         return packets
 
     def take_for(self, vni: int, deployment: str) -> deque[Lot]:
-        """Takes a port's lots as it opens. They are barred if they may have been meant for another."""
+        """Takes a port's lots as it opens.
+
+        They are barred if they may have been meant for another deployment.
+        """
         last_user, _ = self._last_users.pop(vni, (deployment, 0))
         if last_user != deployment:
             self.bar(vni)
@@ -166,7 +176,7 @@ class Strays:
         return lots
 
     def bar(self, vni: int) -> None:
-        """The VNI has other senders now, and nobody knows any more who sent these."""
+        """Bars a VNI's strays, because the VNI's senders have changed and the strays' senders are unknown."""
         for lot in self.lots.get(vni, ()):
             lot.is_barred = True
 
