@@ -156,9 +156,9 @@ class Version(Document):
     digest: str = ""
     """The SHA-256 of the document, as it was submitted."""
     writes: int = 0
-    """Of the latest version: how many writes its entries have had since they were only a file's."""
+    """How many writes the latest version's entries have had since they were only a file's."""
     has_only_its_file: bool = False
-    """Of the latest version: its entries are its own file's, with no row written, kept or restored."""
+    """Whether the latest version's entries are its own file's, with no row written, kept or restored."""
     discarded_rows: int = 0
     """How many written rows it did not keep."""
     metadata_bytes: int

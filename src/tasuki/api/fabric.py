@@ -57,7 +57,7 @@ class Fabric(Document):
     links: tuple[Link, ...]
     endpoints: tuple[FabricEndpoint, ...]
     reserve_percent: float | None = Field(default=None, exclude_if=lambda percent: percent is None)
-    """Of the switches' room, held back for maintenance and for a lost domain."""
+    """The percentage of the switches' room that is held back for maintenance and for a lost domain."""
 
 
 class Endpoint(Document):
@@ -122,14 +122,14 @@ class FabricStatus(Document):
     drained_links: tuple[LinkEnds, ...] = ()
     """The links that no new route crosses."""
     states: dict[str, SwitchState]
-    """Of the switches that are not in service, and the endpoints that are down."""
+    """The states of the switches that are not in service, and the endpoints that are down."""
     blocked: tuple[str, ...]
     """Switches that are wanted, and cannot be drained."""
     broken_links: tuple[BrokenLink, ...]
     loads: tuple[LinkLoad, ...] = ()
     """From `a` to `b`, for each direction that carries anything."""
     used: dict[str, dict[Resource, int]]
-    """Of the switches that hold anything, summed over their stages."""
+    """The resources in use on each switch that holds anything, summed over its stages."""
 
 
 class MaintenanceRequest(Input):

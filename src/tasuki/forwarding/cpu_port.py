@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 MOST_PPS = 2000
-"""Of one deployment's packet-ins, and of one controller's packet-outs."""
+"""The highest rate of one deployment's packet-ins, and of one controller's packet-outs."""
 MOST_IN_A_BURST = 1024
 WAIT_FOR_A_LISTENER_S = 1.0
 """While no role listens, older packet-ins are given up. They would mislead a controller that came later."""

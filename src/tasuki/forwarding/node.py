@@ -18,7 +18,7 @@ TICK_S = 0.05
 SHED_EXCESS = "shed_excess"
 """The packets counted as `over_demand` that never entered."""
 UNREAD_TRAINS = "unread_trains"
-"""Those of the packets counted as `switch_failure` that stand for dropped trains, and never entered."""
+"""The packets counted as `switch_failure` that stand for dropped trains, and never entered."""
 DIGEST_OVER_RATE, DIGEST_UNREAD = "digest_over_rate", "digest_unread"
 DIGEST_CHANGED, DIGEST_SWITCH_FAILURE = "digest_changed", "digest_switch_failure"
 LOST_DIGESTS = (DIGEST_CHANGED, DIGEST_OVER_RATE, DIGEST_SWITCH_FAILURE, DIGEST_UNREAD)

@@ -39,7 +39,7 @@ class Stamp(NamedTuple):
 
 UNUSED = Stamp(0, 0, 0)
 RESTORED = Stamp(0, 0, 1)
-"""Of cells from the store. Two copies with this stamp may differ."""
+"""The stamp of cells from the store. Two copies with this stamp may differ."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,7 +13,7 @@ from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
 from tasuki.p4.metering.rates import MeterEntry
 
 Member = Value | list[Value]
-"""Of a value set: one value for each key of the select that uses it."""
+"""A member of a value set: one value for each key of the select that uses it."""
 
 
 class ValueSetEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -35,7 +35,7 @@ _LISTED_ONCE = (
     "value_sets",
 )
 _MOST_VALUE_SET_FIELDS = 1 << 14
-"""Of a set whose P4Info divides a member into more fields than its select has keys."""
+"""The most fields of a set whose P4Info divides a member into more fields than its select has keys."""
 # How a P4Info's match type is written in a message, and how the program matches it.
 _MATCH_TYPES = {
     p4i.MatchField.EXACT: ("exact", "exact"),

@@ -19,7 +19,7 @@ from tasuki.p4runtime.values import invalid, to_bytes
 
 LONGEST_STRING_BYTES = 255
 MOST_STRING_BYTES = 512 << 10
-"""Of all a deployment's strings, each of which counts for a few more."""
+"""The most bytes of all a deployment's strings. Each string counts for a few bytes more than its length."""
 _BYTES_BESIDE_A_STRING = 8
 _MOST_NUMBER_BITS = 63
 _NO_ROOM = " Other strings have taken the room, in present entries or in those that an undo can bring back."

@@ -15,7 +15,7 @@ from tasuki.place.model import Chain
 from tasuki.split.parsing import PREFIX
 
 UNITS = ("table slots", "SRAM blocks", "TCAM blocks", "arrays")
-"""Of each resource, in the order of `StageUse`."""
+"""The unit of each resource, in the order of `StageUse`."""
 
 _MAINTENANCE_SHARE = 0.05
 _LARGEST_USUAL_SHARE = 0.15

@@ -18,7 +18,7 @@ from tasuki.shards.sharding import UNSHARDED, ArrayShards, Sharding, TableShards
 from tasuki.shards.steering import can_be_steered
 
 MOST_SHARDS = 256
-"""Of one table or array."""
+"""The most shards of one table or array."""
 _SPARE_DEVIATIONS = 6
 """A shard of hashed keys gets this many standard deviations of spare room, so it is almost never full."""
 

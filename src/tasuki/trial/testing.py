@@ -19,7 +19,7 @@ from tasuki.trial.unsplit import Passes, Unsplit, few, fields_in, ports_in_words
 
 TEST_FAILED = "test_failed"
 LONGEST_TESTING_S = 10
-"""Of processor time, for all of a version's tests together."""
+"""The most processor time for all of a version's tests together."""
 MOST_EXPLAINED = 5
 
 

@@ -9,7 +9,7 @@ from tasuki import p4
 from tasuki.fabric import Service
 
 MOST_COPIES = 1024
-"""Of one packet, that are followed."""
+"""The most copies of one packet that are followed."""
 _FEWEST_ROWS_TO_INDEX = 64
 
 Passes = tuple[p4.Outcome, ...]

@@ -12,7 +12,7 @@ from tasuki.wire.p4runtime.connect import Credentials, proxy
 
 DEPLOYMENT = "firewall"
 SOURCE, DESTINATION = "10.1.1.10:4000", "10.1.9.9:443"
-"""Of a packet for which the deployment has no route at first."""
+"""The addresses of a packet for which the deployment has no route at first."""
 NETWORK = ipaddress.ip_network("10.1.9.0/24")
 
 

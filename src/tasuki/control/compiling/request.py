@@ -29,7 +29,7 @@ from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 LARGEST_SERVICE_BYTES = 8 << 20
-"""Of all but the program and its entries: room for demand between every two of 300 ports."""
+"""The limit on all but the program and entries: room for demand between every two of 300 ports."""
 
 _NO_ENTRIES = b'{"table_entries": []}'
 _decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode

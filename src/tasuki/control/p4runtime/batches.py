@@ -44,7 +44,7 @@ from tasuki.writes.log import pack_codes, unpack_codes
 _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
 _ATOMIC = (p4r.WriteRequest.ROLLBACK_ON_ERROR, p4r.WriteRequest.DATAPLANE_ATOMIC)
 MOST_CALLS_IN_A_BATCH = 1 << 24
-"""Of its one-shot groups, counting each member as often as its weight says."""
+"""The most calls in a batch's one-shot groups, counting each member as often as its weight says."""
 MOST_COUNTER_CELLS = 1 << 18
 """The most counter cells that one batch may set.
 

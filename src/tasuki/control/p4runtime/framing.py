@@ -20,7 +20,7 @@ from tasuki.p4runtime.values import WITH_LENGTH, field_head, invalid
 from tasuki.wire.p4runtime import calls
 
 LARGEST_PART_BYTES = 2 << 20
-"""Of one update, or of one entity that a read asks for."""
+"""The most bytes of one update, or of one entity that a read asks for."""
 
 _PARTS_IN_A_STEP = 5000
 _VARINT = 0

@@ -54,7 +54,7 @@ _TAKING_OVER_S = 1.5
 Result = TypeVar("Result")
 Kind = Literal["split", "prompt split", "place", "route"]
 _Owner = tuple[str | None, str]
-"""Of a memo: the tenant who asks, and the deployment's id."""
+"""The owner of a memo: the tenant who asks, and the deployment's id."""
 
 log = structlog.get_logger()
 

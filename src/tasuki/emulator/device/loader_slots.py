@@ -52,6 +52,6 @@ class LoaderSlots:
 
 
 def loaders_that_fit(nodes: int) -> int:
-    """Give loaders a third of the memory that so many nodes leave. The control plane needs the rest."""
+    """Give loaders a third of the memory that this many nodes leave. The control plane needs the rest."""
     spare_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") - nodes * _NODE_BYTES
     return max(_FEWEST, spare_bytes // 3 // _LOADER_BYTES)

@@ -202,7 +202,7 @@ def _ready_to_drain(situation: Situation) -> list[str]:
 
 
 def _awaits_leave_to_drop(situation: Situation, ready: list[str]) -> bool:
-    """Say whether an overdue switch with leave to drop is due. Another wave would make it miss its turn."""
+    """Say whether an overdue switch that may drop is due. Another wave would make it miss its turn."""
     overdue = patience.overdue_switches(situation).intersection(ready, situation.state.may_drop())
     return bool(_due(situation, sorted(overdue)))
 

@@ -33,7 +33,7 @@ def overdue_switches(situation: Situation) -> set[str]:
 def awaiting_moves(situation: Situation) -> set[str]:
     """Return the switches under maintenance whose copies have yet to move, and still have time for that.
 
-    A switch with leave to drop packets goes on waiting while it may have the last copy of a segment.
+    A switch that is allowed to drop packets goes on waiting while it may have the last copy of a segment.
     """
     state, tired = situation.state, set[str]()
     hosts = _movers_by_switch(plans_of(state)).keys() & state.under_maintenance()
@@ -55,7 +55,7 @@ def _movers_by_switch(plan: Plan) -> Mapping[str, bool]:
 
 
 def why_drops_wait(situation: Situation, switch: str) -> tuple[Reason, ...]:
-    """Name the moves or the reprogrammings that keep a switch from using its leave to drop packets."""
+    """Name the moves or the reprogrammings that keep a switch from using its `allow_drops`."""
     state = situation.state
     if switch in state.nodes.out_of_service:
         return ()

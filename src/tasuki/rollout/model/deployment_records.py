@@ -135,7 +135,7 @@ class Build:
     """The names and widths in the header of a controller's packets, if it has a CPU port."""
     counter_epoch: int = 0
     counter_sizes: Mapping[str, int] = field(default_factory=dict)
-    """Of its counters that have an index."""
+    """The sizes of its counters that have an index."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
     was_misread: bool = False

@@ -78,7 +78,7 @@ class Holder:
         self.has_base = self.is_offloaded = False
         self.vote = Vote()
         self.receipt = UNUSED
-        self.bytes_per_s = math.inf  # Of the slowest link to the other holder, by the last receipt.
+        self.bytes_per_s = math.inf  # The speed of the slowest link to the other holder, by the last receipt.
         self._node, self._gates, self._transfers = node, gates, transfers
         self._needs_votes = any(copy.is_the_tenants for copy in copies)
         self.gate = Gate(list(runs)) if self._needs_votes and ends and runs else None

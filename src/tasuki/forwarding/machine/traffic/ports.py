@@ -131,7 +131,7 @@ class Ports:
     # Strays
 
     def announce(self, users: Mapping[int, str] | None) -> None:
-        """Takes a config's word on whose each VNI is. What comes on one from now on is that deployment's."""
+        """Takes each VNI's deployment from a config. What comes on a VNI from now on is that deployment's."""
         self._sort_output()
         self._rules.announced_users = users or {}
         for vni, entrance in list(self._rules.entrances.items()):

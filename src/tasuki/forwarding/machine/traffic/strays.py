@@ -94,7 +94,11 @@ class Strays:
         self._last_users: dict[int, tuple[str, int]] = {}
 
     def announce(self, ports: Mapping[int, str] | None) -> None:
-        """Of a VNI that has changed hands, what is here may be its last user's. What follows is not."""
+        """Takes the announced ports.
+
+        If a VNI has changed hands, the strays that are already here may be its last user's. Later strays are
+        not.
+        """
         self.ports = ports
         self.unclaimed.clear()
         for vni, last_user in self.last_users().items():
