@@ -237,4 +237,4 @@ One that is *superseded in part* says at its top by what.
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
-- [A successor leads later than is promised](bugs/store/a-successor-leads-later-than-promised.md)
+- [Four that were seen once, and not again](bugs/seen-once.md)

@@ -44,3 +44,4 @@ The attempt did reshuffle seed 136 into [a recovery that never ended](learners-i
 
 - That the judge undercounted how full the link of 5001459 was. Its 44 turns of 57 were exact.
 - That passing the packets mended 5002018 too. The seed had only drawn another failure.
+- That 8208194 was stuck. Its only link was full from before the failure, in every turn, and its packets all arrived.

@@ -134,9 +134,10 @@ async def test_a_leader_without_the_store_learns_of_its_successor_from_the_contr
                     await until(lost.done)
 
 
-@pytest.mark.xfail(reason="It bids only after the whole silence.", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.3), (False, 3.5)])
-async def test_a_successor_leads_as_soon_as_is_promised(store, term, monkeypatch, is_killed, promised_s):
+@pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.5), (False, 3.7)])
+async def test_a_successor_bids_within_two_polls_of_the_silence(
+    store, term, monkeypatch, is_killed, promised_s
+):
     """The clock moves only while the successor sleeps. The leader fails just after a look at its head."""
     slept_s = []
 

@@ -125,7 +125,7 @@ def test_what_a_rack_buffered_with_no_leader_is_counted_once_after_its_crash(res
         cluster.kill(rack)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Only a step of the planner orders sweeps.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a step of the planner orders sweeps.")
 def test_packets_with_no_path_are_counted_within_5_s_while_a_step_waits_for_a_worker():
     cluster = with_a_pod_given_up()
     cluster.wait(6)

@@ -6,14 +6,15 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import Run
-from tasuki.rollout import DEFAULT_POLICY
+from tasuki.rollout import DEFAULT_POLICY, AdminState
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_custody import REGISTER, holders, losses, pause, wake
 from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_order import on_spines
-from tests.rollout.test_partitions import RACKS, idle, is_live
+from tests.rollout.test_partitions import RACKS, idle, is_live, progress
 from tests.rollout.test_schedules import with_a_large
 from tests.rollout.test_tight_links import slow_down
 from tests.simulator.control import Leader
@@ -191,6 +192,24 @@ def test_a_version_that_a_failure_took_live_early_gets_its_spare_copies():
     idle(cluster, 60)
     assert all_arrive(cluster)
     expect_once_mended(all(len(hosts) == 2 for hosts in cluster.leader.state.current("a").hosts))
+
+
+@known_issue("Only a switch in reach is blocked for a register that it keeps.")
+def test_a_drain_is_decided_although_its_switch_falls_silent_before_it_has_handed_its_register_over():
+    cluster = Scenario(fabric("wa9 wb9 ae9 be9", "ab", from_rack="w", to_rack="e"))
+    cluster.deploy("a", "X", copies=1)
+    [owner] = holders(cluster)
+    cluster.change(intent.request_maintenance, "m", (owner,), "operator", allow_drops=False)
+    cluster.until(lambda: (flip := cluster.leader.state.pending("a")) and owner not in flip.hosts[0])
+    with cluster.stalled():
+        idle(cluster, 1)
+        pause(cluster, [owner])
+    cluster.until(lambda: cluster.situation.admin_state(owner) is AdminState.DRAINING, within_s=1)
+    idle(cluster, 45)
+    was_decided = progress(cluster).state != "draining"
+    wake(cluster, owner)
+    cluster.until(lambda: progress(cluster).state == "ready")
+    expect_once_mended(was_decided)
 
 
 class Writing(Scenario, WritingWorld):

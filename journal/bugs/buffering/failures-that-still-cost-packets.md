@@ -22,3 +22,6 @@ would go on giving packets to the old version, through that switch. To call the 
 
 **Two machines that are cut from each other** lose packets after the first second if the leader is on one of them. The other's switches still reach the rest of the fabric, and get packets until the leader commits routes without them.
 What they have buffered then is lost. In the simulator, three of six timings lost packets that were sent up to 2 s after the cut, and none of six did while the leader heard both sides. The real loss as `overtaken`, after 3.6 s, was not reproduced.
+
+**Two more** have tests that are expected to fail. An owner whose standby and arbiter both die empties its gate before the recovery takes its cells (`test_gated_packets.py`).
+And a starved node [takes a crash for a fence](../../decisions/signs-that-a-neighbour-runs.md#an-ended-session-is-no-sign-of-a-fence) if 32 KB are unread.
