@@ -7,6 +7,6 @@ with some.
 
 **Fix.** Any presets that the last document lacks are listed, with the remark that the register starts afresh unless it began with these.
 
-**Test.** `test_presets_of_0_are_a_change_from_none` in `tests/api/test_changes.py`.
+**Test.** `test_presets_of_0_differ_from_having_no_presets` in `tests/api/test_changes.py`.
 
 **Cost.** None.
