@@ -5,6 +5,8 @@ from functools import partial
 
 import pytest
 
+from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.background import trading
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import all_arrive
@@ -38,3 +40,18 @@ def test_a_paused_deployment_is_rebuilt_in_the_room_of_the_version_that_waits(bl
     cluster.settle()
     assert cluster.deployment("a").live_version == 2
     assert all(packet.delivered for packet in cluster.promises.packets[first:])
+
+
+def test_no_trade_is_tried_with_a_paused_version_that_an_edit_has_replaced_meanwhile():
+    cluster = Scenario()
+    cluster.deploy("a", "x", copies=1)
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    moves = []
+    for segments in "yz":
+        assert cluster.submit("a", segments, copies=1) is None
+        state, deployment = cluster.leader.state, cluster.deployment("a")
+        moves.append(Move(state.release(deployment.serving), frozenset(), state.target(deployment)))
+    [[host]] = state.current("a").hosts
+    cluster.wiring.kill(host)
+    cluster.until(lambda: host in cluster.situation.observed.down)
+    assert [trading.is_worth_trying(cluster.situation, deployment, move) for move in moves] == [False, True]

@@ -27,6 +27,8 @@ def is_worth_trying(situation: Situation, deployment: Deployment, move: Move) ->
     """Say whether this is the move of a paused deployment that carries no packet for lack of a copy."""
     if not (deployment.paused and move.successor and move.old.serial == deployment.serving):
         return False
+    if move.successor.serial not in situation.state.releases:
+        return False  # An edit or a deletion has come while the move was being tried.
     down = situation.observed.down
     return any(all(copy.switch in down for copy in copies) for copies in move.old.placement.copies)
 
