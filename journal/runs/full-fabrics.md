@@ -61,3 +61,27 @@ A run has 6 to 10 leaders in three minutes, and two or three blackouts of the wh
   Seven edits there got no answer before their clients gave up. They were applied later, which the check counts as eight more faults.
 
 On three cores the WAN had 22 faults.
+
+### Five fresh seeds
+
+At 2a471ea2, after [the changes for short terms](../decisions/drains-and-edits-across-leaders.md). The seeds were drawn at random, and each ran once, alone on five cores, at 300 packets a second.
+The workloads have 60 edits. Other work filled the machine's other cores. The target is 0 faults, and no answer slower than 30 s while there is a leader. **No run meets both.**
+
+| fabric | seed | faults | drains: ready, blocked, undecided | edits with no answer | versions not live in time | packets lost with a path | longest answer: in one term; in all terms; in all |
+|---|---|---|---|---|---|---|---|
+| Clos | 622374 | 1 | 2, 4, 0 | 1 | 0 | 0 | 48; 123; 157 s |
+| Clos | 538126 | 0 | 0, 4, 0 | 0 | 0 | 0 | 46; 56; 101 s |
+| Clos | 139196 | 2 | 1, 2, 1 | 0 | 0 | 7 | 29; 96; 147 s |
+| Clos | 230962 | 1 | 0, 4, 0 | 0 | 0 | 20 | 29; 85; 128 s |
+| Clos | 348367 | 1 | 4, 0, 0 | 0 | 0 | 38 | 20; 86; 132 s |
+| WAN | 622374 | 0 | 0, 5, 0 | 0 | 0 | 0 | 33; 79; 109 s |
+| WAN | 538126 | 3 | 0, 3, 1 | 0 | 1 | 11 | 67; 69; 81 s |
+| WAN | 139196 | 9 | 1, 0, 2 | 2 | 0 | 6 | 62; 126; 168 s |
+| WAN | 230962 | 5 | 1, 4, 0 | 1 | 2 | 0 | 69; 127; 173 s |
+| WAN | 348367 | 2 | 0, 3, 1 | 0 | 0 | 2 | 30; 95; 140 s |
+
+- Three of the unanswered edits were applied after their clients had given up. The check counts each twice more: for an unacknowledged version, and for that version's packets.
+- The losses of 7, 11 and 6 packets were sent 1 to 2.3 s before a node failed, while packets were running up to 5 s late. The 20 were sent in a blackout, after three switches had failed.
+  Those causes are inferred from the times alone. The losses of 38 and 2 were not looked into.
+- Three acknowledged versions took up to 72 s to go live, not counting the time under faults. One waited for room on a path, and one for switches to drain. That was not traced further.
+- The five undecided drains were not traced. One of the ready drains had no switches.
