@@ -14,7 +14,7 @@ The real 0.3.0 (6951e5d) and 0.4.0 (6592c82d) each ran the examples' fabric, and
 Every version's document, every row and revision, cells, counts, rates, drops, the audit trail, the drains, and what the tenant's token shows.
 Packets then had to get the same rows, colours and bytes, and each flow's next count. They were sent again after resuming and undraining, after three edits, and after five undos to a version of the old release.
 
-## Results
+## Results, at 2a471ea2
 
 | release | ended by | store | the folder | the backup |
 |---|---|---|---|---|
