@@ -1,8 +1,27 @@
 # Results of 0.5.0
 
-Every run behind [docs/results.md](../../docs/results.md), the worse ones too. All ran with etcd on a virtual EPYC of 32 cores and 128 GB that ran nothing else.
+The last runs for [docs/results.md](../../docs/results.md), the worse ones too. All ran with etcd on a virtual EPYC of 32 cores and 128 GB that ran nothing else.
 "Stolen" is how long its cores together waited for their host in a whole run. Workloads are the outside generator's unless a section says otherwise, at seeds on which nothing was tuned.
 Times are in seconds unless marked. With fewer than 300 edits, the slowest stands in for the p99.
+
+## Three releases side by side
+
+0.1.0 (b85342e), 0.4.0 (6592c82d) and 0.5.0 (2a471ea2) ran in turn, by the outside check on `kestrel` at 3,000 packets a second. The three rounds had seeds 9341 to 9343.
+Each run made 60 edits of tables and of entries at random times, 1 s apart on average, then 60 at once, and then a drain. No run had a fault or lost a packet.
+
+| | 0.1.0 | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| median edit | 8.40, 12.71, 10.52 | 2.11, 1.94, 2.25 | 1.32, 1.26, 1.37 |
+| slowest edit | 21.3, 37.8, 22.3 | 5.15, 3.67, 4.50 | 1.65, 1.74, 1.75 |
+| worst bytes at the end | 7, 7, 11 | 4, 3, 4 | 4, 3, 4 |
+| 60 edits at once | 75.9, 73.5, 67.2 | 12.9, 11.1, 14.8 | 8.1, 6.5, 8.4 |
+| draining 80 | 23.8, 23.8, 29.7 | 7.2, 7.5, 11.5 | 8.0, 6.6, 8.4 |
+| 60 first versions | 48.3, 39.3, 47.0 | 17.3, 13.1, 14.9 | 12.9, 12.4, 13.8 |
+| processor time of the whole run | 3,534; 3,236; 3,212 | 2,119; 1,936; 2,199 | 1,360; 1,284; 1,386 |
+| least memory available, GiB | 97, 98, 98 | 87, 88, 88 | 87, 87, 87 |
+| stolen | 6, 2, 38 | 2, 1, 10 | 2, 1, 4 |
+
+The drain is no faster than in 0.4.0. First versions were a little faster here, but not in [the earlier comparison](#an-earlier-comparison-with-040).
 
 ## Edits
 
@@ -10,12 +29,16 @@ Times are in seconds unless marked. With fewer than 300 edits, the slowest stand
 
 | | commit | seed | stolen | first versions | edits of tables: count; median; p99; slowest | of entries: median; p99 | worst bytes | hops: first, last |
 |---|---|---|---|---|---|---|---|---|
+| `kestrel`, 300 edits 1 s apart | 2a471ea2 | 9344 | 4 | 13.7 | 176; 1.36; 1.61; 1.66 | 0.43; 0.74 | 3 | 12.3, 13.9 |
+| the same with `--tangled` | 2a471ea2 | 9345 | 4 | 15.4 | 178; 1.51; 2.45; 2.54 | 0.47; 1.19 | 19 | 10.9, 13.7 |
 | `kestrel`, 300 edits 0.2 s apart | 70a8c117 | 9321 | 2 | 13.2 | 173; 1.46; 1.94; 2.80 | 0.53; 0.93 | 3 | 10.2, 12.6 |
 | `kestrel`, 30 edits, `--reprogram-ms 10000` | 70a8c117 | 9322 | 2 | 25.5 | 22; 10.37; 10.51; 10.51 | 0.50; 10.49 | 3 | 9.7, 10.3 |
 | `tasuki workload kestrel --family chains`, 100 edits | 70a8c117 | 9411 | 2 | 24.5 | 41; 1.93; 7.33; 7.33 | 0.52; 1.74 | 42 | 6.6, 7.4 |
 | `crowd`, 600 edits 0.5 s apart | 420b0626 | 9302 | 5 | 39.6 | 364; 1.80; 3.73; 5.49 | 0.65; 2.07 | 3 | 5.2, 5.5 |
 | `giant`, 100 edits | 70a8c117 | 9320 | 46 | 109.9 | 64; 1.61; 4.23; 4.23 | 0.73; 1.70 | 4 | 11.1, 12.0 |
 
+- **Above the outage**, the median edit on `kestrel` spends 30 ms in reading, 170 in splitting, 58 in placing, 47 in installing and 26 in the flip. With `--tangled` the split takes 283 ms, and 993 at p99.
+- The worst bytes are those of the edits. The first versions had 5 on `kestrel` and 26 with `--tangled`, and the last ones 3 and 16.
 - **Chains wait for the split**: 729 ms at the median, and 4.3 s for the slowest edit.
 - **`crowd` misses with 600 edits**, where [400 had met the target](the-main-job-with-drafts.md). 184 edits waited for others' detours. The quiet tenants' p99 was 3.64 s. The last count of packets and the stop took 61 s.
 - **`giant`** drained 333 switches in 24.6 s. Three edits that came meanwhile took 5.3, 6.6 and 7.0 s.
@@ -73,6 +96,10 @@ Flows' counts skipped in each run that lost packets, and in no other. Those skip
 
 All but 2,784 of the lost packets were counted as `fabric_overload`, and those as `over_demand`.
 
+- **`--tangled` at 3 million** (8ab53886, seed 9333, 110 s stolen) lost 32%, with the machine's cores at 29.6. Delay was 185 ms at the median and 40 s at p99. The median edit took 6.3 s, the slowest 34.8 and the drain 26.7.
+- **Five million** for 30 s from a cold start, with no edits (8ab53886, seed 9331, 15 s stolen), lost 46%. Deliveries rose from 1.8 to 3.1 million a second, and the p99 of delay was 34 s.
+- In those two runs not all was shed at the ingress: 0.5 and 1.7 million packets were counted as `link_overload` or `hold_overflow`.
+- **`--flows 1000000 --fill 1000` gave no figure** (8ab53886, seed 9332). Its first versions took 147 s. No traffic had been reported two minutes later, when the run's limit of 300 s ended it. That wait was not traced.
 - **Kills.** At 1.5 million a second for 45 s (seed 9311, 4 s stolen), killing the busiest switch lost 2,615 packets, all counted as `switch_failure`. Killing the leader lost none. The slowest of 14 edits took 2.95 s.
 - **One stateful tenant** (seed 9312, 15 s at each rate) carried all of 1.2 million a second, 1.2 of 1.6 million, and 1.0 to 1.1 of 2 million.
 
