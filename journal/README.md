@@ -177,6 +177,8 @@ One that is *superseded in part* says at its top by what.
 - [Results of 0.5.0](runs/results-of-0.5.0.md)
 - [23,800 fresh seeds before 0.5.0, and a planned stop of 400 deployments](runs/fresh-seeds-before-0.5.0.md)
 - [The promise check on 0.3.0 and 0.4.0](runs/promise-checks-of-0.3.0-and-0.4.0.md)
+- [The promise check on 0.5.0](runs/the-promise-check-on-0.5.0.md)
+- [Writes that were lost with a lone owner](runs/writes-lost-with-a-lone-owner.md)
 - [What fresh seeds found in terms and marks](runs/what-fresh-seeds-found-in-terms.md)
 - [What sixty thousand random splits found](runs/sixty-thousand-splits.md)
 - [What the promise check found](runs/what-the-promise-check-found.md)
