@@ -14,12 +14,10 @@ from typing import Any
 
 import msgspec
 
+from tasuki.control.persistence.steps_to_6 import STEPS_TO_6, Tables
 from tasuki.software import THIS_SOFTWARE
 
 VERSION_KEY = "schema"
-
-Tables = dict[str, dict[str, Any]]
-"""Each table's records, by key."""
 
 
 def _adopt_unversioned(tables: Tables) -> None:
@@ -235,6 +233,7 @@ _MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (
     [_add_the_fabric],
     _STEPS_TO_4,
     _STEPS_TO_5,
+    STEPS_TO_6,
 )
 """The steps at index n change tables of version n, in place, into tables of version n + 1."""
 
