@@ -204,7 +204,7 @@ class Admission:
             tenancy.check_quota(self._now().state, caller.tenant, caller.rights, submission.name, coming)
 
     def _check_ports(self, edit: intent.Edit, submission: Submission) -> Procedure[None]:
-        """Wait for a VNI that is being released, so that to delete and apply again just works."""
+        """Wait for a rack that is moving, and for a VNI that a deleted deployment is releasing."""
         if submission.caller.rights:
             tenancy.check_rights(submission.caller.rights, submission.service)
         if quota := quota_of(self._now(), submission.caller.tenant, edit.deployment):
@@ -213,7 +213,7 @@ class Admission:
 
         def is_decided() -> bool:
             try:
-                intent.check_vnis(self._now().state, edit.deployment, submission.service)
+                intent.check_ports(self._now().state, edit.deployment, submission.service)
             except UnavailableError:
                 if self._now().now_s > deadline_s:
                     raise

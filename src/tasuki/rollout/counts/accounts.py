@@ -298,7 +298,8 @@ def inside(counts: Counter[str]) -> int:
 
 def balance_of(state: State, generation: Generation) -> int:
     """Return how many packets the stored reports show inside a generation, less those counted as lost."""
-    return sum(tally.balances.get(generation.number, 0) for tally in state.tallies.values()) - generation.lost
+    reported = sum(tally.balances.get(generation.number, 0) for tally in state.tallies.values())
+    return reported + generation.retired_balance - generation.lost
 
 
 def unexplained_packets(state: State, deployment: str) -> int:

@@ -115,7 +115,7 @@ def neighbours_in(generation: Generation) -> Mapping[str, Set[str]]:
     neighbours = defaultdict(set)
     for node, entries in generation.routing.entries.items():
         for entry in entries:
-            for source in entry.sources:
+            for source in generation.routing.entries.keys() & entry.sources:  # A source may be retired.
                 neighbours[node].add(source)
                 neighbours[source].add(node)
     return neighbours
@@ -134,13 +134,35 @@ def _last_balance(situation: Situation, node: str, generation: Generation) -> in
 
 def _read_balances(situation: Situation, closed: Generation) -> int | None:
     """Count the packets that entered, and were neither delivered nor dropped with a reason."""
-    if _has_buffered(situation, closed):
-        return None
+    return None if _has_buffered(situation, closed) else max(0, _sum_balances(situation, closed))
+
+
+def leave_out_retired(situation: Situation, closed: Generation, retired: Set[str]) -> None:
+    """Take nodes that leave the fabric out of a closed generation, and keep their share of its balance.
+
+    The generation stays. It may be the only record that a rack which is cut off still lets packets into it.
+    """
+    routing, balance = closed.routing, _sum_balances(situation, closed)
+    routing = replace(
+        routing,
+        entries={node: entries for node, entries in routing.entries.items() if node not in retired},
+        lasting=routing.lasting - retired,
+        carrying=routing.carrying - retired,
+        copiers=routing.copiers - retired,
+    )
+    closed = situation.update_generation(
+        closed, routing=routing, unheard=closed.unheard - retired, invited=closed.invited - retired
+    )
+    share = balance - _sum_balances(situation, closed)
+    situation.update_generation(closed, retired_balance=closed.retired_balance + share)
+
+
+def _sum_balances(situation: Situation, closed: Generation) -> int:
     tallies = situation.state.tallies
     balance = sum(tallies[node].balances.get(closed.number, 0) for node in closed.routing.entries)
     unreported = sum(_unreported(situation, closed, name) for name in situation.endpoints_of(closed))
     unseen = 0 if _have_all_sources_reported(situation, closed) else closed.unseen
-    return max(0, balance + max(unseen, _unwitnessed_copies(situation, closed)) + unreported)
+    return balance + closed.retired_balance + max(unseen, _unwitnessed_copies(situation, closed)) + unreported
 
 
 def _have_all_sources_reported(situation: Situation, closed: Generation) -> bool:

@@ -12,6 +12,7 @@ from collections.abc import Collection, Mapping
 from tasuki.fabric import Refusal
 from tasuki.forwarding import LoadedSegment
 from tasuki.rollout.draining import switches
+from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import releases_by_host, stale_switches, wanted_by
@@ -75,7 +76,7 @@ def _is_idle(situation: Situation, switch: str) -> bool:
     state = situation.state
     is_available = situation.in_service(switch) and state.node(switch).is_usual
     is_spoken_for = switch in releases_by_host(state.releases) or switch in state.requested()
-    return is_available and not is_spoken_for and switches.is_empty(situation, switch)
+    return is_available and not is_spoken_for and may_go(situation, switch, Departure.REPROGRAMMING)
 
 
 def _is_quiet(situation: Situation) -> bool:

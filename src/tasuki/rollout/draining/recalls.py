@@ -1,7 +1,8 @@
 """Keeps a switch under maintenance in service, until it has been loaded with a copy that is needed."""
 
 from tasuki.fabric import Reason
-from tasuki.rollout.draining.switches import is_empty, lacks_a_segment
+from tasuki.rollout.draining.switches import lacks_a_segment
+from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.room import Wanted, wanted_by
 from tasuki.rollout.view.situation import Situation
@@ -38,7 +39,7 @@ def recall_before_first_routes(situation: Situation) -> None:
         staying = set(filter(situation.in_service, state.under_maintenance() - state.may_drop()))
         for switch, segment in wanted_by(state.release(deployment.serving), state.next_release(deployment)):
             is_lacking = switch in staying and segment.id not in situation.loaded(switch)
-            if is_lacking and is_empty(situation, switch):
+            if is_lacking and may_go(situation, switch, Departure.REPROGRAMMING):
                 message = f"It must first be loaded for {deployment.name}."
                 situation.update_node(switch, recalled=(Reason("rollout", message),), blocked=())
                 situation.memory.drains.pop(switch, None)

@@ -7,14 +7,14 @@ switches begin to drain, and `lifecycle.py` has the legal moves.
 from collections.abc import Mapping
 
 from tasuki.fabric import Reason, Refusal
-from tasuki.forwarding import LoadedSegment, Phase, Pipeline
+from tasuki.forwarding import LoadedSegment, Pipeline
 from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.draining.garbage import being_collected
-from tasuki.rollout.hardware import restarts
-from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.hardware import departures, restarts
+from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
-from tasuki.rollout.routing import custody, generations, rest
+from tasuki.rollout.routing import custody, rest
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import fairness
@@ -30,7 +30,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
     for switch in situation.switches_in(AdminState.REPROGRAMMING):
         _finish_loading(situation, switch)
     for switch in situation.switches_in(AdminState.DRAINED):
-        if switch in maintained or state.node(switch).is_restarting:
+        if switch in maintained or departures.is_going(state, switch):
             continue
         if lacks_a_segment(situation, switch, wanted_when_empty(state)):
             _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
@@ -44,7 +44,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
             situation.transition(switch, Cause.RELEASED)
             continue
         if switch in maintained:
-            if may_take and switch not in maybe_needed and is_empty(situation, switch):
+            if may_take and switch not in maybe_needed and may_go(situation, switch, Departure.POWER_OFF):
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
             continue
@@ -53,7 +53,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
         is_to_be_loaded = switch in to_collect or lacks_a_segment(situation, switch, worthwhile)
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
-        elif may_take and is_empty(situation, switch):
+        elif may_take and may_go(situation, switch, Departure.REPROGRAMMING):
             _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
 
 
@@ -78,31 +78,6 @@ def reload(situation: Situation, restarted: list[str]) -> None:
 
 def lacks_a_segment(situation: Situation, switch: str, wanted: Wanted) -> bool:
     return not situation.loaded(switch).issuperset(wanted.get(switch, ())) and situation.up(switch)
-
-
-def is_empty(situation: Situation, switch: str) -> bool:
-    """Say whether no packet and no register write can be on a switch, or come to it, nor any cells."""
-    if custody.is_keeper(situation, switch) or (
-        situation.up(switch) and situation.observed.reports[switch].counting
-    ):
-        return False
-    for generation in situation.state.generations.on(switch):
-        if generation.stage is Stage.PENDING:
-            return False
-        has_closed = situation.reached(switch, generation, Phase.CLOSED)
-        if switch in generation.routing.lasting and generation.stage is Stage.COMMITTED:
-            if not has_closed or generation is situation.state.current(generation.deployment):
-                return False
-        elif situation.up(switch) and not has_closed:
-            return False
-    return not may_carry_unheard(situation, switch)
-
-
-def may_carry_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
-    """Say why a switch that is out of reach is not taken for empty. `allow_drops` overrules that."""
-    if situation.up(switch) or switch in situation.state.may_drop():
-        return ()
-    return generations.out_of_reach(situation, switch)
 
 
 def cannot_empty(situation: Situation, switch: str) -> tuple[Reason, ...]:
@@ -193,6 +168,8 @@ def _finish_loading(situation: Situation, switch: str) -> None:
 
 def _grant_while_away(situation: Situation, switch: str) -> None:
     """Grant a switch that fell silent while it was being loaded, or say what cannot do without it."""
+    if departures.blocks(situation, switch, Departure.POWER_OFF):
+        return
     setback = situation.memory.drains.get(switch) if situation.state.node(switch).blocked else None
     if not situation.may_retry(setback, situation.facts(), after_s=situation.policy.retry_drain_s):
         return

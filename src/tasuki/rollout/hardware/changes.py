@@ -14,7 +14,7 @@ topology's `revision`, which ends the leader's term. The next term begins on the
 """
 
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from itertools import pairwise
 from typing import Any
 
@@ -23,6 +23,8 @@ from tasuki.fabric import Fabric, Reason, Refusal
 from tasuki.fabric.changes import Difference, Ends, difference, links_of, share_out, with_old_models
 from tasuki.place import Network, reserve
 from tasuki.rollout.counts import accounts, losses
+from tasuki.rollout.hardware import departures
+from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.lifecycle import AdminState
@@ -40,14 +42,6 @@ from tasuki.rollout.view.misfits import (
 )
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import intent
-
-
-@dataclass(frozen=True, slots=True)
-class Wait:
-    """What a change or a link's drain is waiting for. With `reasons`, it is blocked."""
-
-    what: str
-    reasons: tuple[Reason, ...] = ()
 
 
 def topology_of(situation: Situation) -> Topology:
@@ -323,20 +317,12 @@ def _cannot_leave(situation: Situation, release: Release) -> bool:
 
 
 def _waiting_for_retired_nodes(situation: Situation, changes: Difference) -> Wait | None:
-    state, retired = situation.state, set(changes.retired_nodes)
-    switches = sorted(retired.intersection(situation.fabric.switches))
+    retired = sorted(changes.retired_nodes)
+    switches = [name for name in retired if name in situation.fabric.switches]
     if busy := [name for name in switches if situation.admin_state(name) is not AdminState.DRAINED]:
         return Wait(f"{in_words(busy)} to drain", tuple(lasting_blocks(situation, busy)))
-    for generation in state.generations.values():
-        held_by = retired.intersection(generation.routing.entries)
-        if held_by and (generation.stage is not Stage.CLOSED or _may_yet_report(situation, held_by)):
-            return Wait(f"the last counts of {in_words(held_by)}")
-    return None
-
-
-def _may_yet_report(situation: Situation, retired: set[str]) -> bool:
-    """A closed generation waits for a dead endpoint's last word, which a retired one will never say."""
-    return all(situation.up(name) for name in retired if name in situation.fabric.endpoints)
+    waits = (departures.waiting_for(situation, name, Departure.RETIREMENT) for name in retired)
+    return next(filter(None, waits), None)
 
 
 def _waiting_for_restarts(situation: Situation, topology: Topology) -> Wait | None:
@@ -354,8 +340,7 @@ def lasting_blocks(situation: Situation, switches: list[str]) -> Iterator[Reason
     for name in switches:
         node = situation.state.node(name)
         asked_s = [each.created_s for each in situation.state.maintenance.values() if name in each.switches]
-        if name not in situation.state.may_drop():
-            yield from generations.out_of_reach(situation, name)
+        yield from departures.blocks(situation, name, Departure.RESTART)
         if asked_s and situation.now_s > max(node.blocked_s, *asked_s) + situation.policy.blocked_after_s:
             for reason in node.blocked:
                 yield replace(reason, message=f"{name}: {reason.message}")
@@ -370,10 +355,8 @@ def _finish(situation: Situation, topology: Topology, change: FabricChange) -> N
     """Make the wanted fabric the present one, and forget all that was said of the parts that it lacks."""
     state, wanted = situation.state, topology.wanted
     retired, links = set(topology.difference.retired_nodes), links_of(wanted)
-    for generation in list(state.generations.values()):
-        if not retired.isdisjoint(generation.routing.entries):
-            losses.book_losses(situation, generation)
-            del state.generations[generation.number]
+    for closed in state.generations.on(*retired):
+        losses.leave_out_retired(situation, closed, retired)
     for name in sorted(retired):
         if name in state.tallies:
             accounts.retire_node(state, name, situation.now_s)

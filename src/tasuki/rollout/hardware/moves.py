@@ -1,8 +1,8 @@
 """Moves nodes from one machine to another, in waves. Each step is stored, so a new leader just carries on.
 
 1. The switches are put under maintenance. Switches that traffic cannot yet do without stay in service.
-2. A **wave** gives each empty node a home on its new machine, with a new device id. That machine chooses the
-   addresses. Every supervisor then follows: the old one stops the node, and the new one starts it.
+2. A **wave** gives each node that may go a home on its new machine, with a new device id. That machine
+   chooses the addresses. The old machine then stops the node, and the new one starts it.
 3. Once the old processes have ended, a new term tells the controllers and the neighbours of the addresses.
 4. A switch that answers there returns to service. The switches that had to stay can then drain, for the next
    wave.
@@ -11,12 +11,12 @@ To the planner, a node that has moved has only restarted. Its old process is nob
 since a link's handshake names device ids.
 """
 
-from collections.abc import Iterator
 from dataclasses import replace
 
 from tasuki.errors import ConflictError
 from tasuki.fabric import Reason
-from tasuki.rollout.hardware import changes, outages
+from tasuki.rollout.hardware import changes, departures, outages
+from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import MOVE, Home, NodeMove, Topology
 from tasuki.rollout.model.state import Maintenance, State
@@ -98,34 +98,30 @@ def _next_wave(situation: Situation, move: NodeMove) -> list[str]:
     for node, target in move.targets.items():
         if situation.fabric.machines[node] == target:
             return []  # The last wave has yet to answer.
-        if any(_obstacles(situation, move, node)):
+        if _may_run_unheard(situation, node):
             continue
-        if node in situation.fabric.endpoints or situation.admin_state(node) is AdminState.DRAINED:
+        wait = _awaited_by(situation, node)
+        if wait is None:
             ready.append(node)
-        elif not situation.state.node(node).blocked:
+        elif not (wait.reasons or situation.state.node(node).blocked):
             return []
     return ready
 
 
-def _obstacles(situation: Situation, move: NodeMove, node: str) -> Iterator[Reason]:
-    """Yield what keeps a node from moving, other than the drain of a switch."""
+def _awaited_by(situation: Situation, node: str) -> Wait | None:
+    if node in situation.fabric.switches and situation.admin_state(node) is not AdminState.DRAINED:
+        return Wait(f"{node} to drain")
+    return departures.waiting_for(situation, node, Departure.POWER_OFF)
+
+
+def _may_run_unheard(situation: Situation, node: str) -> tuple[Reason, ...]:
+    """Say why a node cannot start elsewhere, if its old process may still be running."""
+    if situation.up(node) or _has_ended(situation, node):
+        return ()
     machine = situation.fabric.machines[node]
-    if not (situation.up(node) or _has_ended(situation, node)):
-        message = f"{node} does not answer, and may still be running on machine {machine}."
-        remedy = f"Wait for it, or run `tasuki machines off {machine}`."
-        yield Reason("out_of_reach", message, subjects=(node, machine), remedy=remedy)
-    if not move.allow_drops:
-        yield from ports_that_keep(situation.state, node)
-
-
-def ports_that_keep(state: State, rack: str) -> Iterator[Reason]:
-    """Yield why a rack should stay, if it has a port. Its hosts send to an address of its machine."""
-    releases = (release for each in state.deployments.values() for release in state.releases_of(each))
-    users = {r.chain.name for r in releases if any(port.endpoint == rack for port in r.chain.service.ports)}
-    if users:
-        message = f"{rack} has ports of {', '.join(sorted(users))}, whose hosts send to its present address."
-        remedy = "Move those ports by an edit. Or allow drops, and then point the hosts at its new address."
-        yield Reason("no_path", message, subjects=(rack, *sorted(users)), remedy=remedy)
+    message = f"{node} does not answer, and may still be running on machine {machine}."
+    remedy = f"Wait for it, or run `tasuki machines off {machine}`."
+    return (Reason("out_of_reach", message, subjects=(node, machine), remedy=remedy),)
 
 
 def _has_ended(situation: Situation, node: str) -> bool:
@@ -150,25 +146,29 @@ def _awaited_by_the_wave(situation: Situation, topology: Topology, move: NodeMov
     return {running_on[node] for node in leaving} - following
 
 
-def waiting_for(situation: Situation) -> changes.Wait | None:
+def waiting_for(situation: Situation) -> Wait | None:
     """Say what a move is waiting for, and None if there is no move."""
     topology = situation.state.topology
     if topology is None or (move := topology.move) is None:
         return None
     if machines := _awaited_by_the_wave(situation, topology, move):
-        return changes.Wait(f"machine {', '.join(sorted(machines))} to follow")
+        return Wait(f"machine {', '.join(sorted(machines))} to follow")
     running_on = situation.fabric.machines
     if starting := {to for node, to in move.targets.items() if node in move.wave or running_on[node] == to}:
-        return changes.Wait(f"nodes to answer on machine {', '.join(sorted(starting))}")
+        return Wait(f"nodes to answer on machine {', '.join(sorted(starting))}")
     switches = sorted(move.targets.keys() & situation.fabric.switches.keys())
-    stuck = [_lasting_obstacles(situation, move, node) for node in move.targets]
-    what = f"{in_words(switches)} to drain" if switches else "its next step"
-    return changes.Wait(what, tuple(reason for each in stuck for reason in each) if all(stuck) else ())
+    stuck = [_lasting_obstacles(situation, node) for node in move.targets]
+    waits = (wait.what for node in move.targets if (wait := _awaited_by(situation, node)))
+    what = f"{in_words(switches)} to drain" if switches else next(waits, "its next step")
+    return Wait(what, tuple(reason for each in stuck for reason in each) if all(stuck) else ())
 
 
-def _lasting_obstacles(situation: Situation, move: NodeMove, node: str) -> tuple[Reason, ...]:
+def _lasting_obstacles(situation: Situation, node: str) -> tuple[Reason, ...]:
     """A node that has only just fallen silent, or that a new leader has yet to hear, blocks nothing."""
     silent_s = situation.now_s - situation.observed.down.get(node, situation.now_s)
     if not situation.up(node) and silent_s < situation.policy.blocked_after_s:
         return ()
-    return (*_obstacles(situation, move, node), *changes.lasting_blocks(situation, [node]))
+    wait = _awaited_by(situation, node)
+    held = wait.reasons if wait else ()
+    undrained = changes.lasting_blocks(situation, [node]) if node in situation.fabric.switches else ()
+    return tuple(dict.fromkeys((*_may_run_unheard(situation, node), *held, *undrained)))

@@ -13,12 +13,11 @@ import math
 from collections import defaultdict
 from dataclasses import replace
 
-from tasuki.forwarding import Phase
+from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.records import RESTART, Machine, Step
 from tasuki.rollout.model.state import Maintenance, State
-from tasuki.rollout.routing import custody
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 
@@ -48,29 +47,14 @@ def advance(situation: Situation) -> None:
     """End the boots of the switches that are due to restart and are empty."""
     for switch in due(situation):
         admin_state = situation.admin_state(switch)
-        if admin_state not in (AdminState.DRAINING, AdminState.DRAINED) or _is_in_use(situation, switch):
+        is_claimed = admin_state in (AdminState.DRAINING, AdminState.DRAINED)
+        if not (is_claimed and may_go(situation, switch, Departure.RESTART)):
             continue
         if admin_state is AdminState.DRAINING:
             if switch in situation.state.under_maintenance():
                 continue
             situation.transition(switch, Cause.EMPTY_FOR_RESTART)
         situation.update_node(switch, ended_boot=situation.state.node(switch).boot)
-
-
-def _is_in_use(situation: Situation, switch: str) -> bool:
-    """A generation that needed it only to hand registers over is done with it once it has closed there.
-
-    It stays until newer holders have confirmed its cells, and until it has reported its final counts.
-    """
-    is_counting = situation.up(switch) and situation.observed.reports[switch].counting
-    if is_counting or custody.is_keeper(situation, switch):
-        return True
-    for generation in situation.state.generations.values():
-        if generation.stage is not Stage.CLOSED and switch in generation.routing.entries:
-            is_passing = generation.stage is Stage.COMMITTED and switch not in generation.routing.lasting
-            if not (is_passing and situation.reached(switch, generation, Phase.CLOSED)):
-                return True
-    return False
 
 
 def to_claim(situation: Situation) -> list[str]:
@@ -136,7 +120,8 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
     room = policy.racks_at_once - sum(bool(users[name]) for name in away)
     for name, boot in sorted(machine.outdated.items()):
         is_due = state.node(name).boot == boot and not state.node(name).is_restarting
-        if is_due and (not users[name] or (room > 0 and busy.isdisjoint(users[name]))):
+        has_turn = not users[name] or (room > 0 and busy.isdisjoint(users[name]))
+        if is_due and has_turn and may_go(situation, name, Departure.RESTART):
             situation.update_node(name, ended_boot=boot)
             busy |= users[name]
             room -= bool(users[name])

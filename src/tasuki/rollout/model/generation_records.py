@@ -76,6 +76,8 @@ class Generation:
     """The switches that were being reprogrammed when it was laid. See `early_routes.py`."""
     unswept: frozenset[str] = frozenset()
     """The nodes that no sweep has reached for long. They drop their stale packets as the generation wakes."""
+    retired_balance: int = 0
+    """What the nodes that have been retired since it closed add to its balance."""
 
     @property
     def is_usual(self) -> bool:

@@ -20,7 +20,7 @@ from tasuki.rollout.model.deployment_records import (
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import Machine, Topology
+from tasuki.rollout.model.records import Machine, NodeMove, Topology
 from tasuki.rollout.model.retention import name_prefix, to_forget
 
 KEPT_EVENTS = 4096
@@ -230,6 +230,10 @@ class State:
 
     def set_topology(self, topology: Topology) -> None:
         self.topologies["fabric"] = topology
+
+    @property
+    def move(self) -> NodeMove | None:
+        return self.topology.move if self.topology else None
 
     @property
     def stop(self) -> PlannedStop | None:

@@ -6,8 +6,9 @@ from typing import Literal
 
 from tasuki.fabric import Reason
 from tasuki.rollout.draining import patience
-from tasuki.rollout.draining.switches import held_by_failing_writes, may_carry_unheard
-from tasuki.rollout.hardware import changes
+from tasuki.rollout.draining.switches import held_by_failing_writes
+from tasuki.rollout.hardware import changes, departures
+from tasuki.rollout.hardware.departures import Departure
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
@@ -63,7 +64,8 @@ def _why_blocked(situation: Situation, switch: str, request: Maintenance) -> tup
     is_standing = node.admin_state is AdminState.IN_SERVICE or not situation.up(switch)
     if is_standing and any(_is_lasting(situation, reason, node, request) for reason in stored):
         return stored
-    if reasons := may_carry_unheard(situation, switch) or held_by_failing_writes(situation, switch):
+    unheard = departures.blocks(situation, switch, Departure.POWER_OFF)
+    if reasons := unheard or held_by_failing_writes(situation, switch):
         return reasons
     if node.admin_state is AdminState.DRAINING:
         return kept_open_unheard(situation, switch)

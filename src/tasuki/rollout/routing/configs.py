@@ -293,8 +293,8 @@ def _segment_hosts(release: Release, generation: Generation) -> tuple[tuple[str,
 
 @cached_while_alive
 def _ordered_groups(release: Release, generation: Generation) -> dict[str, dict[int, tuple[int, ...]]]:
-    if not (stateful := release.chain.stateful_segments):
-        return {}
+    if not (stateful := release.chain.stateful_segments) or generation.stage is Stage.CLOSED:
+        return {}  # No node installs a closed generation, and its hops may lead to retired nodes.
     waiting = [
         (Hop(wait.node, wait.entry), wait.group)
         for wait in (*generation.waits, *generation.silent_waits)

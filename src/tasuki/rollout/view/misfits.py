@@ -9,7 +9,8 @@ from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import zip_longest
 
-from tasuki.fabric import Fabric, Reason, StageUse, overuse, stage_use, sum_stage_use
+from tasuki.errors import UnavailableError
+from tasuki.fabric import Fabric, Reason, Service, StageUse, overuse, stage_use, sum_stage_use
 from tasuki.place import TOLERANCE_MBPS, Chain
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation
@@ -45,6 +46,14 @@ def conflicts_of_edit(state: State, chain: Chain, fabric: Fabric) -> tuple[Reaso
     """List why a version may not be acknowledged while the fabric is changing."""
     topology = state.topology
     return tuple(conflicts(chain, fabric, topology.wanted)) if topology and topology.change else ()
+
+
+def require_settled_racks(state: State, service: Service) -> None:
+    """Raise if a port's rack is about to get another address. Its hosts would learn the old one."""
+    moving = state.move.wave if state.move and not state.move.allow_drops else ()
+    for port in service.ports:
+        if port.endpoint in moving:
+            raise UnavailableError(f"{port.endpoint} is moving to another machine. Try again shortly.")
 
 
 def is_outdated(state: State, generation: Generation) -> bool:

@@ -22,7 +22,7 @@ from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT
 from tasuki.rollout.model.retention import name_prefix, to_forget
 from tasuki.rollout.model.state import Maintenance, State, Tenant, version_key
 from tasuki.rollout.view.giving_up import with_the_word
-from tasuki.rollout.view.misfits import conflicts_of_edit
+from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.occupancies import occupancy_on
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes.growth import reserve_faults
@@ -116,6 +116,12 @@ def _releases_by_vni(release: Release) -> Mapping[int, bool]:
     return dict.fromkeys(release.vnis, True)
 
 
+def check_ports(state: State, deployment: str, service: Service) -> None:
+    """Raise unless a service's ports can be opened. An UnavailableError passes by itself."""
+    check_vnis(state, deployment, service)
+    require_settled_racks(state, service)
+
+
 def check_vnis(state: State, deployment: str, service: Service) -> None:
     """Raise unless a service's VNIs are free. A VNI is free once its last user's routes have closed."""
     ports = {port.vni: port.port for port in service.host_ports}
@@ -152,7 +158,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         raise ConflictError(f"Tenant {edit.tenant} was removed while this edit was being placed.")
     if not edit.tenant and (owner := tenant_of(state, edit.name)):
         raise ConflictError(f"Tenant {owner} was added while this edit was being placed.")
-    check_vnis(state, edit.deployment, build.chain.service)
+    check_ports(state, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)
     if reasons := reserve_faults(given, edit.deployment, build.chain):

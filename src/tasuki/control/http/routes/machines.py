@@ -16,7 +16,7 @@ from tasuki.control.http.access import Context, OperatorRoute, RequestContext
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Fabric
 from tasuki.rollout import Situation, State
-from tasuki.rollout.hardware import machines, moves, outages
+from tasuki.rollout.hardware import departures, machines, moves, outages
 from tasuki.rollout.model.records import NodeMove
 from tasuki.software import THIS_SOFTWARE, Software
 
@@ -58,7 +58,7 @@ async def put_move(wanted: api.MoveRequest, context: Context) -> api.Move:
         raise InputError(f"The fabric has no switch or rack named {unknown[0]}.")
     nodes = [node for node in dict.fromkeys(wanted.nodes) if fabric.machines[node] != wanted.to]
     racks = [] if wanted.allow_drops else [node for node in nodes if node in fabric.endpoints]
-    staying = {rack: reason for rack in racks for reason in moves.ports_that_keep(context.state, rack)}
+    staying = {rack: reason for rack in racks for reason in departures.ports_that_keep(context.state, rack)}
     choices = await _machines_for(context, wanted) if nodes else []
     targets = _shared_out(fabric, [node for node in nodes if node not in staying], choices)
     move = NodeMove(targets, wanted.allow_drops, context.caller.name)

@@ -1,0 +1,137 @@
+"""May this node go? Every planned operation asks `waiting_for`, in the step in which it lets a node go.
+
+The invariant: a node goes only once nothing that it alone has would go with it, and nothing more can come to
+it. That covers ports, packets, register cells, counters, and the messages that wait for tenants' controllers.
+
+The answer stays true until the node has gone. A switch that `is_going` is not taken back into service, and
+`misfits.py` keeps edits from giving a port to a rack that is being moved or retired.
+"""
+
+import enum
+from dataclasses import dataclass, replace
+
+from tasuki.fabric import Reason
+from tasuki.forwarding import Phase
+from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.state import State
+from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.view.situation import Situation
+
+
+class Departure(enum.Enum):
+    REPROGRAMMING = "it loses its tables and routes, and its process lives on"
+    RESTART = "another process takes its place, at the same addresses"
+    POWER_OFF = "its process ends: it is handed to the operator, or moved to another machine"
+    RETIREMENT = "its process ends, and the leader forgets it"
+
+
+@dataclass(frozen=True, slots=True)
+class Wait:
+    """What an operation is waiting for. With `reasons`, it is blocked."""
+
+    what: str
+    reasons: tuple[Reason, ...] = ()
+
+
+def waiting_for(situation: Situation, node: str, departure: Departure) -> Wait | None:
+    """Say what must happen before a node may go in this way, and None if it may go now."""
+    held_by = _held_by_switch if node in situation.fabric.switches else _held_by_rack
+    return held_by(situation, node, departure) or _held_unheard(situation, node, departure)
+
+
+def may_go(situation: Situation, node: str, departure: Departure) -> bool:
+    return waiting_for(situation, node, departure) is None
+
+
+def blocks(situation: Situation, node: str, departure: Departure) -> tuple[Reason, ...]:
+    """Say why a node that is out of reach cannot go, however long the operation waits."""
+    wait = _held_unheard(situation, node, departure)
+    return wait.reasons if wait else ()
+
+
+def is_going(state: State, node: str) -> bool:
+    """Say whether a node's machine has been told to end its process. No such order can be taken back."""
+    return state.node(node).is_restarting or (state.move is not None and node in state.move.wave)
+
+
+def allows_drops(state: State, node: str) -> bool:
+    """Say whether the operator wants a node gone even if its traffic is lost."""
+    move = state.move
+    return node in state.may_drop() or (move is not None and move.allow_drops and node in move.targets)
+
+
+def _held_by_switch(situation: Situation, switch: str, departure: Departure) -> Wait | None:
+    if custody.is_keeper(situation, switch):
+        return Wait(f"{switch} to hand its registers over")
+    if situation.up(switch) and situation.observed.reports[switch].counting:
+        return Wait(f"the last counts of {switch}")
+    if any(_needs(situation, each, switch, departure) for each in situation.state.generations.on(switch)):
+        return Wait(f"the routes through {switch} to close")
+    return None
+
+
+def _needs(situation: Situation, generation: Generation, switch: str, departure: Departure) -> bool:
+    """Say whether a generation still needs a switch.
+
+    It is enough that the generation has closed on that switch, with two exceptions. A restart would be taken
+    for a failure of routes that are open elsewhere, and their losses cannot be counted without the switch.
+    """
+    has_closed_here = situation.reached(switch, generation, Phase.CLOSED)
+    if generation.stage is Stage.PENDING or (situation.up(switch) and not has_closed_here):
+        return True
+    if generation.stage is Stage.CLOSED:
+        return False
+    is_lasting = switch in generation.routing.lasting
+    match departure:
+        case Departure.RETIREMENT:
+            return True
+        case Departure.RESTART:
+            return is_lasting or not has_closed_here
+        case _:
+            is_current = generation is situation.state.current(generation.deployment)
+            return is_lasting and (is_current or not has_closed_here)
+
+
+def _held_by_rack(situation: Situation, rack: str, departure: Departure) -> Wait | None:
+    """A rack that restarts leaves its sockets to its successor, and its switches keep its packets."""
+    state = situation.state
+    if departure is Departure.RESTART:
+        return None
+    if reasons := ports_that_keep(state, rack):
+        return None if allows_drops(state, rack) else Wait(f"the ports of {rack} to move", reasons)
+    for generation in state.generations.on(rack):
+        is_open_here = situation.up(rack) and not situation.reached(rack, generation, Phase.CLOSED)
+        if is_open_here or generation.stage is not Stage.CLOSED:
+            unheard = (generations.kept_open_unheard(situation, node) for node in generation.routing.entries)
+            reasons = next(filter(None, unheard), ())
+            if not (reasons and allows_drops(state, rack)):
+                name = state.deployments[generation.deployment].name
+                return Wait(f"the last packets of {name} at {rack}", reasons)
+    return None
+
+
+def ports_that_keep(state: State, rack: str) -> tuple[Reason, ...]:
+    """Say why a rack should stay, if it has a port. Its hosts send to an address of its machine."""
+    releases = (release for each in state.deployments.values() for release in state.releases_of(each))
+    users = {r.chain.name for r in releases if any(port.endpoint == rack for port in r.chain.service.ports)}
+    if not users:
+        return ()
+    message = f"{rack} has ports of {', '.join(sorted(users))}, whose hosts send to its present address."
+    remedy = "Move those ports by an edit. Or allow drops, and then point the hosts at its new address."
+    return (Reason("no_path", message, subjects=(rack, *sorted(users)), remedy=remedy),)
+
+
+def _held_unheard(situation: Situation, node: str, departure: Departure) -> Wait | None:
+    """Say whether a node that is out of reach may still be serving old routes.
+
+    Allowing drops does not retire such a node. It would go on serving, and no status could say so.
+    """
+    if situation.up(node):
+        return None
+    reasons = generations.out_of_reach(situation, node)
+    if departure is Departure.RETIREMENT:
+        remedy = "Wait until they answer again, or run `tasuki machines off` for their machine."
+        reasons = tuple(replace(reason, remedy=remedy) for reason in reasons)
+    elif allows_drops(situation.state, node):
+        return None
+    return Wait(f"{node} to answer", reasons) if reasons else None
