@@ -49,5 +49,9 @@ class TooLateError(UnavailableError):
     """The request's time ran out before it was decided, and it will not be applied."""
 
 
+class OvertakenError(UnavailableError):
+    """An edit has replaced the version that a write was planned for. The write must be planned again."""
+
+
 class DeposedError(UnavailableError):
     """This process no longer leads. Whether its last write took effect is for the next leader to find."""

@@ -1,12 +1,13 @@
 """A write to a register goes to its owner in pieces. Their number is bounded, and each needs a good token."""
 
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
 from tasuki.control.callers import OpenCalls
 from tasuki.control.inspection.registers import RegisterWrite, write_register
-from tasuki.errors import EndedTokenError
+from tasuki.errors import EndedTokenError, OvertakenError
 from tests.rollout.test_custody import counting_cluster
 
 
@@ -29,9 +30,8 @@ def leader():
 async def write(leader, *writes):
     deployment = leader.state.deployments["a"]
     [register] = leader.state.target(deployment).chain.segments[0].registers
-    await write_register(
-        leader, deployment, register.name, [RegisterWrite(register.name, *w) for w in writes]
-    )
+    build = leader.state.target(deployment).build
+    await write_register(leader, deployment, build, [RegisterWrite(register.name, *w) for w in writes], "")
     return register
 
 
@@ -47,3 +47,21 @@ async def test_a_token_that_ends_between_two_pieces_writes_no_more(leader):
         async with OpenCalls().lasting("token", lambda _: not leader.orders, lambda: leader.state):
             await write(leader, *[(range(1), 5)] * 10_000)
     assert len(leader.orders) == 1
+
+
+@pytest.mark.parametrize(
+    "change", [{"size": 1 << 20}, {"width_bits": 200}, {"presets": "other"}, {"id": "new"}]
+)
+async def test_a_write_for_a_version_that_was_overtaken_never_reaches_the_register_that_serves(
+    leader, change
+):
+    deployment = leader.state.deployments["a"]
+    build = leader.state.target(deployment).build
+    [segment] = build.chain.segments
+    register = replace(segment.registers[0], **change)
+    chain = replace(build.chain, segments=(replace(segment, registers=(register,)),))
+    with pytest.raises(OvertakenError):
+        await write_register(
+            leader, deployment, replace(build, chain=chain), [RegisterWrite(register.name, range(1), 5)], ""
+        )
+    assert leader.orders == []

@@ -53,6 +53,10 @@ PATH = "/v1/deployments/app"
 PLAIN, NO_OLD_RULE = Shape(), Shape(has_old_rule=False)
 
 
+async def holds_always(_release) -> None:
+    """No edit here moves a key or a parameter of the rows that are written."""
+
+
 class HeldWorkers(Workers):
     """While it `holds`, a compile waits before it begins."""
 
@@ -105,7 +109,7 @@ class App:
     async def write_session(self):
         (row,) = p4.rows_for(p4.CloneSession(1, (p4.Replica(2),)), [p4.INGRESS_SESSIONS]).values()
         entry = TableEntry(p4.INGRESS_SESSIONS, row.match, calls=row.calls)
-        return await self.leader.entries.write("app", [Update(Verb.INSERT, entry)], Write(()))
+        return await self.leader.entries.write("app", [Update(Verb.INSERT, entry)], Write(()), holds_always)
 
 
 @pytest.fixture
@@ -454,12 +458,14 @@ async def test_a_write_that_has_passed_its_trial_is_never_overtaken(app, monkeyp
     insert = [
         Update(Verb.INSERT, TableEntry("routes", (p4.Masked(1, 0xFF),), calls=(p4.Call("route", (7,)),)))
     ]
-    await app.leader.entries.write("app", insert, Write((), is_a_trial=True, claim="batch"))
+    await app.leader.entries.write("app", insert, Write((), is_a_trial=True, claim="batch"), holds_always)
     hours = itertools.count(time.monotonic(), 3600)
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="an atomic batch"):
         patch.setattr(entries, "time", SimpleNamespace(monotonic=lambda: next(hours), time=time.time))
-        await app.leader.entries.write("app", insert, Write(()))
-    assert not (await app.leader.entries.write("app", insert, Write((), claim="batch"))).rejections
+        await app.leader.entries.write("app", insert, Write(()), holds_always)
+    assert not (
+        await app.leader.entries.write("app", insert, Write((), claim="batch"), holds_always)
+    ).rejections
 
 
 def switch_of(app) -> Switch:

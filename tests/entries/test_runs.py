@@ -10,6 +10,7 @@ from finsy.proto import p4r
 from tasuki import p4
 from tasuki.entries import Contents, Kind, Rejection, Schema, Space, Update, Verb, items, read_write
 from tasuki.entries.documents import read_runs
+from tasuki.entries.items import Body, encode_body, unpack
 from tasuki.entries.runs import Run, read_updates
 from tasuki.errors import InputError
 from tasuki.p4 import KeySignature, Parameter, TableSignature
@@ -151,7 +152,9 @@ def test_the_native_reader_of_update_messages_agrees_with_python_or_declines():
             update = p4r.Update.FromString(encoded)
             entry, verb = update.entity.table_entry, Verb[p4r.Update.Type.Name(update.type)]
             expected = SCHEMA.check(Update(verb, tables.read_row(None, by_id[entry.table_id], verb, entry)))
-            assert list(run.updates()) == [expected] == [*map(SCHEMA.check, run.unchecked(SCHEMA.tables))]
+            assert list(run.updates()) == [expected]
+            row = unpack(run.space, expected.key, expected.body or encode_body(Body((), ())), SCHEMA.tables)
+            assert SCHEMA.check(Update(run.verb, row)) == expected
             read += 1
     assert read > 1500
 

@@ -17,8 +17,8 @@ from tasuki import api, p4
 from tasuki.control.compiling.pipeline_configs import load_config
 from tasuki.control.http.routes.entries import _as_json
 from tasuki.control.inspection import splits, traces
-from tasuki.control.p4runtime import batches
 from tasuki.control.p4runtime.kinds import kind_of
+from tasuki.control.p4runtime.planning import Batch
 from tasuki.control.p4runtime.switch import Pipelines
 from tasuki.control.tenants.entries import Reading
 from tasuki.entries import Contents, Kind, Schema, Space, TableEntry, Verb, View, items
@@ -219,10 +219,10 @@ def test_a_controller_that_only_sends_packets_is_not_stopped_by_a_relay(switch):
 
 
 def test_the_receipt_of_a_batch_takes_little_room_for_its_errors():
-    batch = batches._Batch(100_000, is_atomic=False)
+    batch = Batch(100_000, is_atomic=False)
     for position in range(1, 100_000):
         batch.reject(position, GRPCError(Status.NOT_FOUND if position % 7 else Status.OUT_OF_RANGE, "why"))
-    progress, repeat = batch.progress(is_done=True), batches._Batch(100_000, is_atomic=False)
+    progress, repeat = batch.progress(is_done=True), Batch(100_000, is_atomic=False)
     assert len(progress) < 100_000
     assert repeat.follow(Written(1, 1, progress=progress))
     with pytest.raises(GRPCError) as first:

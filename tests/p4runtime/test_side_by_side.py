@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import grpc
 import pytest
@@ -17,7 +17,7 @@ from finsy.proto import gnmi, p4r
 
 from tasuki import p4
 from tasuki.control.inspection import registers
-from tasuki.control.p4runtime import batches, notifying
+from tasuki.control.p4runtime import batches, framing, notifying, planning
 from tasuki.control.p4runtime.gathering import Fetched, Gatherer
 from tasuki.control.p4runtime.kinds import Plan
 from tasuki.control.p4runtime.outbox import Outbox
@@ -270,46 +270,41 @@ def test_a_repeated_set_pipeline_that_is_older_than_its_deployment_is_rejected(s
     assert switch.rig.client.deployment(switch.name).version == 1
 
 
-@pytest.mark.parametrize(("names", "steps"), [("ab", ["begun", "a", "b", "done"]), ("a", ["a", "done"])])
-async def test_a_batch_of_cells_alone_is_stored_as_begun_before_its_first_cell(monkeypatch, names, steps):
-    async def no_receipt(*_):
-        return None
+async def write_cells(writes: list[registers.RegisterWrite], taken: list[str]) -> None:
+    """Write a batch that has only these plans, and add to `taken` what is stored of its progress."""
 
     async def note_progress(*_, leaves_cells=False):
         taken.append("begun" if leaves_cells else "done")
 
-    async def write_register(_leader, _deployment, name, *_, **__):
-        taken.append(name)
+    batch = planning.Batch(len(writes), is_atomic=False)
+    batch.plans = {at: Plan(register=write) for at, write in enumerate(writes)}
+    entries = Mock(earlier_answer=AsyncMock(return_value=None), note_progress=note_progress)
+    basis = Mock()
+    switch = Mock(controllers=Controllers(), wait_for_what_was_cut_short=AsyncMock())
+    switch.leader.entries, switch.leader.state.target.return_value = entries, basis.release
+    planner = planning.Planner(switch, p4r.WriteRequest(), framing.Parts(p4r.Update, []), basis)
+    planner.plan = AsyncMock(return_value=batch)
+    await batches._write_once(planner, Write((), repeatable=Repeatable("key", "request")))
 
-    taken, batch = [], batches._Batch(len(names), is_atomic=False)
-    batch.plans = {
-        at: Plan(register=registers.RegisterWrite(name, range(1))) for at, name in enumerate(names)
-    }
-    leader = SimpleNamespace(entries=SimpleNamespace(earlier_answer=no_receipt, note_progress=note_progress))
+
+@pytest.mark.parametrize(("names", "steps"), [("ab", ["begun", "a", "b", "done"]), ("a", ["a", "done"])])
+async def test_a_batch_of_cells_alone_is_stored_as_begun_before_its_first_cell(monkeypatch, names, steps):
+    async def write_register(_leader, _deployment, _build, writes, _request):
+        taken.append(writes[0].name)
+
+    taken = []
     monkeypatch.setattr(registers, "write_register", write_register)
-    switch = SimpleNamespace(leader=leader, deployment=SimpleNamespace(name="switch"))
-    await batches._carry_out(
-        switch, batch, Write((), repeatable=Repeatable("key", "request")), None, needs_an_edit=False
-    )
+    await write_cells([registers.RegisterWrite(name, range(1)) for name in names], taken)
     assert taken == steps
 
 
 async def test_a_batch_whose_cells_are_all_rejected_is_stored_as_done(monkeypatch):
-    async def note_progress(*_, leaves_cells=False):
-        taken.append("begun" if leaves_cells else "done")
-
-    async def write_register(*_, **__):
+    async def write_register(*_):
         raise NotFoundError("No switch holds it.")
 
-    taken, batch = [], batches._Batch(2, is_atomic=False)
-    batch.plans = {at: Plan(register=registers.RegisterWrite("a", range(at, at + 1))) for at in range(2)}
-    entries = SimpleNamespace(earlier_answer=lambda *_: asyncio.sleep(0), note_progress=note_progress)
+    taken = []
     monkeypatch.setattr(registers, "write_register", write_register)
-    switch = SimpleNamespace(
-        leader=SimpleNamespace(entries=entries), deployment=SimpleNamespace(name="switch")
-    )
-    how = Write((), repeatable=Repeatable("key", "request"))
-    await batches._carry_out(switch, batch, how, None, needs_an_edit=False)
+    await write_cells([registers.RegisterWrite("a", range(at, at + 1)) for at in range(2)], taken)
     assert taken == ["begun", "done"]
 
 

@@ -14,9 +14,9 @@ import msgspec
 
 from tasuki import p4
 from tasuki.entries import _reading
-from tasuki.entries.items import Body, Kind, Space, encode_body, unpack
+from tasuki.entries.items import Kind, Space
 from tasuki.entries.schema import CheckedUpdate
-from tasuki.entries.updates import Rejection, Update, Verb
+from tasuki.entries.updates import Rejection, Verb
 from tasuki.p4.faults import names_ending_in
 from tasuki.p4.limits import MAX_MATCH_WORDS
 
@@ -45,13 +45,6 @@ class Run(msgspec.Struct, frozen=True, gc=False):
         return (
             CheckedUpdate(self.verb, self.space, k, body) for k, body in zip_longest(self.keys, self.bodies)
         )
-
-    def unchecked(self, tables: Mapping[str, p4.TableSignature]) -> Iterator[Update]:
-        """Yield the updates as they were before they were checked against these tables."""
-        for each in self.updates():
-            yield Update(
-                self.verb, unpack(self.space, each.key, each.body or encode_body(Body((), ())), tables)
-            )
 
     def in_parts(self) -> Iterator["Run"]:
         for start in range(0, len(self.keys), MOST_ROWS_IN_A_RUN):

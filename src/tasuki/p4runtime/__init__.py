@@ -3,6 +3,7 @@
 ```
 p4info        reads a P4Info, or derives one from the program
 pipeline      a P4Info tied to its program: what each id stands for
+renumbering   the ids that an edit has given to other things
 tables        table entries, to and from the `entries` package's
 profiles      the same for members and groups
 replication   the same for multicast groups and clone sessions

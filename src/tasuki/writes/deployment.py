@@ -26,7 +26,7 @@ from tasuki.writes.versions import JointTransaction, Version
 
 KEPT_RECEIPTS = 256
 """How many receipts are kept, besides the receipts of writes that are not yet compacted."""
-_KEEP_PROGRESS_S = 60.0
+_KEEP_NOTES_S = 60.0
 
 StoreChanges = dict[str, bytes | None]
 
@@ -78,8 +78,10 @@ class DeploymentWrites:
         self.cut_short = {key for key, each in stored.receipts.items() if each.leaves_cells}
         """The keys of the requests that an earlier leader left between their entries and their cells."""
         self._receipts = stored.receipts
-        self._progress_noted_s = {key: 0.0 for key, each in stored.receipts.items() if not each.revision}
-        """When `note_progress` last kept each receipt, oldest first, or 0 if in an earlier term."""
+        self._noted_s: dict[str, float] = {}
+        """When each receipt that has no record in the log was kept, oldest first."""
+        self._undated = dict.fromkeys(key for key, each in stored.receipts.items() if not each.revision)
+        """The keys of more such receipts, which the next `forget_old_notes` dates."""
         self.forgotten_s = stored.head.forgotten_s
         """When a receipt was last forgotten. It is infinite from then until the next save dates it."""
         self.election_ids = stored.head.election_ids
@@ -385,13 +387,12 @@ class DeploymentWrites:
             for space, own in changes.get(latest.build.lineage, {}).items():
                 self._timed[space].note(revision, own)
             self.writes[log.origin_of(latest.build.lineage)] += 1
-            if write.repeatable:
-                receipt = Receipt.of(
-                    write.repeatable.request, latest.version, revision, rejections, write.progress
-                )
-                self._keep_receipt(
-                    write.repeatable.key, structs.replace(receipt, leaves_cells=write.leaves_cells)
-                )
+        if write.repeatable and (changes or rejections or write.progress):
+            key, request = write.repeatable.key, write.repeatable.request
+            receipt = Receipt.of(
+                request, latest.version, revision if changes else 0, rejections, write.progress
+            )
+            self._keep_receipt(key, structs.replace(receipt, leaves_cells=write.leaves_cells))
         return Written(latest.version, self.revision, rejections, write.progress)
 
     def _growth_bytes(self, transaction: JointTransaction) -> int:
@@ -420,23 +421,18 @@ class DeploymentWrites:
             return None
         return Written(receipt.version, receipt.revision, receipt.all_rejections(), receipt.progress)
 
-    def note_progress(
-        self, repeatable: Repeatable, progress: bytes, now_s: float, *, leaves_cells: bool = False
-    ) -> None:
-        """Record how far a request has come beyond its entries.
-
-        These receipts expire by age, not by compaction.
-        """
+    def note_progress(self, repeatable: Repeatable, progress: bytes, *, leaves_cells: bool = False) -> None:
+        """Record how far a request has come beyond its entries."""
         receipt = Receipt(repeatable.request, self.latest.version, 0, {}, progress)
         self._keep_receipt(repeatable.key, structs.replace(receipt, leaves_cells=leaves_cells))
-        self._progress_noted_s.pop(repeatable.key, None)
-        self._progress_noted_s[repeatable.key] = now_s
-        while len(self._progress_noted_s) > KEPT_RECEIPTS:
-            key = next(iter(self._progress_noted_s))
-            noted_s = self._progress_noted_s[key] = self._progress_noted_s[key] or now_s
-            if now_s - noted_s < _KEEP_PROGRESS_S:
-                break
-            del self._progress_noted_s[key]
+
+    def forget_old_notes(self, now_s: float) -> None:
+        """Forget by their age the receipts that have no record in the log, which no compaction reaches."""
+        self._noted_s.update(dict.fromkeys(self._undated, now_s))
+        self._undated.clear()
+        surplus = itertools.islice(self._noted_s.items(), max(0, len(self._noted_s) - KEPT_RECEIPTS))
+        for key, _ in list(itertools.takewhile(lambda note: now_s - note[1] >= _KEEP_NOTES_S, surplus)):
+            del self._noted_s[key]
             self._forget_receipt(key)
 
     def give_up_cut_short(self) -> None:
@@ -457,6 +453,9 @@ class DeploymentWrites:
 
     def _keep_receipt(self, key: str, receipt: Receipt) -> None:
         self._receipts[key] = receipt
+        if not receipt.revision:
+            self._noted_s.pop(key, None)
+            self._undated[key] = None
         self.cut_short.discard(key)
         self._to_store[log.receipt_key(self.id, key)] = encode(receipt)
 
@@ -521,8 +520,8 @@ class DeploymentWrites:
         for revision, record in self.logs[lineage].replace(floor, compacted).items():
             self._to_store[log.record_key(self.id, lineage, revision)] = encode(record) if record else None
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
-        for key in list(self._receipts)[:-KEPT_RECEIPTS]:
-            if self._receipts[key].revision <= floor and key not in self._progress_noted_s:
+        for key in [key for key, each in self._receipts.items() if each.revision][:-KEPT_RECEIPTS]:
+            if self._receipts[key].revision <= floor:
                 self._forget_receipt(key)
 
 

@@ -195,6 +195,7 @@ class Writer:
             writes, generations = self._deployments[name], state.generations.by_deployment.get(name, [])
             if len(generations) > 1:  # The reports matter only while there is a superseded generation.
                 writes.follow(situation, state.deployments[name], generations)
+            writes.forget_old_notes(situation.now_s)
             if writes.has_garbage:
                 self._to_save[name] = None
             if writes.revision and buffers_begun_packets(situation, generations):

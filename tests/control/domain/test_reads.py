@@ -3,7 +3,7 @@ import asyncio
 import finsy
 import pytest
 
-from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, RegisterQuery
 from tests.control.domain.rig import SEEN, bank
 from tests.support.waiting import until
@@ -66,3 +66,13 @@ async def test_a_register_write_that_a_new_leader_repeats_undoes_no_packets_writ
     await hosts.pass_through(1)
     await leader.fleet.fill_cells("s0", order)
     assert (await leader.fleet.read_page("s0", RegisterQuery(SEEN.id, 0))).page.nonzero() == {3: 11 << 72}
+
+
+@pytest.mark.parametrize(
+    "misfit", [Fill(SEEN.size, SEEN.size + 1, "1"), Fill(2, 3, f"{(1 << SEEN.width_bits) + 1:x}")]
+)
+async def test_a_switch_sets_no_cell_of_an_order_that_does_not_fit_its_register(leader, hosts, misfit):
+    await leader.deploy(1, bank(11), hosts.address)
+    with pytest.raises(ConflictError, match="cells of"):
+        await leader.fleet.fill_cells("s0", FillOrder(SEEN.id, 1, (Fill(3, 4, "5"), misfit), "the request"))
+    assert (await leader.fleet.read_page("s0", RegisterQuery(SEEN.id, 0))).page is None

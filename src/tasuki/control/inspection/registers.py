@@ -3,7 +3,6 @@
 import asyncio
 import bisect
 import contextlib
-import secrets
 import time
 from collections import defaultdict
 from collections.abc import (
@@ -17,13 +16,14 @@ from collections.abc import (
     Sequence,
 )
 from dataclasses import dataclass, replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import TypeVar
 
 from tasuki import api
 from tasuki.control.callers import commit_guard
 from tasuki.control.leading.leader import Leader
-from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.digests import digest
+from tasuki.errors import ConflictError, NotFoundError, OvertakenError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.forwarding.pages import changed_presets, presets_of
 from tasuki.p4 import presets_in_bank
@@ -246,23 +246,24 @@ async def _next_page(leader: Leader, deployment: Deployment, register: Register,
 
 
 async def write_register(
-    leader: Leader, deployment: Deployment, name: str, writes: Sequence[RegisterWrite], *, request: str = ""
+    leader: Leader, deployment: Deployment, build: Build, writes: Sequence[RegisterWrite], request: str
 ) -> None:
-    """Write at the owner, as a packet would. Raises NotFoundError if no switch holds the register.
+    """Write to one register at its owner, as a packet would, once it serves in the form it has in `build`.
 
-    Raises ConflictError if a version that a pause holds back changes it.
+    Raises NotFoundError if no switch holds the register, ConflictError if a pause holds that form back, and
+    OvertakenError if a later edit has replaced that form.
 
-    Packets wait while a switch writes, so long work is given to it in pieces. With the name of a `request`,
-    the owner skips the pieces that were just written for an earlier leader, by whichever owner.
+    Packets wait while a switch writes, so long work is given to it in pieces. The owner skips the pieces of
+    a `request` that were just written, by whichever owner and for whichever leader.
     """
-    build, serving = _latest_build(leader.state, deployment), _serving_in_a_pause(leader.state, deployment)
-    latest, by_slice = _by_slice(build), _writes_by_slice(build.sharding, name, writes)
-    if not by_slice.keys() <= latest.keys():
+    name = writes[0].name
+    held, by_slice = _by_slice(build), _writes_by_slice(build.sharding, name, writes)
+    if not by_slice.keys() <= held.keys():
         raise NotFoundError(f"No packet can touch register {name!r}, so no switch holds it.")
-    if serving is not None and any(serving.get(own) != latest[own] for own in by_slice):
-        raise ConflictError(f"Register {name!r} changes with a version that a pause holds back.")
+    for own in by_slice:
+        _serves_yet(deployment, held[own], leader.state)  # A pause must not leave only some slices written.
     for own, its_writes in by_slice.items():
-        await _write_slice(leader, deployment, latest[own], its_writes, request or secrets.token_hex(16))
+        await _write_slice(leader, deployment, held[own], its_writes, request)
 
 
 def _writes_by_slice(
@@ -285,27 +286,36 @@ async def _write_slice(
 
     async def order(owner: str, generation: int) -> None:
         commit_guard()(leader.state)
-        if _is_about_to_change(leader.state, deployment, register):
-            raise UnavailableError("The version that the write was made for does not serve yet.")
-        once, now_s = f"{request[-24:]} {pieces_done}", time.time()
-        await leader.fleet.fill_cells(owner, FillOrder(register.id, generation, tuple(piece), once, now_s))
+        # Values and ends are left out of its name, since they follow the register's width and size.
+        once = digest(f"{request} {pieces_done} {[fill.start for fill in piece]}".encode())[:24]
+        await leader.fleet.fill_cells(
+            owner, FillOrder(register.id, generation, tuple(piece), once, time.time())
+        )
 
-    filled = 0
+    filled, is_ready = 0, partial(_serves_yet, deployment, register)
     for fill in _fills(register, writes):
         piece.append(fill)
         filled += (fill.stop - fill.start) * cell_words(register.width_bits) + _COST_OF_A_FILL
         if filled >= _FILLED_IN_ONE_ORDER:
-            await _ask_owner(leader, deployment, register, order)
+            await _ask_owner(leader, deployment, register, order, is_ready)
             piece, filled, pieces_done = [], 0, pieces_done + 1
     if piece:
-        await _ask_owner(leader, deployment, register, order)
+        await _ask_owner(leader, deployment, register, order, is_ready)
 
 
-def _is_about_to_change(state: State, deployment: Deployment, register: Register) -> bool:
-    """Say whether the latest version has this register, and the serving version has it in another form."""
-    serving = state.release(state.deployments.get(deployment.id, deployment).serving)
-    is_the_latest = register in _by_slice(_latest_build(state, deployment)).values()
-    return is_the_latest and serving is not None and register not in serving.build.registers
+def _serves_yet(deployment: Deployment, register: Register, state: State) -> bool:
+    """Say whether packets meet a register in this very form. Raise if waiting will not make them."""
+    current, present = state.current(deployment.id), state.deployments.get(deployment.id)
+    if present is None or present.target is None:
+        raise NotFoundError(f"{deployment.name} is deleted.")
+    serving = state.release(current.release) if current else None
+    if serving and register in _by_slice(serving.build).values():
+        return True
+    if register not in _by_slice(state.target(present).build).values():
+        raise OvertakenError(f"An edit has changed register {register.name!r}.")
+    if _serving_in_a_pause(state, present) is not None and serving:
+        raise ConflictError(f"Register {register.name!r} changes with a version that a pause holds back.")
+    return False
 
 
 def _fills(register: Register, writes: Sequence[RegisterWrite]) -> Iterator[Fill]:
@@ -342,7 +352,11 @@ def _owner(situation: Situation, deployment: Deployment, register: Register) -> 
 
 
 async def _ask_owner(
-    leader: Leader, deployment: Deployment, register: Register, ask: Callable[[str, int], Awaitable[Answer]]
+    leader: Leader,
+    deployment: Deployment,
+    register: Register,
+    ask: Callable[[str, int], Awaitable[Answer]],
+    is_ready: Callable[[State], bool] = lambda _: True,
 ) -> Answer:
     """Wait while the register has no owner: it is being handed over, repaired or rolled out.
 
@@ -352,7 +366,7 @@ async def _ask_owner(
     while time.monotonic() < deadline_s:
         situation = leader.situation()
         current = situation.state.current(deployment.id)
-        if current and (owner := _owner(situation, deployment, register)):
+        if is_ready(situation.state) and current and (owner := _owner(situation, deployment, register)):
             with contextlib.suppress(ConflictError, UnavailableError):
                 return await ask(owner, current.number)
         await asyncio.sleep(_RETRY_AFTER_S)

@@ -4,6 +4,7 @@
 server     who may call, and which orchestrator answers
 switch     what one call knows: the deployment, its pipeline and its controllers
 kinds      each kind of entity: what an update of it does, and how it is read
+planning   a Write's plans, and whether they hold for the latest version
 batches    Write and Read, for any kind
 configs    setting and getting the pipeline
 streams    arbitration and packet-out

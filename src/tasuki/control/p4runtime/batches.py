@@ -5,17 +5,20 @@ batch asks for. Updates that need an edit of the program are applied before that
 are set after it, since the specification allows a batch to be reordered. Batches that set cells are
 serialised, so two overlapping batches have the effect of one after the other.
 
-A batch with an idempotency key takes effect once. The receipt for its entries also lists the updates that
-were rejected earlier. A batch that then sets counters or registers stores its whole outcome afterwards.
+Each step first confirms that its plans still hold (see `planning.py`). If they do not, whatever is left of
+the batch is planned again.
+
+A batch with an idempotency key takes effect once, and always has the same outcome. The receipt for its
+entries also lists the updates that were rejected earlier. Any other batch stores its outcome at its end.
 """
 
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import AsyncIterator, Callable, Mapping
+from dataclasses import dataclass, replace
+from functools import partial
 
-import msgspec
 from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
@@ -23,28 +26,21 @@ from grpclib.exceptions import GRPCError
 from tasuki import api, p4
 from tasuki.control.inspection import arrays, registers
 from tasuki.control.p4runtime import configs, framing, numbering
-from tasuki.control.p4runtime.kinds import Plan, Reader, kind_of
+from tasuki.control.p4runtime.kinds import Reader, kind_of
+from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import BulkPace, Pace
-from tasuki.entries import TableEntry, Verb, View
+from tasuki.entries import Verb, View
 from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
-from tasuki.entries.schema import TOO_MANY_KEYS
-from tasuki.errors import ConflictError, InputError, NotFoundError
+from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenError
 from tasuki.forwarding.epochs import of_epoch
-from tasuki.p4.limits import MAX_MATCH_WORDS
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.runs import table_forms
 from tasuki.p4runtime.strings import Translator, UnknownStringError
-from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.writes import Repeatable, Write, Written
-from tasuki.writes.log import pack_codes, unpack_codes
 
-_VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Update.DELETE: Verb.DELETE}
-_ATOMIC = (p4r.WriteRequest.ROLLBACK_ON_ERROR, p4r.WriteRequest.DATAPLANE_ATOMIC)
-MOST_CALLS_IN_A_BATCH = 1 << 24
-"""The most calls in a batch's one-shot groups, counting each member as often as its weight says."""
 MOST_COUNTER_CELLS = 1 << 18
 """The most counter cells that one batch may set.
 
@@ -59,82 +55,25 @@ _FEWEST_READ_IN_RUNS = 32
 _RESPONSE_BYTES = 256 << 10
 
 
-class _Progress(msgspec.Struct, frozen=True, array_like=True):
-    """What a repeat of a batch must know: the status of each update that was rejected, and some messages."""
+@dataclass(frozen=True, slots=True)
+class _Edited:
+    """How the edit that a batch needed has ended.
 
-    packed_statuses: bytes
-    messages: dict[int, str]
-    is_done: bool
-    awaited_version: int = 0
+    `written` has the positions of the value sets that it has set. A `denial` rejects all other updates, and a
+    `failure` those that still lack their settings.
+    """
 
+    written: frozenset[int]
+    awaited_version: int
+    failure: GRPCError | None
+    denial: GRPCError | None
 
-class _Batch:
-    """The updates of one Write, by their position. Each is in `plans` until it is rejected."""
-
-    def __init__(self, size: int, *, is_atomic: bool) -> None:
-        self.plans: dict[int, Plan] = {}
-        self.is_atomic = is_atomic
-        self.awaited_version = 0
-        """The paused version that has the batch's value sets. The batch is answered once it is live."""
-        self._size = size
-        self._errors: dict[int, GRPCError] = {}
-
-    def reject(self, position: int, error: GRPCError) -> None:
-        self.plans.pop(position, None)
-        self._errors[position] = error
-
-    @property
-    def has_checks_or_registers(self) -> bool:
-        """Whether some are left for after its entries are written."""
-        return any(plan.after or plan.register for plan in self.plans.values())
-
-    @property
-    def gives_cells_values(self) -> bool:
-        """Whether it does more to counters and registers than have its new entries count from 0."""
-        for plan in self.plans.values():
-            is_new = plan.update is not None and plan.update.verb is Verb.INSERT
-            if plan.register or (plan.counter and (any(plan.counter.count) or not is_new)):
-                return True
-        return False
-
-    @property
-    def sets_cells_in_steps(self) -> bool:
-        """Whether a leader could die with only some of its cells set. Counters take one step together."""
-        writes = [plan.register for plan in self.plans.values() if plan.register]
-        is_one_cell = len(writes) == 1 and len(writes[0].cells or ()) == 1
-        return bool(writes) and (not is_one_cell or any(plan.counter for plan in self.plans.values()))
-
-    def progress(self, *, is_done: bool) -> bytes:
-        """Encode the batch's progress.
-
-        Only the first few errors keep their messages, since a response shows no more.
-        """
-        statuses = {position: error.status.value for position, error in self._errors.items()}
-        explained = sorted(self._errors)[: calls.MOST_EXPLAINED_ERRORS]
-        messages = {position: calls.shortened(self._errors[position].message) for position in explained}
-        progress = _Progress(pack_codes(statuses), messages, is_done, self.awaited_version)
-        return msgspec.msgpack.encode(progress)
-
-    def follow(self, written: Written) -> bool:
-        """Reject what a write of this batch has rejected, now or earlier. Say whether the batch is done."""
-        progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
-        if progress:
-            self.awaited_version = progress.awaited_version
-            for position, status in unpack_codes(progress.packed_statuses).items():
-                self.reject(position, GRPCError(Status(status), progress.messages.get(position, "")))
-        for position, rejection in written.rejections.items():
-            self.reject(position, GRPCError(Status(rejection.code.value), rejection.message))
-        return bool(progress and progress.is_done)
-
-    def stop_if_atomic(self) -> None:
-        """End an all-or-nothing batch of which some part has failed."""
-        if self.is_atomic and self._errors:
-            aborted = GRPCError(Status.ABORTED, "")
-            raise calls.batch_error(self._errors.get(position, aborted) for position in range(self._size))
-
-    def report(self) -> None:
-        if self._errors:
-            raise calls.batch_error(map(self._errors.get, range(self._size)))
+    def apply_to(self, batch: Batch) -> None:
+        batch.awaited_version = self.awaited_version if self.written else 0
+        failure = self.failure or GRPCError(Status.ABORTED, "Another edit came in between.")
+        for position, plan in list(batch.plans.items()):
+            if position not in self.written and (self.denial or plan.settings):
+                batch.reject(position, self.denial or failure)
 
 
 async def write(switch: Switch, call: Call) -> None:
@@ -144,10 +83,11 @@ async def write(switch: Switch, call: Call) -> None:
     switch.require_device(request.device_id)
     updates = framing.Parts(p4r.Update, encoded)
     repeatable = switch.repeatable(call, request, encoded)
-    batch = _Batch(len(updates), is_atomic=False)
+    planner = Planner(switch, request, updates, await Basis.latest(switch))
+    batch = Batch(len(updates), is_atomic=planner.is_atomic)
     name, age_s = switch.deployment.name, calls.age_s(call)
     earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
-    # A repeat of a finished batch succeeds, whichever controller is the primary by now.
+    # A repeat of a finished batch gets its outcome, whichever controller is the primary by now.
     if not (earlier and batch.follow(earlier)):
         switch.require_own(earlier)
         await switch.require_primary(request)
@@ -155,9 +95,7 @@ async def write(switch: Switch, call: Call) -> None:
             async with switch.controllers.turn_of(repeatable), numbering.numbered(switch, updates):
                 claim = secrets.token_hex(8)
                 try:
-                    batch = await _write_once(
-                        switch, request, updates, Write((), repeatable=repeatable, claim=claim)
-                    )
+                    batch = await _write_once(planner, Write((), repeatable=repeatable, claim=claim))
                 finally:
                     switch.leader.entries.give_up_claim(switch.found.id, claim)
     if batch.awaited_version and not (earlier and earlier.is_a_predecessors):
@@ -166,51 +104,32 @@ async def write(switch: Switch, call: Call) -> None:
     await calls.send(call, p4r.WriteResponse())
 
 
-async def _write_once(
-    switch: Switch,
-    request: p4r.WriteRequest,
-    updates: framing.Parts[p4r.Update],
-    how: Write,
-) -> _Batch:
-    """Do what is left of a batch, which is all of it unless it is a repeat."""
-    repeatable = how.repeatable
-    entries, batch = switch.leader.entries, _Batch(len(updates), is_atomic=False)
+async def _write_once(planner: Planner, how: Write) -> Batch:
+    """Do what is left of a batch, which is all of it unless it is a repeat, and store its outcome."""
+    switch, repeatable = planner.switch, how.repeatable
+    entries, batch = switch.leader.entries, Batch(len(planner.updates), is_atomic=planner.is_atomic)
     earlier = await entries.earlier_answer(switch.deployment.name, repeatable)
     if earlier and batch.follow(earlier):
         return batch
     if repeatable:
         entries.require_unused(switch.deployment, repeatable)
-    if earlier is None and (done := await _write_in_runs(switch, request, updates.encoded, how)):
-        return done
-    batch = await _plan(switch, request, updates)
-    switch.require_access()
-    needs_an_edit = any(plan.settings for plan in batch.plans.values())
-    if earlier is None:
-        if needs_an_edit:
-            batch = await _edit_program(switch, request, updates, batch, how)
-        await _check_before(switch, batch)
-        batch.stop_if_atomic()
-        if batch.gives_cells_values:
-            await switch.wait_for_what_was_cut_short()
-    async with contextlib.AsyncExitStack() as turns:
-        if batch.gives_cells_values:
-            await turns.enter_async_context(switch.controllers.cells_turn)
-        if any(plan.counter for plan in batch.plans.values()):
-            await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
-        await _carry_out(switch, batch, how, earlier, needs_an_edit=needs_an_edit)
+    in_runs = None if earlier else await _write_in_runs(planner, how)
+    batch = in_runs or await _write_by_plans(planner, how, earlier)
+    if repeatable and not batch.is_stored_as_done:
+        await entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
     return batch
 
 
-async def _write_in_runs(
-    switch: Switch, request: p4r.WriteRequest, encoded: Sequence[bytes], how: Write
-) -> _Batch | None:
+async def _write_in_runs(planner: Planner, how: Write) -> Batch | None:
     """Write a long batch without a `Plan` for each update.
 
-    Return None, and do nothing, unless all updates are rows that native code can read.
+    Return None, and do nothing, unless all updates are rows that native code can read, in tables that no
+    edit changes meanwhile.
     """
-    if len(encoded) < _FEWEST_READ_IN_RUNS or request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
+    switch, request, encoded = planner.switch, planner.request, planner.updates.encoded
+    if len(encoded) < _FEWEST_READ_IN_RUNS or request.atomicity not in (request.CONTINUE_ON_ERROR, *ATOMIC):
         return None
-    pipeline = (await switch.config()).pipeline
+    pipeline = planner.basis.pipeline
     forms, runs, pace = table_forms(pipeline), list[Run](), BulkPace()
     for start in range(0, len(encoded), MOST_ROWS_IN_A_RUN):
         for part in read_updates(list(encoded[start : start + MOST_ROWS_IN_A_RUN]), forms):
@@ -218,125 +137,104 @@ async def _write_in_runs(
                 return None
             runs.append(part)
         await pace.step()
-    tables = {table.name: table.signature for table in pipeline.tables.values()}
-    if not is_within_limits(runs, tables):
+    if not is_within_limits(runs, {table.name: table.signature for table in pipeline.tables.values()}):
         return None
     switch.require_access()
-    batch, name = _Batch(len(encoded), is_atomic=request.atomicity in _ATOMIC), switch.deployment.name
+    batch, name = Batch(len(encoded), is_atomic=planner.is_atomic), switch.deployment.name
     how = replace(how, atomic=batch.is_atomic, progress=batch.progress(is_done=True))
-    batch.follow(await switch.leader.entries.write_runs(name, runs, tables, how, switch.context.tenant))
-    batch.stop_if_atomic()
+    confirm = partial(planner.confirm_tables, {forms[run.space.name].id for run in runs})
+    try:
+        batch.follow(await switch.leader.entries.write_runs(name, runs, how, confirm, switch.context.tenant))
+    except OvertakenError:
+        return None
     return batch
 
 
-async def _carry_out(
-    switch: Switch,
-    batch: _Batch,
-    how: Write,
-    earlier: Written | None,
-    *,
-    needs_an_edit: bool,
-) -> None:
+async def _write_by_plans(planner: Planner, how: Write, earlier: Written | None) -> Batch:
+    switch, edited = planner.switch, None
+    while True:
+        with contextlib.suppress(OvertakenError):  # It is raised only before entries or cells are written.
+            batch = await (
+                planner.plan_cells() if earlier else planner.plan(edited.written if edited else ())
+            )
+            switch.require_access()
+            if edited:
+                edited.apply_to(batch)
+            elif any(plan.settings for plan in batch.plans.values()):
+                if batch.is_atomic:
+                    await _try_out(planner, batch, how.claim)
+                if batch.has_failed:
+                    return batch
+                edited = await _edit_program(planner, batch, how)
+                continue
+            await _check_before(planner, batch)
+            if batch.has_failed:
+                return batch
+            async with contextlib.AsyncExitStack() as turns:
+                if batch.gives_cells_values:
+                    if earlier is None:
+                        await switch.wait_for_what_was_cut_short()
+                    await turns.enter_async_context(switch.controllers.cells_turn)
+                if any(plan.counter for plan in batch.plans.values()):
+                    await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
+                await _carry_out(planner, batch, how, earlier)
+            return batch
+
+
+async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Written | None) -> None:
     """Write a batch's entries, unless an `earlier` try has, and then its counters and registers."""
-    repeatable = how.repeatable
+    switch, repeatable = planner.switch, how.repeatable
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
-    if counters := _counter_writes(batch):
-        _limit_counter_cells(switch, (await switch.config()).pipeline, counters)
-    counts = await _read_counts(switch, batch)
-    # With non-zero counts, it matters which updates fail.
-    only_clears = not any(any(write.count) for write in counters)
-    if (
-        counts and only_clears and not await arrays.cells_to_change(counts, counters)
-    ):  # as with most new entries
-        counts = None
-    is_only_entries = not (needs_an_edit or counts or batch.has_checks_or_registers)
+    counts = await _read_counts(planner, batch)
+    is_only_entries = not (counts or batch.has_checks_or_registers)
     if earlier:
         batch.follow(earlier)
     else:
         progress = batch.progress(is_done=is_only_entries)
         leaves_cells = batch.gives_cells_values and not is_only_entries
-        await _write_entries(switch, batch, replace(how, progress=progress, leaves_cells=leaves_cells))
-    batch.stop_if_atomic()
-    keeps_its_turn = earlier is not None or batch.sets_cells_in_steps
-    if repeatable and not earlier and keeps_its_turn:
+        await _write_entries(planner, batch, replace(how, progress=progress, leaves_cells=leaves_cells))
+    if batch.has_failed:
+        return
+    if repeatable and not earlier and batch.sets_cells_in_steps:
         await _keep_turn(switch, batch, repeatable)
 
-    await _check(switch, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
+    await planner.finish(batch, partial(_check_after, planner, batch))
     name = repeatable.name if repeatable else ""
     if counts:
         await arrays.write_counters(
             switch.leader, switch.deployment, counts, _counter_writes(batch), request=name
         )
-    await _write_registers(switch, batch, name)
-    has_a_whole_receipt = is_only_entries and any(plan.update for plan in batch.plans.values())
-    if repeatable and (batch.plans or keeps_its_turn) and not has_a_whole_receipt:
-        await switch.leader.entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
+    await planner.finish(batch, partial(_write_registers, planner, batch, name or how.claim))
 
 
-async def _keep_turn(switch: Switch, batch: _Batch, repeatable: Repeatable) -> None:
+async def _keep_turn(switch: Switch, batch: Batch, repeatable: Repeatable) -> None:
     """Make the next leader wait for a batch's repeat, unless its entries' receipt already ensures that."""
     entries, deployment = switch.leader.entries, switch.deployment
     if await entries.earlier_answer(deployment.name, repeatable) is None:
         await entries.note_progress(deployment, repeatable, batch.progress(is_done=False), leaves_cells=True)
 
 
-async def _read_counts(switch: Switch, batch: _Batch) -> arrays.Counts | None:
-    """Read the counter cells that a batch sets.
+async def _read_counts(planner: Planner, batch: Batch) -> arrays.Counts | None:
+    """Read the counter cells that a batch sets. Return None if no cell has to change.
 
     Wait for silent copies, unless all the cells belong to new entries.
     """
-    counting = [plan for plan in batch.plans.values() if plan.counter]
-    counters = _counter_writes(batch)
+    switch, counters = planner.switch, _counter_writes(batch)
     if not counters:
         return None
-    if all(plan.update and plan.update.verb is Verb.INSERT for plan in counting):
-        return await arrays.read_counts(switch.leader, switch.deployment, of=counters)
-    counts = await arrays.wait_for_counts(switch.leader, switch.deployment, of=counters)
-    counts.require_whole()
-    return counts
+    _limit_counter_cells(switch, planner.basis.pipeline, counters)
+    if all(plan.update and plan.update.verb is Verb.INSERT for plan in batch.plans.values() if plan.counter):
+        counts = await arrays.read_counts(switch.leader, switch.deployment, of=counters)
+    else:
+        counts = await arrays.wait_for_counts(switch.leader, switch.deployment, of=counters)
+        counts.require_whole()
+    await planner.confirm_latest()
+    # With non-zero counts, it matters which updates fail. Most new entries' cells are clear already.
+    only_clears = not any(any(write.count) for write in counters)
+    return None if only_clears and not await arrays.cells_to_change(counts, counters) else counts
 
 
-async def _plan(switch: Switch, request: p4r.WriteRequest, updates: framing.Parts[p4r.Update]) -> _Batch:
-    pipeline = (await switch.config()).pipeline
-    translator = switch.translator(pipeline)
-    if request.atomicity not in (request.CONTINUE_ON_ERROR, *_ATOMIC):
-        raise invalid("The request's atomicity is none that P4Runtime has.")
-    batch, pace = _Batch(len(updates), is_atomic=request.atomicity in _ATOMIC), BulkPace()
-    call_count = match_words = 0
-    for position, update in enumerate(updates):
-        try:
-            kind, message = kind_of(update.entity)
-            if update.type not in _VERBS:
-                raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
-            is_a_delete = update.type == p4r.Update.DELETE
-            translator.to_numbers(message, Status.NOT_FOUND if is_a_delete else Status.RESOURCE_EXHAUSTED)
-            match_words += _match_words(pipeline, message)
-            plan = batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
-            if plan.update and isinstance(plan.update.entity, TableEntry):
-                call_count += len(plan.update.entity.calls)
-        except GRPCError as error:
-            batch.reject(position, GRPCError(error.status, calls.shortened(error.message)))
-        if call_count > MOST_CALLS_IN_A_BATCH:
-            most = f"The weights in a batch may add up to {MOST_CALLS_IN_A_BATCH}."
-            raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
-        if match_words > MAX_MATCH_WORDS:
-            raise GRPCError(Status.RESOURCE_EXHAUSTED, TOO_MANY_KEYS)
-        await pace.step()
-    if batch.is_atomic and len(updates) > 1 and any(map(_sets_value_set, batch.plans.values())):
-        raise GRPCError(Status.UNIMPLEMENTED, "An atomic batch that sets a value set can do nothing else.")
-    if batch.is_atomic and any(map(_sets_cells, batch.plans.values())):
-        raise GRPCError(Status.UNIMPLEMENTED, "Counters and registers cannot be set in an atomic batch.")
-    return batch
-
-
-def _match_words(pipeline: Pipeline, message: object) -> int:
-    """Count the words of the match that an entity has, if it is a row or names one."""
-    entry = getattr(message, "table_entry", message)
-    table = pipeline.tables.get(entry.table_id) if isinstance(entry, p4r.TableEntry) else None
-    return table.signature.match_words if table else 0
-
-
-def _counter_writes(batch: _Batch) -> list[arrays.CounterWrite]:
+def _counter_writes(batch: Batch) -> list[arrays.CounterWrite]:
     """List a batch's writes to counters in order, except any that a later write to every cell overwrites."""
     writes, overwritten = [], set()
     for plan in reversed(batch.plans.values()):
@@ -367,27 +265,12 @@ def _limit_counter_cells(switch: Switch, pipeline: Pipeline, writes: list[arrays
         raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
 
 
-def _sets_cells(plan: Plan) -> bool:
-    return plan.update is None and plan.settings is None and plan != Plan()
-
-
-def _sets_value_set(plan: Plan) -> bool:
-    return bool(plan.settings and plan.settings.value_sets)
-
-
-async def _edit_program(
-    switch: Switch,
-    request: p4r.WriteRequest,
-    updates: framing.Parts[p4r.Update],
-    batch: _Batch,
-    how: Write,
-) -> _Batch:
-    """Give the program all the settings that a batch needs, in one edit. Return the batch planned again.
+async def _edit_program(planner: Planner, batch: Batch, how: Write) -> _Edited:
+    """Give the program all the settings that a batch needs, in one edit.
 
     Once that edit is acknowledged its value sets are written, and nothing may reject them any more.
     """
-    if batch.is_atomic:
-        await _try_out(switch, batch, how.claim)
+    switch = planner.switch
     needed, pace = p4.Settings(), Pace()
     for settings in [plan.settings for plan in batch.plans.values() if plan.settings]:
         needed = needed.overridden_by(settings)
@@ -405,23 +288,16 @@ async def _edit_program(
     has_written = bool(needed.value_sets) and (failure is None or awaited_version > 0)
     denial = None
     try:
-        await switch.require_primary_now(request)
+        await switch.require_primary_now(planner.request)
     except GRPCError as error:
         if not has_written:
             raise
         denial = error.with_traceback(None)
-    batch = await _plan(switch, request, updates)
-    for position, plan in list(batch.plans.items()):
-        if has_written and _sets_value_set(plan):
-            batch.awaited_version = awaited_version
-        elif denial:
-            batch.reject(position, denial)
-        elif plan.settings:
-            batch.reject(position, failure or GRPCError(Status.ABORTED, "Another edit came in between."))
-    return batch
+    written = frozenset(at for at, plan in batch.plans.items() if has_written and plan.sets_value_set)
+    return _Edited(written, awaited_version, failure, denial)
 
 
-async def _try_out(switch: Switch, batch: _Batch, claim: str) -> None:
+async def _try_out(planner: Planner, batch: Batch, claim: str) -> None:
     """Reject an atomic batch that is bound to fail, before it edits the program.
 
     If it passes, other writes wait for it.
@@ -432,17 +308,20 @@ async def _try_out(switch: Switch, batch: _Batch, claim: str) -> None:
         if digests & turned_on:
             batch.reject(position, GRPCError(Status.ALREADY_EXISTS, "The batch turns that digest on twice."))
         turned_on |= digests
-    await _check_before(switch, batch)
-    batch.stop_if_atomic()
-    await _write_entries(switch, batch, Write((), is_a_trial=True, claim=claim))
-    batch.stop_if_atomic()
+    await _check_before(planner, batch)
+    if not batch.has_failed:
+        await _write_entries(planner, batch, Write((), is_a_trial=True, claim=claim))
 
 
-async def _check_before(switch: Switch, batch: _Batch) -> None:
-    await _check(switch, batch, {at: plan.before for at, plan in batch.plans.items() if plan.before})
+async def _check_before(planner: Planner, batch: Batch) -> None:
+    await _check(planner, batch, {at: plan.before for at, plan in batch.plans.items() if plan.before})
 
 
-async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[View], None]]) -> None:
+async def _check_after(planner: Planner, batch: Batch) -> None:
+    await _check(planner, batch, {at: plan.after for at, plan in batch.plans.items() if plan.after})
+
+
+async def _check(planner: Planner, batch: Batch, checks: Mapping[int, Callable[[View], None]]) -> None:
     def run_some(view: View) -> None:
         step = Pace()
         while waiting:
@@ -454,13 +333,13 @@ async def _check(switch: Switch, batch: _Batch, checks: Mapping[int, Callable[[V
             if step.is_due:
                 return
 
-    waiting, pace = deque(checks.items()), Pace()
+    switch, waiting, pace = planner.switch, deque(checks.items()), Pace()
     while waiting:
         await pace.step()
-        await switch.leader.entries.read(switch.deployment.name, run_some)
+        await switch.leader.entries.inspect(switch.deployment, run_some, planner.confirm)
 
 
-async def _write_entries(switch: Switch, batch: _Batch, how: Write) -> None:
+async def _write_entries(planner: Planner, batch: Batch, how: Write) -> None:
     positions, updates = [], []
     for position, plan in batch.plans.items():
         for update in filter(None, (plan.update, plan.twin)):
@@ -469,23 +348,28 @@ async def _write_entries(switch: Switch, batch: _Batch, how: Write) -> None:
     if not updates:
         return
     how = replace(how, atomic=batch.is_atomic, places=positions)
+    switch = planner.switch
     name, tenant = switch.deployment.name, switch.context.tenant
-    batch.follow(await switch.leader.entries.write(name, updates, how, tenant=tenant))
+    batch.follow(await switch.leader.entries.write(name, updates, how, planner.confirm, tenant))
 
 
-async def _write_registers(switch: Switch, batch: _Batch, request: str) -> None:
-    by_register: dict[str, dict[int, registers.RegisterWrite]] = {}
+async def _write_registers(planner: Planner, batch: Batch, request: str) -> None:
+    """Write one register after another. The updates of each leave `plans`, so that none is made twice."""
+    switch, by_register = planner.switch, dict[str, dict[int, registers.RegisterWrite]]()
     for position, plan in batch.plans.items():
         if plan.register:
             by_register.setdefault(plan.register.name, {})[position] = plan.register
-    for name, writes in by_register.items():
+    for writes in by_register.values():
+        await planner.confirm_latest()
         try:
             await registers.write_register(
-                switch.leader, switch.deployment, name, list(writes.values()), request=request
+                switch.leader, switch.deployment, planner.basis.release.build, list(writes.values()), request
             )
         except (NotFoundError, ConflictError) as error:
             for position in writes:
                 batch.reject(position, GRPCError(Status.FAILED_PRECONDITION, str(error)))
+        for position in writes:
+            batch.plans.pop(position, None)
 
 
 async def read(switch: Switch, call: Call) -> None:

@@ -50,6 +50,10 @@ class Plan:
     twin: Update | None = None
     settings: p4.Settings | None = None
 
+    @property
+    def sets_value_set(self) -> bool:
+        return bool(self.settings and self.settings.value_sets)
+
 
 class Reader:
     """The state that the parts of one Read share. All parts see the same snapshot of the entries."""

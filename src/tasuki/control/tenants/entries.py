@@ -42,7 +42,6 @@ from tasuki.errors import (
     UnavailableError,
 )
 from tasuki.forwarding.feeds import Fed, Feed
-from tasuki.p4 import TableSignature
 from tasuki.p4.metering.buckets import BUCKETS_PREFIX
 from tasuki.rollout import Build, Deployment, Release, Situation
 from tasuki.rollout.wishes import intent
@@ -58,6 +57,8 @@ _OWED_IN_PASSING_S = 1.0
 """A write waits again if the writes just ahead of it have left a longer rate-limit delay than this."""
 
 Found = TypeVar("Found")
+Confirm = Callable[[Release], Awaitable[None]]
+"""Raises unless what its caller has planned, by positions and widths, means the same in this release."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,7 +104,7 @@ class Entries:
     # For clients
 
     async def write(
-        self, name: str, updates: Sequence[Update], how: Write, *, tenant: str | None = None
+        self, name: str, updates: Sequence[Update], how: Write, confirm: Confirm, tenant: str | None = None
     ) -> Written:
         """Return once the updates that were not rejected are durable and live.
 
@@ -112,24 +113,17 @@ class Entries:
         if len(updates) > MOST_UPDATES:
             raise InputError(f"A write may have {MOST_UPDATES} updates.")
 
-        return await self._write(name, partial(_check_each, updates), how, tenant)
+        return await self._write(name, partial(_check_each, updates), how, tenant, confirm)
 
     async def write_runs(
-        self,
-        name: str,
-        runs: Sequence[Run],
-        tables: Mapping[str, TableSignature],
-        how: Write,
-        tenant: str | None,
+        self, name: str, runs: Sequence[Run], how: Write, confirm: Confirm, tenant: str | None
     ) -> Written:
-        """As `write`, for updates that were checked against these `tables`."""
+        """As `write`, for updates that are sound in each release for which `confirm` passes."""
 
-        async def check(schema: Schema) -> Checked:
-            if all(schema.tables.get(name) == tables[name] for name in {run.space.name for run in runs}):
-                return runs
-            return await _check_each((each for run in runs for each in run.unchecked(tables)), schema)
+        async def check(_: Schema) -> Checked:
+            return runs
 
-        return await self._write(name, check, how, tenant)
+        return await self._write(name, check, how, tenant, confirm)
 
     async def write_document(
         self,
@@ -188,7 +182,7 @@ class Entries:
     ) -> None:
         """Store how far a request has come, for `earlier_answer`. All that it wrote must be live."""
         writes = self._writer.deployment(deployment.id)
-        writes.note_progress(repeatable, progress, time.monotonic(), leaves_cells=leaves_cells)
+        writes.note_progress(repeatable, progress, leaves_cells=leaves_cells)
         await self._writing.wait(writes, live=0)
 
     def has_cut_short(self, deployment: Deployment) -> bool:
@@ -247,6 +241,19 @@ class Entries:
         if reading.revision > writes.feeding.revision:
             await self._writing.wait(writes, live=0)
         return reading
+
+    async def inspect(self, deployment: Deployment, look: Callable[[View], None], confirm: Confirm) -> None:
+        """As `read`, for the checks that were planned with a write."""
+        while True:
+            release = self._writer.deployment(deployment.id).latest
+            await confirm(release)
+            async with self._opened(deployment) as writes:
+                if writes.latest is release:
+                    look(view := writes.view(release))
+                    break
+        await self.pay_for_listing(deployment, view.listed)
+        if writes.revision > writes.feeding.revision:
+            await self._writing.wait(writes, live=0)
 
     async def read_each(self, deployment: Deployment, pick: Callable[[View], Found]) -> list[Found]:
         """Look at the entries of each version that may serve, and return once what was seen is durable."""
@@ -392,17 +399,26 @@ class Entries:
         return self._writer.deployment(deployment).write_count
 
     async def _write(
-        self, name: str, check: Callable[[Schema], Awaitable[Checked]], how: Write, tenant: str | None
+        self,
+        name: str,
+        check: Callable[[Schema], Awaitable[Checked]],
+        how: Write,
+        tenant: str | None,
+        confirm: Confirm | None = None,
     ) -> Written:
+        """Decide a write against the very version for which it was confirmed and checked."""
         deployment, is_charged = intent.find(self._state, name), False
-        guard, payer = commit_guard(), tenant or deployment.id
+        guard, payer, schema = commit_guard(), tenant or deployment.id, None
         while True:
             writes = self._writer.deployment(deployment.id)
             while not writes.is_open:
                 async with self._opened(deployment):
                     pass
-            schema = writes.schema
-            updates = await check(schema)
+            release, checked_for, schema = writes.latest, schema, writes.schema
+            if confirm:
+                await confirm(release)
+            if schema is not checked_for:
+                updates = await check(schema)
             if not is_charged:
                 if any(map(_takes_room, updates)):
                     require_room(self._term, tenant)
@@ -416,7 +432,7 @@ class Entries:
                 await in_steps(writes.count_banks())
                 is_overtaken = not writes.is_ready_to_decide or self._is_held(deployment, how)
                 is_overtaken |= self._byte_rates.owed_s(payer, time.monotonic()) > _OWED_IN_PASSING_S
-                if not is_overtaken and writes.schema is schema:
+                if not is_overtaken and writes.schema is schema and writes.latest.version == release.version:
                     bytes_before = writes.written_bytes
                     written = await in_steps(
                         writes.decide(replace(how, updates=updates)), lambda: guard(self._state)

@@ -15,7 +15,7 @@ from tasuki.emulator.device.state import Device
 from tasuki.emulator.device.tables import Tables
 from tasuki.emulator.engine import Cells
 from tasuki.entries.banks import load_bank
-from tasuki.errors import InputError, NotFoundError
+from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.forwarding.pages import Span
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
@@ -131,10 +131,12 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
 def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
     """Sets ranges of cells. Clearing a range touches only the cells that hold something.
 
-    A write that an edit has overtaken is cast, as it would have been had it come first.
+    If an index or a value does not fit, an edit has overtaken the write, and no cell is set.
     """
-    for start, given_stop, written in fills:
-        value, stop = int(written, 16) % (1 << cells.width_bits), min(given_stop, cells.size)
+    numbers = [(start, stop, int(written, 16)) for start, stop, written in fills]
+    if any(stop > cells.size or value >> cells.width_bits for _, stop, value in numbers):
+        raise ConflictError(f"The register has {cells.size} cells of {cells.width_bits} bits by now.")
+    for start, stop, value in numbers:
         is_clearing = not value and stop - start > 1
         indexes = cells.nonzero(start, stop) if is_clearing else range(start, stop)
         cells.apply(cells.records_for(indexes, value))
