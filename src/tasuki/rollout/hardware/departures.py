@@ -70,26 +70,24 @@ def _held_by_switch(situation: Situation, switch: str, departure: Departure) -> 
     return None
 
 
-def _needs(situation: Situation, generation: Generation, switch: str, departure: Departure) -> bool:
-    """Say whether a generation still needs a switch.
+def _needs(situation: Situation, generation: Generation, node: str, departure: Departure) -> bool:
+    """Say whether a generation still needs a node.
 
-    It is enough that the generation has closed on that switch, with two exceptions. A restart would be taken
-    for a failure of routes that are open elsewhere, and their losses cannot be counted without the switch.
+    It must have closed on that node. It must have closed everywhere if the node is to be forgotten, or if its
+    absence would be taken for a failure. Only a switch that is drained or reprogrammed is known to be away.
     """
-    has_closed_here = situation.reached(switch, generation, Phase.CLOSED)
-    if generation.stage is Stage.PENDING or (situation.up(switch) and not has_closed_here):
+    has_closed_here = situation.reached(node, generation, Phase.CLOSED)
+    if generation.stage is Stage.PENDING or (situation.up(node) and not has_closed_here):
         return True
     if generation.stage is Stage.CLOSED:
         return False
-    is_lasting = switch in generation.routing.lasting
-    match departure:
-        case Departure.RETIREMENT:
-            return True
-        case Departure.RESTART:
-            return is_lasting or not has_closed_here
-        case _:
-            is_current = generation is situation.state.current(generation.deployment)
-            return is_lasting and (is_current or not has_closed_here)
+    if departure is Departure.RETIREMENT:
+        return True
+    is_lasting = node in generation.routing.lasting
+    if departure is Departure.RESTART:
+        return is_lasting or not has_closed_here
+    is_current = generation is situation.state.current(generation.deployment)
+    return is_lasting and (is_current or not has_closed_here or node in situation.fabric.endpoints)
 
 
 def _held_by_rack(situation: Situation, rack: str, departure: Departure) -> Wait | None:
@@ -100,8 +98,7 @@ def _held_by_rack(situation: Situation, rack: str, departure: Departure) -> Wait
     if reasons := ports_that_keep(state, rack):
         return None if allows_drops(state, rack) else Wait(f"the ports of {rack} to move", reasons)
     for generation in state.generations.on(rack):
-        is_open_here = situation.up(rack) and not situation.reached(rack, generation, Phase.CLOSED)
-        if is_open_here or generation.stage is not Stage.CLOSED:
+        if _needs(situation, generation, rack, departure):
             unheard = (generations.kept_open_unheard(situation, node) for node in generation.routing.entries)
             reasons = next(filter(None, unheard), ())
             if not (reasons and allows_drops(state, rack)):

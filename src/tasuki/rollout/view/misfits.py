@@ -13,7 +13,7 @@ from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric, Reason, Service, StageUse, overuse, stage_use, sum_stage_use
 from tasuki.place import TOLERANCE_MBPS, Chain
 from tasuki.rollout.model.deployment_records import Deployment, Release
-from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.indexed import known_while
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import RETIREMENT, Topology, unpack
@@ -59,7 +59,7 @@ def require_settled_racks(state: State, service: Service) -> None:
 def is_outdated(state: State, generation: Generation) -> bool:
     """Say whether routes were laid for an earlier fabric. All are laid again, which costs no packet.
 
-    Routes are also outdated if they took registers over from a retired switch, and therefore still name it.
+    Routes are also outdated if they still name a retired node, from which they took registers or packets.
     """
     if state.topology is None:
         return False
@@ -67,7 +67,16 @@ def is_outdated(state: State, generation: Generation) -> bool:
     for switch in retirement.switches if retirement else ():
         if switch in generation.routing.entries and state.node(switch).admin_state is AdminState.DRAINED:
             return True
+    if state.topology.is_under_way and generation.stage is Stage.COMMITTED:
+        retired = set(state.topology.difference.retired_nodes)
+        racks = retired.intersection(unpack(state.topology.present).endpoints) - generation.routing.lasting
+        if any(_open_on(state, rack) == [generation] for rack in racks):
+            return True
     return generation.number < state.topology.revision
+
+
+def _open_on(state: State, node: str) -> list[Generation]:
+    return [each for each in state.generations.on(node) if each.stage is not Stage.CLOSED]
 
 
 def overloads(situation: Situation) -> Iterator[Reason]:
