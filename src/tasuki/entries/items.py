@@ -9,6 +9,7 @@ import enum
 import operator
 import re
 import struct
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -106,20 +107,26 @@ class Change(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Step:
     """Says when long work on items should pause.
 
-    An item that holds a group may cost as much as thousands of others.
+    An item that holds a group may cost as much as thousands of others. So may a row whose table has many
+    keys or `key_changes`, although it is small, and so a step also ends by the time that it has taken.
     """
 
     MOST_BYTES = 64 << 10
+    LONGEST_S = 0.02
 
     def __init__(self, most_items: int) -> None:
         self._most_items = most_items
         self._items = self._bytes = 0
+        self._ends_s = 0.0
 
     def is_full_after(self, value: bytes | None, replaced: bytes | None = None, *, count: int = 1) -> bool:
         """Count more items. Once it has said yes, the next step begins."""
+        now_s = time.monotonic()
+        if not self._items:
+            self._ends_s = now_s + self.LONGEST_S
         self._items += count
         self._bytes += len(value or b"") + len(replaced or b"")
-        if self._items < self._most_items and self._bytes < self.MOST_BYTES:
+        if self._items < self._most_items and self._bytes < self.MOST_BYTES and now_s < self._ends_s:
             return False
         self._items = self._bytes = 0
         return True

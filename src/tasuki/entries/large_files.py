@@ -23,6 +23,7 @@ from tasuki.errors import InputError
 from tasuki.p4.faults import shown
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 
+_MOST_GAPS_BYTES = 8 << 20
 _LEAST_CHUNK_BYTES, _USUAL_CHUNK_BYTES = 256 << 10, 512 << 10
 _HEAD_CHARACTERS = 256
 _MOST_TABLES_NOTED = 1024
@@ -95,9 +96,12 @@ def to_store(body: bytes, make_plain: Callable[[bytes], bytes], earlier: Stored 
     if bytes(rows[:1]) == b"{":
         raise InputError("entries: Expected `array`, got `object` - at `$.table_entries`")
     if bytes(rows[:1]) != b"[" or (len(rows) < LARGE_ROWS_BYTES and earlier is None):
-        return Stored(make_plain(body))
+        plain = make_plain(body)  # Commands become rows only now.
+        return Stored(plain) if plain is body else to_store(plain, lambda made: made, earlier)
     cuts = _reading.cut_json(rows, _LEAST_CHUNK_BYTES, _USUAL_CHUNK_BYTES)
     p4.require_within_limits(rows=sum(count for _, _, count in cuts))
+    if len(rows) - sum(end - start for start, end, _ in cuts) > _MOST_GAPS_BYTES:
+        raise InputError("entries: `table_entries` has too much white space in one place.")
     known = with_texts(chunks_in(earlier.document), earlier.texts) if earlier and earlier.texts else []
     chunked = _chunked(rows, cuts, {each.name: each for each in known})
     size_bytes = len(before) + sum(chunk.size_bytes for chunk in chunked.chunks) + len(after)

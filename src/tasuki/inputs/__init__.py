@@ -3,6 +3,7 @@
 The commands, `tasuki place` and the HTTP API all read through here, so each takes the same forms.
 
 deployments     a deployment's file or request: its name, and the program, entries and P4Info that it names
+bounds          how large each part of a deployment may be
 runtime_files   the P4 tutorials' runtime files, as loosely as their own loader reads them
 packet_tests    a deployment's `tests`: packets, and what must become of them
 commands        files of simple_switch_CLI commands

@@ -12,6 +12,7 @@ import msgspec
 from tasuki.collector import collector_paused
 from tasuki.errors import InputError
 from tasuki.fabric import parse_document, parse_value
+from tasuki.inputs.bounds import require_bounded
 from tasuki.inputs.commands import are_commands, entries_from_commands
 from tasuki.inputs.packet_tests import read_tests
 from tasuki.inputs.runtime_files import is_plain, plain_entries
@@ -22,6 +23,9 @@ from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
 
 COMPILER_KEYS = ("defines", "include_dirs")
 """The keys that tell p4c how to compile a file's program. They are never sent to the server."""
+
+_DERIVED_KEY = "key_changes"
+"""Tasuki adds it to a stored document, which a user may fetch and send again. What is sent is ignored."""
 
 _CONTROL_CHARACTER = re.compile(rb"[\x00-\x08]")
 """No text has such a character, but in a binary P4Info the tag of every id is one."""
@@ -154,6 +158,9 @@ def plain_request(body: bytes) -> bytes:
         keys = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     except (ValueError, RecursionError):
         return body
+    require_bounded(body, keys)
+    if keys.pop(_DERIVED_KEY, None) is not None:
+        body = _encode(keys, "The deployment")
     program, entries, p4info = (bytes(keys.get(key, b"{}")) for key in ("program", "entries", "p4info"))
     # A compiler repeats no key, and the program is most of a body.
     reject_repeated_keys(body.replace(program, b"{}", 1) if program[:1] == b"{" else body, "The deployment")

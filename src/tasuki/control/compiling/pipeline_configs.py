@@ -19,12 +19,22 @@ from tasuki.control.compiling.request import read_request
 from tasuki.entries import Schema
 from tasuki.entries.merging import Mode
 from tasuki.errors import InputError
+from tasuki.inputs.bounds import require_bounded
 from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, read_settings
 from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.digests import digest_table
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
-_REPLACED_KEYS = ("program", "entries", "keep_entries", "added_params", "p4info", "cookie", "tests")
+_REPLACED_KEYS = (
+    "program",
+    "entries",
+    "keep_entries",
+    "added_params",
+    "p4info",
+    "cookie",
+    "tests",
+    "key_changes",
+)
 _DEVICE_DATA_FIELD = 3
 _BYTES_FOR_EACH_PICKLED = 8
 
@@ -75,7 +85,9 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
     if config.HasField("cookie"):
         keys["cookie"] = config.cookie.cookie
     keys["keep_entries"] = keep_entries
-    return msgspec.json.encode(keys)
+    document = msgspec.json.encode(keys)
+    require_bounded(document, _keys_in(document))
+    return document
 
 
 def with_settings(body: bytes, added: Settings) -> bytes | None:

@@ -1,0 +1,12 @@
+# A dry run with large keys deposed the leader
+
+**How it showed.** A plan with 61 MiB of `key_changes` stalled the leader for 10 s. `tests`, `p4info` and `entries.target` of hundreds of MiB were accepted.
+
+**Cause.** The bound of 8 MiB was checked on the keys that were left after those had been taken out.
+
+**Fix.** `inputs/bounds.py` bounds the program, the entries without their rows, and all the rest of the body, by subtraction, so that no key and no white space can be left out. It runs before any part is parsed,
+also for a controller's P4Info. Stored documents are not held to it, so they still open. Rows that come as the text of commands are now stored in chunks like any others.
+
+**Test.** `tests/inputs/test_bounds.py`.
+
+**Found by.** A model that wrote none of the code.
