@@ -8,7 +8,6 @@ import subprocess
 import tempfile
 from collections.abc import Mapping
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +19,12 @@ from tasuki.p4.bmv2.architectures import refuse_other_source
 
 P4C = "p4c-bm2-ss"
 _DEFINE = re.compile(r"[A-Za-z_][A-Za-z0-9_]*(=[^\n\0]*)?")
+_NO_P4INFO = re.compile(r"-Werror=(unsupported|duplicate)|P4Runtime")
+_NO_P4INFO_HINT = (
+    "\nTasuki also has p4c write a P4Info, which says whose `entries` are const. If only that fails, as for "
+    "a key whose `enum` has no underlying type, change the source, or deploy the JSON that p4c writes alone. "
+    "All `entries` of such JSON are const."
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,13 +81,13 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
         )
         command = [str(Path(compiler).absolute()), f"./{source.name}", "-o", str(compiled)]
         command += preprocessing.arguments(source)
-        run = partial(subprocess.run, cwd=source.parent, capture_output=True, text=True, errors="replace")
-        describing = ["--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries)]
-        if not run([*command, *describing]).returncode and compiled.exists():
-            program = annotated(compiled.read_bytes(), p4info.read_bytes(), entries.read_bytes())
-        elif not (finished := run(command)).returncode and compiled.exists():
-            program = compiled.read_bytes()  # p4c compiles some programs for which it can write no P4Info.
-        else:
+        command += ["--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries)]
+        finished = subprocess.run(
+            command, cwd=source.parent, capture_output=True, text=True, errors="replace"
+        )
+        if finished.returncode or not compiled.exists():
             refuse_other_source(text, finished.stderr, str(source))
-            raise InputError(f"{P4C} rejects {source}:\n{finished.stderr.strip()}")
+            hint = _NO_P4INFO_HINT if _NO_P4INFO.search(finished.stderr) else ""
+            raise InputError(f"{P4C} rejects {source}:\n{finished.stderr.strip()}{hint}")
+        program = annotated(compiled.read_bytes(), p4info.read_bytes(), entries.read_bytes())
     return msgspec.json.decode(program, type=dict[str, Any])

@@ -233,3 +233,16 @@ def test_packets_and_digests_have_strings_and_the_programs_widths(new_switch):
     metadata = [{"metadata_id": 1, "value": b"2"}, {"metadata_id": 2, "value": b"\x44"}]
     controller.send(packet={"payload": frame(), "metadata": metadata})
     assert marks_in(switch.delivered()).by_kind == 0x44
+
+
+@needs_p4c
+def test_a_source_for_which_p4c_writes_no_p4info_is_not_deployed_with_all_its_entries_const(tmp_path):
+    text = language.SOURCE.read_text().replace(
+        "#include <v1model.p4>", "#include <v1model.p4>\nenum E { A, B }"
+    )
+    text = text.replace(
+        "    table first { key = { meta.step:", "    E e = E.B;\n    table first { key = { e:"
+    )
+    (source := tmp_path / "plain_enum.p4").write_text(text)
+    with pytest.raises(InputError, match="no underlying type"):
+        compile_p4(source)
