@@ -8,7 +8,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.p4.key_conversion import Keys, RowKey, spellings_of
-from tasuki.p4.rekeying import KeyChange
+from tasuki.p4.rekeying import KeyChange, followed_by
 
 
 def matches(key: p4.KeySignature) -> list[p4.Match]:
@@ -63,3 +63,20 @@ def test_either_spelling_can_have_the_state_when_one_key_narrows_and_another_wid
     for before, after in pairs:
         numbers = state_ids(new, [KeyChange.of(old, new, [(before, after)])])
         assert [row for row, number in numbers.items() if number == p4.row_id(*before)] == [after]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_renumbered_rows_keep_cells_of_their_own_and_the_list_of_changes_does_not_grow(seed):
+    draw, keys, changes = random.Random(seed), (p4.KeySignature("k", "ternary", 1),), ()
+    rows = [((match,), priority) for match in matches(keys[0]) for priority in range(1, 7)]
+    before = {row: p4.row_id(*row) for row in rows}
+    for _ in range(10):
+        match, count = draw.choice(rows)[0], draw.randint(1, 3)
+        old, new = ([(match, each) for each in draw.sample(range(1, 7), count)] for _ in range(2))
+        successors = {row: row for row in rows if row not in new} | dict(zip(old, new, strict=True))
+        changes = followed_by(changes, KeyChange.of(keys, keys, successors.items()))
+        after = {row: p4.state_id(*row, msgspec.json.encode(changes).decode()) for row in rows}
+        assert len(set(after.values())) == len(rows)
+        assert all(after[successor] == before[row] for row, successor in successors.items())
+        assert len(changes) <= 1
+        before = after

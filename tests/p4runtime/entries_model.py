@@ -50,6 +50,8 @@ class Version:
     added_offset: int | None = None
     set_aside: tuple[Shape, dict[str, Writes]] | None = None
     inherited: "Version | None" = None
+    returned: dict[str, set] = field(default_factory=dict)
+    """For an undo, the rows that had been set aside and are written rows again."""
 
     def capacity(self, table: str) -> int:
         sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: 1}
@@ -91,12 +93,14 @@ class Version:
             found = {k: self.converted(origin.shape, table, k, row, may_drop=True) for k, row in rows.items()}
             self.file[table] = dict([each for each in found.items() if each[1]][: self.capacity(table)])
 
+    def is_ranked(self, table: str) -> bool:
+        return table == RULES or (table == ROUTES and self.shape.has_second_key)
+
     def writes(self, table: str) -> Writes:
         rows, file = self.tables[table], self.file[table]
-        is_ranked = table == RULES or (table == ROUTES and self.shape.has_second_key)
         writes: Writes = dict.fromkeys(file.keys() - rows.keys())
         for key, row in rows.items():
-            if does(row) != does(file.get(key)) or (is_ranked and row.order >= FIRST_INSERTED):
+            if _is_written(row, file.get(key), self.is_ranked(table)):
                 writes[key] = row
         return writes
 
@@ -121,6 +125,10 @@ class Version:
         if self.shape.has_offset:
             spelt["action_params"]["offset"] = row.offset
         return spelt
+
+
+def _is_written(row: Row | None, in_the_file: Row | None, is_ranked: bool) -> bool:
+    return does(row) != does(in_the_file) or bool(is_ranked and row and row.order >= FIRST_INSERTED)
 
 
 class RefusedError(Exception):
@@ -194,17 +202,26 @@ class Change:
         return aside
 
     def _bring_back(self, table: str, rows: Table, decided: set) -> None:
-        version = self.version
-        for shape, aside in (each.set_aside for each in reversed(self.undone or ())):
+        version, met = self.version, set()
+        for undone in reversed(self.undone or ()):
+            shape, aside = undone.set_aside
             for key, row in sorted(aside[table].items(), key=lambda item: item[1].order if item[1] else -1):
                 new = row and version.converted(shape, table, key, row, may_drop=True)
                 has_room = key in rows or len(rows) < version.capacity(table)
-                if key not in decided and (
-                    (new and has_room) if row else version.has_the_key(shape, table, key)
-                ):
+                if not (new if row else version.has_the_key(shape, table, key)):
+                    continue
+                met.add(key)
+                if key not in decided and (has_room or not row):
                     decided.add(key)
                     self.restored += does(new) != does(rows.pop(key, None))
                     rows.update({key: new} if new else {})
+            decided |= {
+                key for key in undone.returned[table] if version.has_the_key(undone.shape, table, key)
+            }
+        is_ranked = version.is_ranked(table)
+        version.returned[table] = {
+            key for key in met if _is_written(rows.get(key), version.file[table].get(key), is_ranked)
+        }
 
     def _ranked(self, table: str, rows: Table) -> Table:
         """Rank the file's rows, then those that other files gave, and then the inserted ones."""

@@ -90,6 +90,28 @@ def test_an_undo_brings_no_row_back_that_was_deleted_after_the_edit(new_switch):
     assert met(switch, 1).route == 0
 
 
+@pytest.mark.parametrize("edit", [PLAIN.keys(route(1, 11)), PLAIN.keys() | {"keep_entries": False}])
+def test_a_row_that_an_undo_has_brought_back_and_a_write_has_deleted_stays_deleted(new_switch, edit):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[route(1, 11), route(2, 22)])
+    switch.deploy(**edit)
+    undo(switch, 1)
+    write(switch, delete=[route(1)])
+    switch.deploy(**Shape(key_bits=16).keys(), keep_entries=False)
+    assert undo(switch, 1).restored_rows == 1
+    assert [met(switch, key).route for key in (1, 2)] == [0, 22]
+
+
+def test_a_deletion_that_an_undo_has_brought_back_and_a_write_has_reversed_stays_reversed(new_switch):
+    switch = new_switch(**PLAIN.keys(route(1, 11)))
+    write(switch, delete=[route(1)])
+    switch.deploy(**PLAIN.keys(route(1, 11)), keep_entries=False)
+    undo(switch, 1)
+    write(switch, insert=[route(1, 11)])
+    undo(switch, 1)
+    assert met(switch, 1).route == 11
+
+
 def test_an_undo_restores_no_deleted_rule_just_because_an_earlier_file_also_had_it(new_switch):
     switch = new_switch(**PLAIN.keys())
     write(switch, insert=[rule(1, 7)])

@@ -6,7 +6,9 @@ import pytest
 from finsy.proto import p4r
 
 from tasuki.client.changes import Change, changes_between, changes_from_live
+from tasuki.control.compiling.key_changes import inherit_key_changes
 from tasuki.errors import InputError
+from tasuki.p4.rekeying import MOST_REMEMBERED_KEYS
 from tests.p4runtime.test_keeping import submit, undo, write
 from tests.support.p4runtime import INSERT, PROGRAM, document, frame
 
@@ -120,10 +122,23 @@ def test_counts_are_right_in_both_versions_while_a_swap_is_paused(new_switch):
     assert counts(switch.primary()) == {0x102: 2, 0x201: 1}
 
 
-def test_key_changes_that_are_not_of_the_programs_table_are_refused(new_switch):
+def test_key_changes_are_never_taken_from_a_client(new_switch):
     keys = [{"name": "low", "kind": "exact", "bits": 8}]
-    with pytest.raises(InputError, match="key_changes"):
-        new_switch(**keyed_by(HIGH, LOW), key_changes={"ingress.hosts": [{"old": keys, "new": keys}]})
+    switch = new_switch(**keyed_by(LOW), key_changes={"ingress.hosts": [{"old": keys, "new": keys}] * 20_000})
+    assert b"key_changes" not in switch.rig.client.document(switch.name, 1, with_kept_settings=True)
+
+
+def test_edits_cannot_make_a_tables_key_changes_grow_without_end():
+    def edited(latest: bytes, bits: int, counter: bytes = b"ingress.host_hits") -> bytes:
+        body = document(1, **keyed_by(("high", "exact", bits), LOW)).replace(b"ingress.host_hits", counter)
+        return inherit_key_changes("mine", latest, body)[0] or body
+
+    latest = document(1, **keyed_by(HIGH, LOW))
+    for bits in range(9, 9 + MOST_REMEMBERED_KEYS // 2):
+        latest = edited(latest, bits)
+    with pytest.raises(InputError, match="too many changes of its keys"):
+        edited(latest, 1000)
+    assert b"key_changes" not in edited(latest, 1000, b"ingress.fresh_hits")
 
 
 def test_a_version_whose_keys_have_changed_can_be_compared_with_others(new_switch):

@@ -13,8 +13,9 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Service, read_service
 from tasuki.inputs import plain_entries
 from tasuki.json_text import parse_json
-from tasuki.p4.key_conversion import CannotFollowError, RowKey, spellings_of
+from tasuki.p4.key_conversion import CannotFollowError, RowKey
 from tasuki.p4.limits import LARGE_ROWS_BYTES, MAX_SIZE
+from tasuki.p4.source_rows import Renumbering
 
 Key = TypeVar("Key", bound=Hashable)
 Thing = TypeVar("Thing")
@@ -251,13 +252,13 @@ def _under_new_keys(
     rows: dict[RowKey, Thing], new_rows: Container[RowKey], table: str, programs: Sequence[p4.Program]
 ) -> dict[RowKey, Thing]:
     """Give each row that follows an edit of its table's keys the key that it has among the new rows."""
-    old_keys, new_keys = (p4.signature_of(each.tables()[table], each).keys for each in programs)
-    if old_keys == new_keys:
+    old, new = (p4.signature_of(each.tables()[table], each) for each in programs)
+    if not (renumbering := Renumbering(old, new)).is_needed and old.keys == new.keys:
         return rows
     followed: dict[RowKey, Thing] = {}
     for place, (key, row) in enumerate(rows.items()):
         try:
-            spellings = spellings_of(key, old_keys, new_keys)
+            spellings = renumbering.spellings(key)
         except CannotFollowError:
             spellings = []
         free = (each for each in reversed(spellings) if each in new_rows and each not in followed)

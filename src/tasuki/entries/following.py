@@ -10,6 +10,7 @@ converted back, so two versions that serve side by side always agree on which ro
 | an added key | matches everything there, so the key cannot be exact |
 | no such key | follows if it matched everything there |
 | priorities, where it had none | gets its prefix's length plus 1, so the longer prefix still wins |
+| another priority for this row of the program's own `entries` | gets that priority |
 | an added parameter | gets the value in that version's `added_params` |
 """
 
@@ -22,6 +23,7 @@ from tasuki.entries.items import SESSION_SPACES, Body, Kind, Space
 from tasuki.entries.schema import Schema
 from tasuki.p4 import Call, TableSignature
 from tasuki.p4.key_conversion import CannotFollowError, spellings_of
+from tasuki.p4.source_rows import Renumbering
 
 
 class Follower:
@@ -33,13 +35,14 @@ class Follower:
     def __init__(self, origin: Schema, schema: Schema, *, drops_arguments: bool = False) -> None:
         self.origin, self.schema = origin, schema
         self._drops_arguments = drops_arguments
-        self._has_the_same_keys: dict[Space, bool] = {}
+        self._renumberings: dict[Space, Renumbering | None] = {}
         self._takes_any_body: dict[Space, bool] = {}
 
     def changes_nothing(self, space: Space) -> bool:
         """Say whether whatever `origin` can hold in a space is the very same in `schema`, and fits there."""
         is_as_large = self.origin.capacity(space) <= self.schema.capacity(space)
-        return is_as_large and not self.is_rekeyed(space) and self.schema.allows_all_of(self.origin, space)
+        is_alike = not self.is_rekeyed(space) and self.schema.allows_all_of(self.origin, space)
+        return is_as_large and is_alike and self._renumbering(space) is None
 
     def key(self, space: Space, key: bytes, held: Container[bytes] = ()) -> bytes:
         """Return an item's key in `schema`. Of a row's `spellings`, one that is `held` already is taken."""
@@ -51,14 +54,14 @@ class Follower:
 
         A file that is left as it was does not lengthen its masks, nor give its rows priorities.
         """
-        if self._keeps_keys(space):
+        if (renumbering := self._renumbering(space)) is None:
             return [key]
         old, new = self.origin.tables[space.name], self.schema.tables[space.name]
         row = items.unpack_row_key(key, old)
         found = spellings_of(row, old.keys, new.keys)
         if _can_merge_rows(old, new) and row not in spellings_of(found[0], new.keys, old.keys):
             raise CannotFollowError("the table's keys cannot tell it from other rows")
-        return [items.row_key(*each) for each in found]
+        return [items.row_key(*each) for each in renumbering.spellings(row)]
 
     def is_rekeyed(self, space: Space) -> bool:
         """Say whether the two versions have other `key_changes` for a table's rows."""
@@ -88,15 +91,17 @@ class Follower:
             raise CannotFollowError(why)
         return encoded
 
-    def _keeps_keys(self, space: Space) -> bool:
-        if space not in self._has_the_same_keys:
+    def _renumbering(self, space: Space) -> Renumbering | None:
+        """Return None if every item of a space keeps its key."""
+        if space not in self._renumberings:
             if not self.schema.can_hold(space):
                 raise CannotFollowError(f"there is no {space}")
-            is_the_programs = space.kind is Kind.ROW and not p4.is_added(space.name)
-            self._has_the_same_keys[space] = not is_the_programs or (
-                self.origin.tables[space.name].keys == self.schema.tables[space.name].keys
-            )
-        return self._has_the_same_keys[space]
+            self._renumberings[space] = None
+            if space.kind is Kind.ROW and not p4.is_added(space.name):
+                old, new = self.origin.tables[space.name], self.schema.tables[space.name]
+                if (renumbering := Renumbering(old, new)).is_needed or old.keys != new.keys:
+                    self._renumberings[space] = renumbering
+        return self._renumberings[space]
 
     def _keeps_bodies(self, space: Space) -> bool:
         if space not in self._takes_any_body:

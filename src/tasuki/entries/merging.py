@@ -2,7 +2,8 @@
 
 One definition covers every kind of edit: **the writes are whatever the present entries differ by from the
 last file.** A new version's entries are its own file with some writes on top, and `Mode` says which writes.
-Every write that is not still a difference afterwards is set aside, so an undo can put it on top again.
+Every write that is not still a difference afterwards is set aside, so an undo can put it on top again,
+once.
 
 A switch has a version's entries as a base, with a log replayed over it. A log is valid only for the base that
 it was written over. So a space whose rows stay exactly as they are keeps its base and its log, and any other
@@ -76,11 +77,24 @@ class Mode(enum.Enum):
     """Each write stays if it can, and the writes that the undone edits set aside come back."""
 
 
-class SetAside(msgspec.Struct, frozen=True):
-    """Writes to a version with this schema."""
+class Returned(msgspec.Struct, frozen=True):
+    """The rows, in an undo's own schema, that had been set aside and are written rows again.
+
+    A later write may make such a row what the file has, and that leaves no difference to show the write. So
+    what was set aside for the row before this undo must not come back a second time.
+    """
+
+    schema: Schema
+    keys: dict[Space, list[bytes]]
+
+
+class SetAside(msgspec.Struct, omit_defaults=True):
+    """What an edit leaves for an undo: the writes that it did not keep, to a version with this schema."""
 
     schema: Schema
     writes: dict[Space, Differences]
+    returned: Returned | None = None
+    """Each of its spaces is in `writes` too."""
 
     @classmethod
     def decode(cls, blob: bytes) -> "SetAside":
@@ -460,8 +474,8 @@ class _Merge:
                 del rows[key]
 
     def _bring_back(self, space: Space, rows: Rows, file: Rows, decided: set[bytes]) -> Steps[None]:
-        """Reapply the undone edits' writes that fit, unless a later write has touched their row."""
-        capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
+        """Reapply the undone edits' writes that fit, unless a later write or undo has touched their row."""
+        capacity, met = self._schema.capacity(item_spaces(self._schema, space)[0]), set()
         for set_aside in self._edit.undone:
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
             writes = set_aside.writes.get(space, {})
@@ -470,6 +484,7 @@ class _Merge:
                     yield
                 with contextlib.suppress(CannotFollowError):
                     new_key, new_row = self._converted(follower, space, key, row, file)
+                    met.add(new_key)
                     if new_key in decided or (new_row and new_key not in rows and len(rows) >= capacity):
                         continue
                     decided.add(new_key)
@@ -478,6 +493,28 @@ class _Merge:
                         rows[new_key] = replace(new_row, cell=None)
                     else:
                         rows.pop(new_key, None)
+            if set_aside.returned:
+                decided |= yield from self._keys_returned(space, set_aside.returned, file)
+        yield from self._note_returned(space, met, rows, file)
+
+    def _keys_returned(self, space: Space, returned: Returned, file: Rows) -> Steps[set[bytes]]:
+        follower, keys = Follower(returned.schema, self._schema), set()
+        for key in returned.keys.get(space, ()):
+            if self._step.is_full_after(None):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                keys.add(follower.key(space, key, file))
+        return keys
+
+    def _note_returned(self, space: Space, set_aside: set[bytes], rows: Rows, file: Rows) -> Steps[None]:
+        own, is_ranked = self._merged.set_aside, has_ranks(self._schema, space)
+        for key in sorted(set_aside):
+            if self._step.is_full_after(None):
+                yield
+            if differs_from_file(rows.get(key), file.get(key), is_ranked=is_ranked):
+                own.writes.setdefault(space, {})
+                own.returned = own.returned or Returned(self._schema, {})
+                own.returned.keys.setdefault(space, []).append(key)
 
     def _set_aside(
         self,
@@ -502,13 +539,20 @@ class _Merge:
                 if stays and differs_from_file(rows.get(new_key), file.get(new_key), is_ranked=is_ranked):
                     continue
             else:
-                stays = written is None
+                stays = written is None and not self._has_again(space, key, rows)
             aside[key] = written
             discarded += not stays
         if aside:
             self._merged.set_aside.writes[space] = aside
         if discarded:
             self._merged.discarded[space.name] += discarded
+
+    def _has_again(self, space: Space, key: bytes, rows: Rows) -> bool:
+        """Say whether the new version has a row whose deletion could not follow. Its keys may be renamed."""
+        with contextlib.suppress(CannotFollowError):
+            return self._follower.key(space, key, rows) in rows
+        old, new = (each.tables.get(space.name) for each in (self._origin, self._schema))
+        return bool(old and new and old.keys != new.keys and key in rows)
 
     def _successors(
         self,

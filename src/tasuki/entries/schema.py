@@ -202,7 +202,7 @@ class Schema:
         if old is None or new is None:
             return False
         resized = replace(new, max_size=old.max_size, actions=old.actions, rates_table=old.rates_table)
-        if replace(resized, key_changes=old.key_changes) != old:
+        if replace(resized, key_changes=old.key_changes, source_rows=old.source_rows) != old:
             return False
         if self.most_calls[name] < origin.most_calls[name]:
             return False

@@ -69,6 +69,11 @@ def row_id(match: Iterable[Match], priority: int, layout: str = "") -> int:
     return xxhash.xxh3_64_intdigest(f"{layout}{priority} {' '.join(parts)}".encode()) >> (64 - ROW_ID_BITS)
 
 
+def match_id(match: Iterable[Match]) -> int:
+    """Number a row by its match alone."""
+    return row_id(match, 0)
+
+
 def by_precedence(rows: Iterable[Entry], *, priorities: bool) -> tuple[Entry, ...]:
     """Higher priority and then earlier, or without priorities the longer prefix and then the lower key."""
     if priorities:

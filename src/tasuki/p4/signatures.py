@@ -1,9 +1,12 @@
 """A table's signature: what a writer of entries sees, without its position or its actions' bodies."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
-from tasuki.p4.entries import Match, row_id
+import xxhash
+
+from tasuki.p4.entries import Match, match_id, row_id
 from tasuki.p4.limits import words
 from tasuki.p4.metering.rates import MeterConfig, rates_table_of
 from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
@@ -24,6 +27,13 @@ class KeySignature(Record, frozen=True):
         return (1 << self.bits) - 1 if self.mask is None else int(self.mask, 16)
 
 
+class SourceRow(Record, frozen=True, array_like=True):
+    """One of a program's own `entries`. `call` is a hash of its action and arguments."""
+
+    priority: int
+    call: int
+
+
 class TableSignature(Record, frozen=True):
     name: str
     keys: tuple[KeySignature, ...]
@@ -39,6 +49,8 @@ class TableSignature(Record, frozen=True):
     const_rows: tuple[int, ...] = ()
     """The `row_id` of each row that is const, in a table whose other rows are not."""
     key_changes: str = ""
+    source_rows: Mapping[int, tuple[SourceRow, ...]] = {}
+    """The program's own `entries`, const or not, by `match_id`. The winner comes first."""
 
     def is_const(self, match: Iterable[Match], priority: int) -> bool:
         """Say whether a row with this key cannot be written."""
@@ -92,4 +104,13 @@ def signature_of(table: Table, program: Program) -> TableSignature:
         rates_table=rates_table_of(table),
         const_rows=tuple(sorted(table.const_rows)),
         key_changes=table.key_changes,
+        source_rows=_source_rows(table),
     )
+
+
+def _source_rows(table: Table) -> dict[int, tuple[SourceRow, ...]]:
+    by_match: dict[int, list[SourceRow]] = defaultdict(list)
+    for row in table.const_entries or table.initial_entries:
+        call = " ".join([row.calls[0].action, *map(hex, row.calls[0].arguments)])
+        by_match[match_id(row.match)].append(SourceRow(row.priority, xxhash.xxh32_intdigest(call.encode())))
+    return {match: tuple(rows) for match, rows in by_match.items()}

@@ -6,7 +6,8 @@ against what has really become of each row, and corrected.
 """
 
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -16,7 +17,20 @@ from tasuki.entries import Schema, items
 from tasuki.entries.merging import Merged, Successors
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason
-from tasuki.p4.rekeying import KeyChange, KeyChanges, are_numbered_alike, decode_key_changes
+from tasuki.p4.key_conversion import CannotFollowError, Keys, RowKey, spellings_of
+from tasuki.p4.program import HITS_PREFIX
+from tasuki.p4.rekeying import (
+    MOST_REMEMBERED_KEYS,
+    KeyChange,
+    KeyChanges,
+    are_numbered_alike,
+    decode_key_changes,
+    followed_by,
+    remembered_keys,
+)
+from tasuki.p4.source_rows import Renumbering
+
+_MOST_RENUMBERED_ROWS = 1 << 18
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,11 +50,12 @@ def inherit_key_changes(name: str, latest: bytes, body: bytes) -> tuple[bytes | 
     new = read_request(name, body)
     try:
         old = read_request(name, latest)
-        changes = _key_changes(old, new)
+        programs = _programs_to_compare(old, new)
     except (InputError, UnsupportedError, msgspec.DecodeError):
         # The compiler reports an invalid new document. An unreadable old document must not block its own
         # repair.
         return None, False
+    changes = _key_changes(old.key_changes, *programs) if programs else old.key_changes
     return _document_with(changes, new, body), changes != old.key_changes
 
 
@@ -60,7 +75,8 @@ def correct_key_changes(name: str, body: bytes, tables: list[RekeyedTable]) -> b
         kept = [(key, new_key) for key, new_key in table.successors.items() if new_key]
         if any(items.state_id(key, old) != items.state_id(new_key, new) for key, new_key in kept):
             rows = ((items.unpack_row_key(a, old), items.unpack_row_key(b, new)) for a, b in kept)
-            changes[new.name] = (*decode_key_changes(old.key_changes), KeyChange.of(old.keys, new.keys, rows))
+            change = KeyChange.of(old.keys, new.keys, rows)
+            changes[new.name] = _within_limit(new.name, decode_key_changes(old.key_changes), change)
     return _document_with(changes, request, body)
 
 
@@ -96,11 +112,14 @@ def _document_with(changes: KeyChanges, request: Request, body: bytes) -> bytes 
     )
 
 
-def _key_changes(old: Request, new: Request) -> KeyChanges:
-    found = dict(old.key_changes)
-    if old.program == new.program or not (found or old.has_direct_arrays or new.has_direct_arrays):
-        return found
-    before, after = (p4.load_program(each.program, each.entries) for each in (old, new))
+def _programs_to_compare(old: Request, new: Request) -> list[p4.Program]:
+    """Load both programs, or neither if no row's state can be at stake."""
+    is_at_stake = old.program != new.program and (old.has_row_state or new.has_direct_arrays)
+    return [p4.load_program(each.program, each.entries) for each in (old, new)] if is_at_stake else []
+
+
+def _key_changes(inherited: KeyChanges, before: p4.Program, after: p4.Program) -> KeyChanges:
+    found = dict(inherited)
     earlier_tables, tables = before.tables(), after.tables()
     for name, table in earlier_tables.items():
         if table.direct_counter and not (name in tables and tables[name].direct_counter):
@@ -110,15 +129,70 @@ def _key_changes(old: Request, new: Request) -> KeyChanges:
     for name, table in tables.items():
         earlier_name = renamed.get(name, name)
         earlier = earlier_tables.get(earlier_name)
-        found[name] = changes = old.key_changes.get(earlier_name) or found.get(earlier_name, ())
+        found[name] = changes = inherited.get(earlier_name) or found.get(earlier_name, ())
         if not (changes or (earlier and (_direct_arrays(earlier) or _direct_arrays(table)))):
             continue
-        old_keys = p4.signature_of(earlier, before).keys if earlier else changes[-1].new
-        keys = p4.signature_of(table, after).keys
-        if not are_numbered_alike(old_keys, keys):
-            is_reversed = changes and changes[-1].old == keys
-            found[name] = changes[:-1] if is_reversed else (*changes, KeyChange(old_keys, keys))
+        signature = p4.signature_of(table, after)
+        if earlier is None:
+            found[name] = _with_edit(name, changes, changes[-1].new, signature.keys, [])
+        elif _starts_afresh(earlier, table, changes):
+            found[name] = ()
+        else:
+            was = p4.signature_of(earlier, before)
+            was = replace(was, keys=signature.keys) if are_numbered_alike(was.keys, signature.keys) else was
+            found[name] = _with_edit(
+                name, changes, was.keys, signature.keys, _renumbered(earlier, was, signature)
+            )
     return {name: changes for name, changes in found.items() if changes}
+
+
+def _with_edit(
+    table: str, changes: tuple[KeyChange, ...], old: Keys, new: Keys, renumbered: list[tuple[RowKey, RowKey]]
+) -> tuple[KeyChange, ...]:
+    """Add an edit to a table's changes, or take the last change away if the edit reverses it."""
+    if are_numbered_alike(old, new):
+        old = new
+    elif changes and changes[-1].old == new and not (renumbered or changes[-1].renumbered):
+        return changes[:-1]
+    return _within_limit(table, changes, KeyChange.of(old, new, renumbered))
+
+
+def _renumbered(
+    table: p4.Table, old: p4.TableSignature, new: p4.TableSignature
+) -> list[tuple[RowKey, RowKey]]:
+    """List the old and the new key of each of a table's source rows that gets another priority."""
+    renumbering, by_new_key = Renumbering(old, new), {}
+    for entry in (table.const_entries or table.initial_entries) if renumbering.is_needed else ():
+        with suppress(CannotFollowError):
+            row = entry.match, entry.priority
+            if (new_row := renumbering.spellings(row)[0]) not in spellings_of(row, old.keys, new.keys):
+                by_new_key[new_row] = row
+    return [(row, new_row) for new_row, row in by_new_key.items()]
+
+
+def _within_limit(table: str, changes: tuple[KeyChange, ...], change: KeyChange) -> tuple[KeyChange, ...]:
+    """Add an edit, unless numbering the table's rows would then cost the switches and the leader too much."""
+    longer = followed_by(changes, change)
+    if _share_of_limit(longer) > max(1, _share_of_limit(changes)):
+        raise InputError(
+            f"Table {table} has had too many changes of its keys or priorities for its rows' counts and "
+            "buckets to follow another. Give its direct counter and meter new names, to start them afresh."
+        )
+    return longer
+
+
+def _share_of_limit(changes: tuple[KeyChange, ...]) -> float:
+    renumbered_rows = sum(len(each.renumbered) for each in changes)
+    return max(remembered_keys(changes) / MOST_REMEMBERED_KEYS, renumbered_rows / _MOST_RENUMBERED_ROWS)
+
+
+def _starts_afresh(old: p4.Table, new: p4.Table, changes: tuple[KeyChange, ...]) -> bool:
+    """Say whether a long list of changes can end, since no row hands a count or a bucket on.
+
+    A short list is kept, so that a counter which comes back finds its counts.
+    """
+    kept = {name for name in _direct_arrays(new) if not name.startswith(HITS_PREFIX)} & {*_direct_arrays(old)}
+    return not kept and _share_of_limit(changes) >= 1 / 2
 
 
 def _renamed(old: Mapping[str, p4.Table], new: Mapping[str, p4.Table]) -> dict[str, str]:

@@ -19,6 +19,7 @@ from tasuki.control.pacing import SLICE_S
 from tasuki.entries import Kind, Space, TableEntry, View, items
 from tasuki.errors import UnavailableError
 from tasuki.forwarding.epochs import in_epoch
+from tasuki.p4.rekeying import decode_key_changes, remembered_keys
 from tasuki.p4runtime import tables
 from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
 from tasuki.p4runtime.pipeline import Pipeline, Table
@@ -61,7 +62,8 @@ async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWa
         return await switch.look(lambda view: pick(_of_table(table, view), now_s=time.monotonic(), **keys))
 
     await look(watch.find_rows)
-    weight, is_behind = max(1, len(table.signature.keys) // _KEYS_OF_A_USUAL_ROW), watch.has_rows_to_sort
+    keys = len(table.signature.keys) + remembered_keys(decode_key_changes(table.signature.key_changes))
+    weight, is_behind = min(max(1, keys // _KEYS_OF_A_USUAL_ROW), _ROWS_IN_A_READ), watch.has_rows_to_sort
     for number in watch.due_cohorts(time.monotonic()):
         rows = await look(watch.next_rows, cohort_number=number, most=_ROWS_IN_A_READ // weight)
         is_behind |= watch.is_sweeping(number)

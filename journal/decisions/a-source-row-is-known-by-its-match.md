@@ -1,0 +1,21 @@
+# A source row is known by its match
+
+**Problem.** P4 gives the lines of a table's `entries` priorities that count down to 1. A row was known by its match and its priority, so one appended line made every other line a new row.
+Deletions were undone, and counts, rates and buckets were lost.
+
+**Options.** Only the last was built, so there are no numbers to compare.
+
+| option | why not |
+|---|---|
+| Count the losses, or warn. | The tenant changed none of those lines. |
+| Keep each row's first priority. | There is no priority below 1 for an appended line. Counting down from a large number would change which of a written row and a source row wins. |
+| Convert rows between versions by a map in the stored document. | The last file is kept as it was sent, with no such map, and may be of a far older program. |
+| Hash a source row's state by its match alone. | It renames every stored count. A written row that becomes a source row would lose its count too. |
+| List the source rows in each table's signature, and record renumberings in `key_changes`. | Chosen. |
+
+**Choice.** `Renumbering` pairs two signatures' source rows by their match, after any change of keys. Lines with one match are paired by action and priority, and then by order.
+It needs no history, so merges, undos, the comparison with the last file, writes during a pause and `plan` all use it. Any other row keeps its priority, and cannot follow if a source row takes its key.
+
+For counts and buckets, the last of a table's `key_changes` has a permutation of each match's priorities. Later renumberings are composed into it, so appending a line every hour does not lengthen the list.
+
+A line whose written priority changes is also the same row. p4c's output does not say which priorities were written, and `RECONCILE_AND_COMMIT` forgets them.
