@@ -1,12 +1,18 @@
 """Programs, banks and stored chunks are named by their content, the same way everywhere."""
 
 import hashlib
+from pathlib import Path
 
 import xxhash
 
 
 def digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()
+
+
+def digest_of_file(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 def chunk_name(text: bytes | memoryview) -> str:

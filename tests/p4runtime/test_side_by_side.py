@@ -284,7 +284,7 @@ async def write_cells(writes: list[registers.RegisterWrite], taken: list[str]) -
     switch.leader.entries, switch.leader.state.target.return_value = entries, basis.release
     planner = planning.Planner(switch, p4r.WriteRequest(), framing.Parts(p4r.Update, []), basis)
     planner.plan = AsyncMock(return_value=batch)
-    await batches._write_once(planner, Write((), repeatable=Repeatable("key", "request")))
+    await batches._write_once(planner, Write((), repeatable=Repeatable("key", "request")), None)
 
 
 @pytest.mark.parametrize(("names", "steps"), [("ab", ["begun", "a", "b", "done"]), ("a", ["a", "done"])])

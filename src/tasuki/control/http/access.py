@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import re
 import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
@@ -20,9 +21,10 @@ from starlette.types import Message, Receive, Scope, Send
 
 from tasuki.control.callers import require_token
 from tasuki.control.http.context import ServerContext
+from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
 from tasuki.control.views import Counts
-from tasuki.digests import digest
+from tasuki.digests import digest, digest_of_file
 from tasuki.errors import EndedTokenError, ForbiddenError, NotFoundError, UnavailableError
 from tasuki.json_text import as_utf8, reject_repeated_keys
 from tasuki.p4.limits import MAX_DEPLOYMENT_BYTES
@@ -51,6 +53,8 @@ Most bodies have arrived by the time they are read, and need no timer.
 """
 
 _TENANT_TOKEN_PREFIX = "tenant-"
+_TAKES_NO_KEY = re.compile(r"/(plans?|explanation|trace|captures|drop-samples|packets|machines/\{name\})$")
+"""The routes that have a body, and are answered afresh each time: dry runs, probes and machines' reports."""
 
 Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 
@@ -92,6 +96,13 @@ class RequestContext:
     async def with_fresh_counts(self, *, allow_stale: bool = False) -> "RequestContext":
         await self.leader.catch_up(allow_stale=allow_stale)
         return replace(self, situation=self.leader.situation())
+
+    def keyed_by(self, key: str, request: str) -> repeats.Keyed:
+        """Scope an idempotency key to this caller. A tenant's name may later be given to another."""
+        name, rights = self.caller.name, self.caller.rights
+        return repeats.Keyed(
+            name, digest(f"{name} {rights.created_s if rights else 0} {key}".encode()), request
+        )
 
     async def change_once(self, decide: Callable[[Situation], State]) -> State:
         """Make a change durable, unless a request with the same `Idempotency-Key` has made it already."""
@@ -224,7 +235,7 @@ class GuardedRoute(APIRoute):
 
     for_tenants: ClassVar[bool] = True
     largest_body_bytes: ClassVar[int] = LARGEST_BODY_BYTES
-    keeps_its_own_keys: ClassVar[bool] = False
+    has_keys_for_each_path: ClassVar[bool] = False
 
     def get_route_handler(self) -> Handler:
         handle = super().get_route_handler()
@@ -247,9 +258,18 @@ class GuardedRoute(APIRoute):
                     # arrived.
                     if context.tenant:
                         context = await admit(request)
-                    request.scope["context"] = replace(context, keyed=await self._keyed(request, context))
+                    if not _TAKES_NO_KEY.search(self.path):
+                        keyed = await identify(
+                            request,
+                            context,
+                            await sent_deployment(request),
+                            by_path=self.has_keys_for_each_path,
+                        )
+                        context = replace(context, keyed=keyed)
+                    request.scope["context"] = context
                 require_token(context.leader.state)
-                response = await handle(request)
+                async with refusals.binding(context.leader, context.keyed):
+                    response = await handle(request)
                 if is_read:
                     require_token(context.leader.state)
                 if isinstance(response, StreamingResponse) or len(response.body) > LONG_ANSWER_BYTES:
@@ -261,14 +281,19 @@ class GuardedRoute(APIRoute):
     async def _read_body(self, request: Request, held: AsyncExitStack) -> bytes:
         return await read_body(request, self.largest_body_bytes)
 
-    async def _keyed(self, request: Request, context: RequestContext) -> repeats.Keyed | None:
-        """Identify a request that has an idempotency key. A tenant's name may later be given to another."""
-        key, caller = request.headers.get("Idempotency-Key"), context.caller
-        if not key or self.keeps_its_own_keys:
-            return None
-        own_key = f"{caller.name} {caller.rights.created_s if caller.rights else 0} {key}"
-        asked = f"{request.method} {request.scope['path']} {digest(await request.body())}"
-        return repeats.Keyed(caller.name, digest(own_key.encode()), digest(asked.encode()))
+
+async def identify(
+    request: Request, context: RequestContext, body: bytes | Path, *, by_path: bool
+) -> repeats.Keyed | None:
+    """Identify a request that has an idempotency key. `by_path`, other paths may use the same key."""
+    if not (key := request.headers.get("Idempotency-Key")):
+        return None
+    sent = await asyncio.to_thread(digest_of_file, body) if isinstance(body, Path) else digest(body)
+    path = request.scope["path"]
+    asked = f"{request.method} {path} {sent}"
+    if by_path:
+        key, asked = f"{key}\n{path}", f"{asked} {sorted(request.query_params.multi_items())}"
+    return context.keyed_by(key, digest(asked.encode()))
 
 
 class _LongAnswer(Response):
@@ -297,7 +322,7 @@ class _LongAnswer(Response):
 
 class SubmissionRoute(GuardedRoute):
     largest_body_bytes = LARGEST_SUBMISSION_BYTES
-    keeps_its_own_keys = True
+    has_keys_for_each_path = True
 
 
 class DeploymentRoute(SubmissionRoute):

@@ -12,6 +12,7 @@ from tasuki import api
 from tasuki.control.http import access, problems
 from tasuki.control.http.routes import deployments, entries
 from tasuki.control.http.routes.submissions import LONGEST_KEY
+from tasuki.control.leading import refusals
 from tasuki.control.tenants.entries import LARGEST_INLINE_BYTES
 from tasuki.errors import TasukiError
 
@@ -79,4 +80,7 @@ async def _write(request: Request, name: str) -> api.Document:
     context = await access.admit(request, confirm=False)
     async with context.lasting(), context.server.queues.turn(context.tenant, is_read=False):
         body = await access.read_body(request, LARGEST_INLINE_BYTES)
-        return await entries.write(context, name, body, request.headers.get("Idempotency-Key"))
+        async with refusals.binding(
+            context.leader, await access.identify(request, context, body, by_path=True)
+        ):
+            return await entries.write(context, name, body, request.headers.get("Idempotency-Key"))

@@ -177,6 +177,7 @@ class Leader:
         self._tasks = asyncio.TaskGroup()
         self._has_ended = False
         self._edit_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._key_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._edits: set[asyncio.Task[Any]] = set()
         self._abandoned_edits: dict[str, asyncio.Task[Any]] = {}
         self.repeats = SharedAnswers()
@@ -284,6 +285,10 @@ class Leader:
         finally:
             if not task.done():
                 self._abandoned_edits[name] = task
+
+    def turn_of_key(self, key: str) -> asyncio.Lock:
+        """Return what makes a request wait while another with its idempotency key is under way."""
+        return self._key_turns.setdefault(key, asyncio.Lock())
 
     async def finish_abandoned_edit(self, name: str) -> None:
         """Wait for the edit of a deployment that goes on though its caller has given up, if there is one."""

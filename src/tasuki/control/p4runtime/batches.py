@@ -84,33 +84,34 @@ async def write(switch: Switch, call: Call) -> None:
     updates = framing.Parts(p4r.Update, encoded)
     repeatable = switch.repeatable(call, request, encoded)
     planner = Planner(switch, request, updates, await Basis.latest(switch))
-    batch = Batch(len(updates), is_atomic=planner.is_atomic)
-    name, age_s = switch.deployment.name, calls.age_s(call)
-    earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
-    # A repeat of a finished batch gets its outcome, whichever controller is the primary by now.
-    if not (earlier and batch.follow(earlier)):
-        switch.require_own(earlier)
-        await switch.require_primary(request)
-        with switch.controllers.changing():
-            async with switch.controllers.turn_of(repeatable), numbering.numbered(switch, updates):
-                claim = secrets.token_hex(8)
-                try:
-                    batch = await _write_once(planner, Write((), repeatable=repeatable, claim=claim))
-                finally:
-                    switch.leader.entries.give_up_claim(switch.found.id, claim)
-    if batch.awaited_version and not (earlier and earlier.is_a_predecessors):
-        await configs.until_live(switch, batch.awaited_version)
+    async with switch.binding(repeatable, request.election_id):
+        batch = await _outcome(planner, repeatable, calls.age_s(call))
     batch.report()
     await calls.send(call, p4r.WriteResponse())
 
 
-async def _write_once(planner: Planner, how: Write) -> Batch:
+async def _outcome(planner: Planner, repeatable: Repeatable | None, age_s: float) -> Batch:
+    switch, batch = planner.switch, Batch(len(planner.updates), is_atomic=planner.is_atomic)
+    earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable, age_s=age_s)
+    # A repeat of a finished batch gets its outcome, whichever controller is the primary by now.
+    if not (earlier and batch.follow(earlier)):
+        switch.require_own(earlier)
+        await switch.require_primary(planner.request)
+        with switch.controllers.changing():
+            async with numbering.numbered(switch, planner.updates):
+                claim = secrets.token_hex(8)
+                try:
+                    batch = await _write_once(planner, Write((), repeatable=repeatable, claim=claim), earlier)
+                finally:
+                    switch.leader.entries.give_up_claim(switch.found.id, claim)
+    if batch.awaited_version and not (earlier and earlier.is_a_predecessors):
+        await configs.until_live(switch, batch.awaited_version)
+    return batch
+
+
+async def _write_once(planner: Planner, how: Write, earlier: Written | None) -> Batch:
     """Do what is left of a batch, which is all of it unless it is a repeat, and store its outcome."""
-    switch, repeatable = planner.switch, how.repeatable
-    entries, batch = switch.leader.entries, Batch(len(planner.updates), is_atomic=planner.is_atomic)
-    earlier = await entries.earlier_answer(switch.deployment.name, repeatable)
-    if earlier and batch.follow(earlier):
-        return batch
+    switch, entries, repeatable = planner.switch, planner.switch.leader.entries, how.repeatable
     if repeatable:
         entries.require_unused(switch.deployment, repeatable)
     in_runs = None if earlier else await _write_in_runs(planner, how)

@@ -19,6 +19,7 @@ from grpclib.exceptions import GRPCError
 from tasuki.control.callers import require_token
 from tasuki.control.compiling.pipeline_configs import Config, load_config
 from tasuki.control.http.access import RequestContext
+from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
 from tasuki.entries import View
 from tasuki.entries.items import encode
@@ -241,6 +242,15 @@ class Switch:
         bare = copy.copy(request)
         bare.ClearField("election_id")
         return Repeatable.of(key, encode([bare.DESCRIPTOR.name, bare.SerializeToString(), *parts]))
+
+    def binding(
+        self, repeatable: Repeatable | None, election_id: p4r.Uint128
+    ) -> contextlib.AbstractAsyncContextManager[None]:
+        """Serve a call after any copy of it that is under way, unless a copy has been turned down."""
+        if repeatable is None:
+            return contextlib.nullcontext()
+        keyed = self.context.keyed_by(f"{repeatable.key}\n{self.found.name}", repeatable.request)
+        return refusals.binding(self.leader, keyed, variant=f"{election_id.high} {election_id.low}")
 
     def require_own(self, earlier: Written | None) -> None:
         """Raise if what is left of a repeated request was meant for a deployment that has been deleted."""

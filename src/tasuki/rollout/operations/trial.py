@@ -202,7 +202,7 @@ def _for_a_worker(situation: Situation) -> State:
     state = replace(
         situation.state, events=IndexedTable(), receipts=IndexedTable(), tallies=Tallies(), totals={}
     )
-    state.carried_out = IndexedTable()
+    state.carried_out, state.turned_down = IndexedTable(), IndexedTable()
     state.set_topology(changes.topology_of(situation))
     return state
 

@@ -3,20 +3,28 @@
 A client that gets no answer sends its request again, and others may have acted in between: a deleted name is
 taken anew, or a drain that was ended is asked for afresh. The request's idempotency key is stored in the very
 commit that makes the change. So either both are there or neither is, and a repeat that finds it does nothing.
+
+A request that is turned down is stored too, or a copy of it that comes late would be judged afresh. Those
+records have a table of their own, in which each author has a fixed share, so they displace nobody's keys.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
 from tasuki.errors import InputError
 from tasuki.fabric import Refusal
 from tasuki.rollout.model.deployment_records import CarriedOut
+from tasuki.rollout.model.indexed import inverted
+from tasuki.rollout.model.refusal_records import TurnedDown
 from tasuki.rollout.model.retention import to_forget
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
 
 KEPT_KEYS = 4096
+TURNED_DOWN_BYTES = 1 << 20
+"""For each author. That is some 4,000 short refusals."""
+KEY_IS_USED = "This Idempotency-Key was already used, for a different request."
 
 Decision = TypeVar("Decision", bound=State | Refusal)
 
@@ -34,7 +42,7 @@ def earlier(state: State, keyed: Keyed | None) -> CarriedOut | None:
     """Find the record of this request, if it has been carried out."""
     found = state.carried_out.get(keyed.key) if keyed else None
     if keyed and found and found.request != keyed.request:
-        raise InputError("This Idempotency-Key was already used, for a different request.")
+        raise InputError(KEY_IS_USED)
     return found
 
 
@@ -58,3 +66,27 @@ def once(keyed: Keyed | None, decide: Callable[[Situation], Decision], now: Situ
         return now.state
     decision = decide(now)
     return remember(decision, keyed) if isinstance(decision, State) else decision
+
+
+@inverted
+def _refusal_bytes_by_author(record: TurnedDown) -> dict[str, int]:
+    return {record.author: record.size_bytes}
+
+
+def remember_refusal(key: str, record: TurnedDown, now: Situation) -> State:
+    """Return the state with this record, less its author's oldest ones if they have used up their share."""
+    state = now.state.draft()
+    records, sizes = state.turned_down, _refusal_bytes_by_author(now.state.turned_down).get(record.author, {})
+    excess_bytes = sum(sizes.values()) + record.size_bytes - TURNED_DOWN_BYTES
+    for oldest in sorted(sizes, key=lambda each: records[each].serial) if excess_bytes > 0 else ():
+        del records[oldest]
+        excess_bytes -= sizes[oldest]
+        if excess_bytes < -TURNED_DOWN_BYTES // 64:  # Spare the next few refusals the sorting.
+            break
+    records[key] = replace(record, serial=state.next_serial())
+    return state
+
+
+def forget_refusals(draft: State, author: str) -> None:
+    for key in [key for key, record in draft.turned_down.items() if record.author == author]:
+        del draft.turned_down[key]

@@ -12,6 +12,7 @@ from tasuki.fabric import Service
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.state import State, Tenant
 from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.repeats import forget_refusals
 
 OPERATOR = "operator"
 MOST_SENDER_TERMS = 512
@@ -137,5 +138,6 @@ def remove_tenant(given: Situation, name: str, author: str) -> State:
     if remaining := deployments_of(situation.state, name):
         raise ConflictError(f"{name} still has deployments: {', '.join(d.name for d in remaining)}.")
     del situation.state.tenants[name]
+    forget_refusals(situation.state, name)
     situation.record("tenant_removed", f"Tenant {name} is removed.", author=author)
     return situation.state

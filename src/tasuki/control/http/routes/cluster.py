@@ -90,8 +90,7 @@ async def _stop_while_nodes_are_heard(context: RequestContext) -> list[str]:
 @operator_router.post("/cluster/start", status_code=204)
 async def start_cluster(context: Context) -> None:
     """Carry traffic again after a stop. A cluster whose nodes have all restarted does so by itself."""
-    if context.state.stop and not repeats.earlier(context.state, context.keyed):
-        await context.change_once(lambda now: stopping.resume(now, context.caller.name))
+    await context.change_once(lambda now: stopping.resume(now, context.caller.name))
 
 
 @router.get("/caller")

@@ -16,6 +16,7 @@ from tasuki import api
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
+from tasuki.control.leading.refusals import RejectedWriteError
 from tasuki.control.pacing import Pace
 from tasuki.control.tenants.entries import Reading
 from tasuki.entries import (
@@ -81,7 +82,7 @@ async def write(
     for index, rejection in written.rejections.items():
         message = f"{name_update(body, index)}: {rejection.message}."
         reason = api.Reason(code=_REASONS[rejection.code], message=message, proven=True)
-        raise api.RefusedError(f"The write is refused. {message}", [reason])
+        raise RejectedWriteError(f"The write is refused. {message}", [reason])
     return api.Written(
         version=written.version, revision=written.revision, unreachable_ports=written.unreachable_ports
     )

@@ -1,0 +1,16 @@
+# Every final answer binds its idempotency key
+
+**Problem.** Only successes stored their keys, so [a late copy of a refused request](../bugs/repeated-requests/a-refused-request-was-carried-out-later.md) was judged afresh.
+
+| option | why not |
+|---|---|
+| Store the refusal in the decision that makes it. | Refusals are raised in routes, workers, the reconciler and the writer. Each new one would have to remember to do it. |
+| Keep refusals in the leader's memory. | A cut that delays a copy may also change the leader. |
+| Put them in the table of keys that were carried out. | A tenant's refusals would take others' keys down to an equal share, and its own successes' too. |
+| Send a write's rejections through the reconciler too. | A learning controller gets thousands a second. They would cost a step each, and outrun any fixed share within the 30 s for which a write's key is promised. |
+| Let bad input use its key up. | A client that corrects its file and keeps its key worked before, and no harm comes of it. |
+
+**Chosen.** One guard round every request that may change something (`control/leading/refusals.py`). Copies take turns under it, and it stores whatever final error comes out before passing it on.
+A new route is guarded unless it is listed as a dry run. Each author has 1 MiB of such records. The outcomes of a write's updates stay in its deployment's receipts, in the commit that its answer waited for anyway.
+
+None of the options was measured.
