@@ -83,6 +83,7 @@ One that is *superseded in part* says at its top by what.
 - [Packets that are late beside one failure](decisions/late-beside-one-failure.md)
 - [A standby that keeps only the cells](decisions/a-standby-that-keeps-only-the-cells.md)
 - [A register's cells carry their shape and their presets](decisions/cells-carry-their-shape.md)
+- [A version inherits from the one that serves](decisions/inheriting-from-what-serves.md)
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
 - [The store also stands in where both holders share a domain or a machine](decisions/the-store-behind-two-holders-in-one-domain.md)
 

@@ -7,24 +7,28 @@ import msgspec
 import pytest
 
 from tasuki import p4
-from tasuki.control.compiling.builds import _counter_epoch, blobs_needed, compile_version, decode_split
+from tasuki.control.compiling.builds import blobs_needed, compile_version, decode_split
 from tasuki.control.compiling.request import read_request
 from tasuki.emulator.engine import Segment
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason
+from tasuki.p4.bmv2.annotations import annotated
 from tasuki.place import Network, first_limits
 from tasuki.rollout import Compiled, CompileJob
+from tasuki.rollout.model.heritage import Heritage
 from tests.split.test_replication import SESSION_TO_PORT_3, cloning_on_a_later_pass
 from tests.support.cluster import FABRIC, deployment
 from tests.support.programs import replicating
 from tests.support.programs.samples import OUT, SCRATCH
 
 
-def compiled(document: dict, *earlier: Compiled, is_paused: bool = False, target=Segment) -> Compiled:
+def compiled(document: dict, *earlier: Compiled, accepts_loss: bool = True, target=Segment) -> Compiled:
+    """The first of the `earlier` builds serves."""
     request = read_request("a", json.dumps(document).encode())
     limits = first_limits(Network(FABRIC), request.service)
     builds = tuple(each.build for each in earlier)
-    job = CompileJob("a@0", "a", 1 + len(earlier), request.digest, limits, builds, 0.2, is_paused=is_paused)
+    job = CompileJob("a@0", "a", 1 + len(earlier), request.digest, limits, builds, 0.2)
+    job = replace(job, heritage=Heritage.of(builds[0]) if builds else Heritage(), accepts_loss=accepts_loss)
     stored = {digest: blob for each in earlier for digest, blob in each.blobs.items()}
     blobs = {digest: stored[digest] for digest in blobs_needed(job)}
     return compile_version(job, request, blobs, target)
@@ -78,11 +82,25 @@ def test_arrays_that_are_gone_and_counters_that_shrink_are_named():
     assert found == [("cells_lost", "ingress.seen"), ("array_removed", "ingress.latest")]
 
 
+@pytest.mark.parametrize("change", [{"size": 2}, {"bitwidth": 8}])
+def test_a_loss_is_refused_unless_it_is_accepted_or_only_of_a_version_that_never_served(change):
+    (reason,) = compiled(reshaped(**change), compiled(deployment(10)), accepts_loss=False).reasons
+    assert (reason.code, reason.subjects) == ("data_loss", ("ingress.latest",))
+    serving = compiled(reshaped(**change))
+    assert compiled(reshaped(**change), serving, compiled(deployment(10), serving), accepts_loss=False).build
+
+
+def test_a_registers_sign_is_that_of_its_source_whatever_it_is_written_from():
+    document, spec = deployment(10), {"bitstring": {"int": {"bitwidth": 16}}}
+    p4info = json.dumps({"registers": [{"preamble": {"name": "ingress.latest", "id": 1}, "typeSpec": spec}]})
+    from_p4 = json.loads(annotated(json.dumps(document["program"]).encode(), p4info.encode(), b"{}"))
+    builds = [compiled(document | keys).build for keys in ({}, {"program": from_p4}, {"p4info": p4info})]
+    assert [each.registers[0].is_signed for each in builds] == [False, True, True]
+
+
 def test_undoing_a_held_widening_loses_nothing():
     serving = compiled(deployment(10))
-    assert not losses(
-        compiled(deployment(10), serving, compiled(reshaped(bitwidth=32), serving), is_paused=True)
-    )
+    assert not losses(compiled(deployment(10), serving, compiled(reshaped(bitwidth=32), serving)))
 
 
 def test_new_entries_go_into_the_same_segments_if_they_fit_beside_the_old():
@@ -118,7 +136,7 @@ def test_presets_of_0_replace_earlier_presets():
     first = compiled(preset(deployment(10), 5))
     zeroed = compiled(preset(deployment(10), 0), first)
     assert (register_ids(zeroed), presets_in(zeroed)) == (register_ids(first), {})
-    assert not presets_in(compiled(deployment(10), first, zeroed))
+    assert not presets_in(compiled(deployment(10), zeroed))
 
 
 def test_presets_that_are_not_given_again_are_cast_to_the_new_shape():
@@ -131,36 +149,33 @@ def test_a_version_that_is_split_again_keeps_its_presets_whatever_its_document_s
     old = compiled(preset(deployment(10), 5))
     request = read_request("a", json.dumps(preset(deployment(10), 0)).encode())
     limits, build = first_limits(Network(FABRIC), request.service), replace(old.build, compiler=0)
-    job = CompileJob("a@0", "a", 1, request.digest, limits, (build,), 0.2, own_build=build)
+    job = CompileJob(
+        "a@0", "a", 1, request.digest, limits, (build,), 0.2, own_build=build, heritage=Heritage.of(build)
+    )
     again = compile_version(job, request, old.blobs, Segment)
     assert (again.build.registers, presets_in(again)) == (build.registers, presets_in(old))
 
 
-def test_a_version_number_that_a_restore_brings_round_again_gets_another_counter_epoch():
-    job = CompileJob("a@0", "a", 2, "", None, (), 0.2, clears_arrays=True)
-    assert [_counter_epoch(replace(job, new_counter_epoch=serial)) for serial in (40, 90)] == [40, 90]
-
-
-@pytest.mark.parametrize("is_paused", [True, False])
 @pytest.mark.parametrize("version", [1, 2])
-def test_a_version_that_is_split_again_keeps_its_own_counter_epoch(version, is_paused):
+def test_a_version_that_is_split_again_keeps_its_own_counter_epoch(version):
     request = read_request("a", json.dumps(deployment(10)).encode())
     limits, first = first_limits(Network(FABRIC), request.service), compiled(deployment(10))
-    saving = CompileJob("a@0", "a", 2, request.digest, limits, (first.build,), 0.2, clears_arrays=True)
-    saved = compile_version(replace(saving, new_counter_epoch=40), request, first.blobs, Segment)
+    saving = CompileJob("a@0", "a", 2, request.digest, limits, (first.build,), 0.2)
+    saved = compile_version(
+        replace(saving, heritage=Heritage(counter_epoch=40)), request, first.blobs, Segment
+    )
     builds = first.build, saved.build
     own = builds[version - 1]
-    job = CompileJob("a@0", "a", version, request.digest, limits, builds, 0.2, is_paused=is_paused)
-    job = replace(job, own_counter_epoch=own.counter_epoch, own_build=own)
+    job = CompileJob("a@0", "a", version, request.digest, limits, builds, 0.2)
+    job = replace(job, heritage=Heritage.of(own), own_build=own)
     again = compile_version(job, request, first.blobs | saved.blobs, Segment).build
-    assert (again.counter_epoch, again.registers) == (own.counter_epoch, own.registers)
+    assert (again.counter_epoch, again.registers) == ([0, 40][version - 1], own.registers)
 
 
-def test_undoing_held_presets_keeps_the_register():
+def test_presets_of_a_version_that_never_served_are_not_inherited():
     serving = compiled(deployment(10))
     held = compiled(preset(deployment(10), 5), serving)
-    assert compiled(deployment(10), serving, held, is_paused=True).build.registers == serving.build.registers
-    assert compiled(deployment(10), serving, held).build.registers == held.build.registers
+    assert compiled(deployment(10), serving, held).build.registers == serving.build.registers
 
 
 def test_a_register_keeps_its_presets_through_an_edit_that_gives_none():

@@ -20,6 +20,7 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.inspection import arrays
 from tasuki.control.leading.leader import Leader
+from tasuki.control.leading.submitting import _run_edit
 from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Switch
 from tasuki.control.pool.workers import Workers
@@ -28,10 +29,12 @@ from tasuki.control.tenants import entries
 from tasuki.digests import digest
 from tasuki.emulator.engine import Segment
 from tasuki.entries import TableEntry, Update, Verb
-from tasuki.errors import UnavailableError
+from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.fabric import Refusal
 from tasuki.place import Network, first_limits
-from tasuki.rollout import CompileJob, State
+from tasuki.rollout import Caller, CompileJob, State, Submission
+from tasuki.rollout.admitting.fitting import Fitter
+from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.wishes import intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
@@ -517,11 +520,37 @@ async def test_only_one_leader_waits_for_a_batch_that_is_never_repeated(app):
     assert not DeploymentWrites("next", Stored(receipts=writes._receipts)).cut_short
 
 
-async def test_an_edit_finds_no_meters_in_a_deployment_that_has_gone_since_it_began(app):
+async def test_an_edit_goes_by_the_present_releases_though_its_deployment_has_moved_since_it_began(app):
     await app.put(PLAIN.keys())
-    known = intent.find(app.leader.state, "app")
+    leader, known = app.leader, intent.find(app.leader.state, "app")
+    stale, edit = (
+        replace(known, target=leader.state.serial + 1),
+        await leader.read("app", document(100), None),
+    )
+    wanted = Submission("app", edit.request.service, edit.request.digest, Caller("operator"), "")
+    assert (await _run_edit(leader, stale, wanted, edit, dry=False)).outcome.version == 2
     assert (await app.http.delete(PATH)).status_code == 204
-    assert await app.leader.entries.meter_rates(replace(known, target=app.leader.state.serial + 1)) == {}
+    with pytest.raises(NotFoundError):
+        await leader.entries.meter_rates(stale, 2)
+
+
+async def test_a_version_number_that_a_restore_brings_round_again_gets_another_counter_epoch(app):
+    await app.put(PLAIN.keys())
+    situation, known, epochs = app.leader.situation().draft(), intent.find(app.leader.state, "app"), []
+    subject = Subject(known.id, "app", 2, "", None, clears_arrays=True)
+    for serial in (40, 90):
+        situation.state.serial = serial
+        epochs.append(Fitter(lambda: situation, None, 1).compile_job(subject, None, 0).heritage.counter_epoch)
+    assert epochs == [40, 90]
+
+
+async def test_a_write_that_races_the_removal_of_its_table_is_kept_or_refused(app):
+    await app.put(PLAIN.keys())
+    assert (await app.write(insert=[route(1, 5)])).status_code == 200
+    removal = await app.begin(app.put(Shape(rules_size=0).keys()))
+    racing = await app.let_in(app.write(insert=[rule(1, 5)]))
+    app.go_on()
+    assert ((await removal).status_code, (await racing).status_code) == (200, 409)
 
 
 async def test_the_byte_rate_is_charged_for_rewriting_rows_but_not_for_first_filling_a_table(app):

@@ -51,7 +51,12 @@ class Tenant:
     def document(self, width_bits, size, presets=None, *, signed=False, is_used=True, copies=2) -> bytes:
         given = [{"register": "counts", "index": index, "value": v} for index, v in (presets or {}).items()]
         source = json.loads(p4.dump_program(program(width_bits, size, signed=signed, is_used=is_used)))
-        keys = {"program": source, "entries": {"register_entries": given}, "copies": copies}
+        keys = {
+            "program": source,
+            "entries": {"register_entries": given},
+            "copies": copies,
+            "accept_loss": True,
+        }
         deliver_to = "{}:{}".format(*self.host.getsockname())
         return json.dumps(deployment(self.vni, deliver_to=deliver_to, **keys)).encode()
 

@@ -177,7 +177,22 @@ class Comparison:
         self.history.append(f"edit {version} keeps={keeps}")
         keys = self._keys_of(version) | ({} if keeps is None else {"keep_entries": keeps})
         self._refuse_by_a_test(Change(self.model.latest, version, keeps), keys)
+        if self._orphans_rows(Change(self.model.latest, version, keeps)):
+            with pytest.raises(api.RefusedError) as refused:
+                submit(self.switch, **keys)
+            assert [(each.code, each.subjects) for each in refused.value.reasons] == [("data_loss", (RULES,))]
+            self.compare()
+            keys["accept_loss"] = True
         self._change(Change(self.model.latest, version, keeps), lambda: submit(self.switch, **keys))
+
+    def _orphans_rows(self, change: Change) -> bool:
+        """Say whether a change that is otherwise sound removes a table with written rows."""
+        try:
+            copy.deepcopy(change).make()
+        except RefusedError:
+            return False
+        has_written_rows = any(change.latest.writes(RULES).values())
+        return has_written_rows and change.keeps is not False and not change.version.capacity(RULES)
 
     def _refuse_by_a_test(self, change: Change, keys: dict) -> None:
         """Send every other edit first with tests, of which the model says that only the last fails."""
@@ -208,10 +223,14 @@ class Comparison:
         self.history.append(f"commit {version.shape} reconciles={keeps}")
         if keeps:
             version.inherit(self.model.latest)
+        action = Set.RECONCILE_AND_COMMIT if keeps else Set.VERIFY_AND_COMMIT
+        program = json.dumps(version.shape.program()).encode()
+        if self._orphans_rows(Change(self.model.latest, version, keeps)):
+            with pytest.raises(grpc.RpcError, match="data_loss"):
+                self._controller.set_pipeline(action, p4info=None, p4_device_config=program)
+            return
 
         def send() -> api.Acknowledgement:
-            action = Set.RECONCILE_AND_COMMIT if keeps else Set.VERIFY_AND_COMMIT
-            program = json.dumps(version.shape.program()).encode()
             try:
                 self._controller.set_pipeline(action, p4info=None, p4_device_config=program)
             except grpc.RpcError as error:

@@ -71,12 +71,14 @@ def test_a_file_changes_only_the_rows_that_it_has_changed(new_switch):
     assert [met(switch, key).route for key in range(1, 7)] == [12, 23, 0, 44, 55, 0]
 
 
-def test_a_row_that_cannot_follow_gets_an_edit_refused_unless_its_table_is_gone(new_switch):
+def test_a_row_that_cannot_follow_gets_an_edit_refused_unless_its_table_is_given_up(new_switch):
     switch = new_switch(**PLAIN.keys())
     write(switch, insert=[route(1, 11), rule(1, 300)])
     with pytest.raises(api.RefusedError, match="300 does not fit in 8 bits"):
         submit(switch, **Shape(value_bits=8).keys())
-    assert submit(switch, **Shape(value_bits=8, rules_size=0).keys()).discarded_rows == 1
+    with pytest.raises(api.RefusedError, match="Table rules is gone, with its written rows: 1"):
+        submit(switch, **Shape(value_bits=8, rules_size=0).keys())
+    assert submit(switch, **Shape(value_bits=8, rules_size=0).keys(), accept_loss=True).discarded_rows == 1
     undo(switch, 1)
     assert met(switch, 1) == Met(11, 300)
 

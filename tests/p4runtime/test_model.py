@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.p4runtime import one_register
 from tests.p4runtime.one_switch import comparison
 
 
@@ -9,3 +10,8 @@ from tests.p4runtime.one_switch import comparison
 def test_reads_and_packets_agree_with_one_switch_after_every_step(rig, seed):
     with comparison(rig, seed) as both:
         both.run(60, with_faults=False)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_register_agrees_with_one_switch_that_gets_only_the_versions_that_serve(tmp_path, seed):
+    one_register.compare(tmp_path, seed, 40)

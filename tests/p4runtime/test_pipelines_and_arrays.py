@@ -237,7 +237,7 @@ def test_a_commit_counts_just_the_packets_that_meet_its_version(switch):
 
 
 @pytest.mark.parametrize("is_undone", [False, True])
-def test_an_edit_that_keeps_a_saved_versions_entries_keeps_its_counts(switch, is_undone):
+def test_a_reconcile_after_a_save_keeps_the_counts_of_the_version_that_serves(switch, is_undone):
     def counts() -> list[int]:
         found = controller.read(
             *(p4r.CounterEntry(counter_id=IDS["seen"], index={"index": n}) for n in (0, 1))
@@ -253,7 +253,7 @@ def test_an_edit_that_keeps_a_saved_versions_entries_keeps_its_counts(switch, is
     if is_undone:
         switch.rig.client.restore(switch.name, 1)
     controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
-    assert counts() == ([1, 0] if is_undone else [0, 9])
+    assert counts() == [1, 0]
 
 
 @pytest.mark.parametrize("undos", [[2], [1, 2]])
@@ -308,7 +308,9 @@ def with_register(program: bytes, **changes) -> dict:
 
 def test_a_register_that_is_only_declared_is_read_as_its_edits_have_left_it(switch):
     switch.primary().write((MODIFY, cell(0x1FE)))
-    switch.deploy(program=with_register(only_declaring_its_register(), bitwidth=8), p4info=None)
+    switch.deploy(
+        program=with_register(only_declaring_its_register(), bitwidth=8), p4info=None, accept_loss=True
+    )
     controller = switch.controller()
     assert controller.read(cell(0)) == [cell(0xFE)]
     presets = {"register_entries": [{"register": "ingress.added", "value": 3}]}

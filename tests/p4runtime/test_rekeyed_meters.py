@@ -126,7 +126,7 @@ def test_a_counter_that_comes_back_after_keys_changed_places_gives_no_row_anothe
     rows = row(0x102), row(0x201)
     traffic = Traffic(switch := new_switch(**file([HIGH, LOW], *rows)))
     traffic.send(0x102, 0x201, 0x201)
-    switch.deploy(**Shape().keys())
+    switch.deploy(**Shape().keys(), accept_loss=True)
     switch.deploy(**file([LOW, HIGH], *rows))
     assert counts(switch.controller()) == traffic.sent
 

@@ -25,7 +25,7 @@ class Tenant:
     host: socket.socket
     stack: ExitStack
 
-    def document(self, program: p4.Program, **entries) -> bytes:
+    def document(self, program: p4.Program, *, accept_loss: bool = False, **entries) -> bytes:
         deliver_to = "{}:{}".format(*self.host.getsockname())
         ports = [
             {"port": 1, "endpoint": RACKS[0], "vni": self.vni, "deliver_to": deliver_to},
@@ -33,7 +33,8 @@ class Tenant:
         ]
         demand = [{"from": 1, "to": 2, "pps": 100, "packet_bytes": 64}]
         source = json.loads(p4.dump_program(program))
-        return json.dumps({"program": source, "entries": entries, "ports": ports, "demand": demand}).encode()
+        keys = {"program": source, "entries": entries, "ports": ports, "demand": demand}
+        return json.dumps(keys | ({"accept_loss": True} if accept_loss else {})).encode()
 
     def deploy(self, program: p4.Program, **entries) -> api.Acknowledgement:
         acknowledged = self.rig.client.apply("app", self.document(program, **entries))

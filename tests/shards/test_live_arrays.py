@@ -21,7 +21,7 @@ def counted(tenant) -> dict[int, int]:
 def test_cells_and_counts_last_while_an_array_grows_past_a_stage_and_a_switch_and_shrinks_again(tenant):
     due = {}
     for size, slices in [(100, 1), (6000, 2), (40_000, 10), (9000, 3), (200, 1)]:
-        warnings = tenant.deploy(counting_program(size)).warnings
+        warnings = tenant.deploy(counting_program(size), accept_loss=True).warnings
         assert {each.subjects for each in warnings} <= {("counts",), ("seen",)}
         assert sum(name.startswith("counts") for name in tenant.hosts()) == slices
         due = {cell: count + 1 for cell, count in ({7: 0, size - 1: 0} | due).items() if cell < size}
@@ -55,7 +55,7 @@ def test_presets_controllers_and_traces_use_the_whole_arrays_indexes(tenant):
 def test_a_register_keeps_its_slices_while_it_is_narrowed_or_unused_and_is_not_cut_anew(tenant):
     tenant.deploy(counting_program(6000))
     assert tenant.shown(5000) == 1
-    tenant.deploy(counting_program(6000, 8))
+    tenant.deploy(counting_program(6000, 8), accept_loss=True)
     tenant.deploy(counting_program(6000, is_used=False))
     tenant.deploy(counting_program(6000))
     with pytest.raises(RefusedError, match="Register counts cannot keep its cells"):

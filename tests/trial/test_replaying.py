@@ -92,7 +92,10 @@ def test_a_version_takes_up_registers_as_a_switch_would():
     copy = cells_of("r", RegisterCopy.taken_up(pages, shape, presets))
     cells.take_up(shape, presets)
     assert copy.nonzero() == cells.nonzero() == {1: 1, 2: 8}
-    assert cells_of("r", RegisterCopy.taken_up(pages, shape, None)).nonzero() == {1: 1, 2: 9}
+    assert cells_of("r", RegisterCopy.taken_up(pages, shape, {1: b"\x05", 2: b"\x06"})).nonzero() == {
+        1: 1,
+        2: 9,
+    }
 
 
 @pytest.mark.parametrize("name", ["balancer", "firewall", "telemetry"])

@@ -8,7 +8,7 @@ version 1 to the same program, and a flow that had counted 50 counted 1, with `r
 **Fix.** `control/builds.py` searches every build that may still serve, the latest first. Under a pause it takes the serving one first, so
 that undoing held presets keeps the cells too.
 
-**Tests.** `test_undoing_an_edit_that_never_served_keeps_the_register` and `test_undoing_held_presets_keeps_the_register`, in `tests/control/test_builds.py`.
+**Tests.** `test_undoing_an_edit_that_never_served_keeps_the_register` and `test_presets_of_a_version_that_never_served_are_not_inherited`, in `tests/control/test_builds.py`.
 
 **Cost.** None.
 

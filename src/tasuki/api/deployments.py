@@ -42,6 +42,8 @@ class DeploymentRequest(Input):
 
     True keeps the present entries, and `entries` fills only the tables that are new. False replaces them.
     """
+    accept_loss: bool = False
+    """Lets this request destroy registers' cells or written rows. It is not stored with the version."""
     added_params: dict[str, dict[str, int | str]] = Field(default_factory=dict)
     """By action and parameter, the value that rows get which were written before it had that parameter."""
     tests: list[dict[str, Any]] | dict[str, Any] | None = None

@@ -44,6 +44,10 @@ def traffic(
     edits: _Edits = 0,
     processes: Annotated[int | None, typer.Option(min=1, show_default="by the rate")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the account as JSON.")] = False,
+    replaces: Annotated[
+        bool,
+        typer.Option("--replace", help="Also replace deployments that it did not make, and their state."),
+    ] = False,
     host: _Hosts = None,
     first_port: _FirstPort = None,
     at: _At = 0,
@@ -51,7 +55,7 @@ def traffic(
 ) -> None:
     """Deploy a workload so that it delivers here, send its demand, and check every packet that comes back.
 
-    This replaces any deployments of the same names. It exits 1 if a packet was wrong, or went missing
+    It replaces only deployments that it has made itself. It exits 1 if a packet was wrong, or went missing
     without a counted reason.
 
     Examples:
@@ -64,7 +68,7 @@ def traffic(
         raise typer.BadParameter("--follow needs --first-port, and cannot go with --edits")
     exercise = context.with_resource(Exercise(workload, state, first_port=first_port))
     if not follow:
-        _deploy(exercise)
+        _deploy(exercise, replaces=replaces)
     if not exercise.demand_pps:
         raise typer.BadParameter("no deployment of this workload has any demand")
     pps = pps or exercise.demand_pps
@@ -75,9 +79,9 @@ def traffic(
     _conclude(account, as_json=as_json, whole=not host)
 
 
-def _deploy(exercise: "Exercise") -> None:
+def _deploy(exercise: "Exercise", *, replaces: bool) -> None:
     typer.echo(f"Deploying {len(exercise.firsts)} programs...", err=True)
-    if refused := exercise.deploy():
+    if refused := exercise.deploy(replaces=replaces):
         typer.echo(f"Refused, and left out: {', '.join(refused)}", err=True)
 
 

@@ -18,6 +18,7 @@ from tasuki.client.chunks import with_chunks_named
 from tasuki.client.transport import Request, Transport
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.inputs.accepted_loss import take_accept_loss_out
 from tasuki.p4 import require_within_limits
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 
@@ -113,6 +114,7 @@ class Client:
 
     def version_that_is(self, name: str, body: bytes) -> api.Version | None:
         """Return the latest version if submitting this body would change nothing, not even undo a write."""
+        body = take_accept_loss_out(body)[0]
         try:
             latest = self.versions(name)[-1]
             stored = self.row_chunks(name, latest.number) if len(body) >= LARGE_ROWS_BYTES else None

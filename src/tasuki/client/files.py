@@ -29,6 +29,7 @@ def read_deployment(
     preprocessing: Preprocessing = NO_PREPROCESSING,
     with_tests: bool = True,
     parses_large_entries: bool = True,
+    accept_loss: bool = False,
 ) -> tuple[str, bytes]:
     """The name is the one given, or else the file's `name` key, or else the file's own."""
     _check_is_deployment_file(path)
@@ -40,6 +41,8 @@ def read_deployment(
     if "pkgInfo" in keys or "pkg_info" in keys:
         raise _not_a_deployment(path, "a P4Info", _P4INFO_ADVICE)
     keys["name"] = name = name or name_of(keys, path)
+    if accept_loss:
+        keys["accept_loss"] = True
     if not with_tests:
         keys.pop("tests", None)
     return name, inline_deployment(keys, path, preprocessing, parses_large_entries=parses_large_entries)

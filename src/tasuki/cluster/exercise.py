@@ -15,8 +15,10 @@ from tasuki.api import RefusedError
 from tasuki.client import Client
 from tasuki.cluster.layout.ports import PortClaims
 from tasuki.emulator.traffic import Report, Traffic, Version, processes_for, read_versions, with_sinks
+from tasuki.errors import ConflictError
 from tasuki.fabric import load_fabric, parse_document
 
+_MESSAGE = "Made by `tasuki traffic`."
 _COUNTS_LAG_S = 6.0
 _DEPLOYMENTS_AT_ONCE = 64
 
@@ -90,14 +92,24 @@ class Exercise:
     def demand_pps(self) -> float:
         return sum(demand.pps for version in self.firsts for demand in version.service.demand)
 
-    def deploy(self, bodies: Mapping[str, bytes] = {}) -> list[str]:
+    def deploy(self, bodies: Mapping[str, bytes] = {}, *, replaces: bool = False) -> list[str]:
         """Waits until the first versions are live. Returns the refused deployments, which are then left out.
 
-        `bodies` are the requests that have been read already, by name.
+        `bodies` are the requests that have been read already, by name. Unless it `replaces` any
+        deployment, it raises ConflictError if somebody else has made or edited one of the same name.
         """
+        latest = {each.name: each.version for each in self.client.deployments()}
+        taken = sorted(latest.keys() & {version.name for version in self.firsts})
+        others = [name for name in taken if self.client.versions(name)[-1].message != _MESSAGE]
+        if others and not replaces:
+            raise ConflictError(
+                f"This would replace deployments that `tasuki traffic` did not make: {', '.join(others)}. "
+                "Delete them, or give --replace."
+            )
 
         def submit(version: Version) -> tuple[str, int | None]:
-            return version.name, self._submit(version.name, bodies.get(version.name) or version.request())
+            name = version.name
+            return name, self._submit(name, bodies.get(name) or version.request(), latest.get(name, 0))
 
         with ThreadPoolExecutor(_DEPLOYMENTS_AT_ONCE) as pool:
             numbers = dict(pool.map(submit, self.firsts))
@@ -196,8 +208,8 @@ class Exercise:
             counts[drops.deployment or ""][drops.reason] += drops.packets
         return {name: counts[name] - self._drops_before.get(name, Counter()) for name in sorted(names)}
 
-    def _submit(self, name: str, body: bytes) -> int | None:
+    def _submit(self, name: str, body: bytes, base_version: int | None = None) -> int | None:
         try:
-            return self.client.apply(name, body).version
+            return self.client.apply(name, body, base_version=base_version, message=_MESSAGE).version
         except RefusedError:
             return None

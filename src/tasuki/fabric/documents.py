@@ -22,6 +22,7 @@ _PASSED_OVER = (
     "program",
     "entries",
     "keep_entries",
+    "accept_loss",
     "added_params",
     "key_changes",
     "p4info",

@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+DATA_LOSS = "data_loss"
+_CODES_OF_THE_CODE = "unsupported", "packet_work", "reserve", "fabric_full", "test_failed", DATA_LOSS
+
 
 @dataclass(frozen=True, slots=True)
 class Reason:
@@ -21,7 +24,7 @@ class Reason:
     @property
     def is_of_the_code(self) -> bool:
         """Whether the program itself is at fault, so that no other room, split or time would help."""
-        return self.code in ("unsupported", "packet_work", "reserve", "fabric_full", "test_failed")
+        return self.code in _CODES_OF_THE_CODE
 
 
 @dataclass(frozen=True, slots=True)

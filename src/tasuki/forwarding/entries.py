@@ -28,7 +28,7 @@ class Register:
     width_bits: int
     size: int
     writes_per_packet: int = field(default=1, compare=False)
-    is_signed: bool = field(default=False, compare=False)
+    is_signed: bool = False
     presets: str = ""
 
     @property

@@ -9,7 +9,7 @@ written under, and a reader for another version converts it.
 
 import zlib
 from array import array
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
 from itertools import compress
 from typing import NamedTuple
@@ -18,6 +18,8 @@ import msgspec
 
 WORD_BYTES = 8
 _PAGE_WORDS = 1 << 16
+WRITTEN = b"\x02"
+"""The mark that a page has for each cell that was ever written."""
 
 Presets = Mapping[int, bytes]
 """A register's presets that are not 0, by index. Values are little-endian, since they may be very wide."""
@@ -73,6 +75,20 @@ class Span(NamedTuple):
         presets = cast_presets(self.presets, self.shape, shape)
         return Span(self.start, self.marks[:count], values, shape, presets)
 
+    def part(self, indexes: range) -> "Span":
+        first, stop, stride = indexes.start - self.start, indexes.stop - self.start, self.shape.stride
+        marks, values = self.marks[first:stop], self.values[first * stride : stop * stride]
+        return self._replace(start=indexes.start, marks=marks, values=values)
+
+    def with_presets(self, presets: Presets) -> "Span":
+        """Set each of its cells whose preset differs from the one that it has had."""
+        marks, values, stride = bytearray(self.marks), bytearray(self.values), self.shape.stride
+        for index, value in changed_presets(self.presets, presets).items():
+            if 0 <= (at := index - self.start) < len(marks):
+                marks[at : at + 1] = WRITTEN
+                values[at * stride : (at + 1) * stride] = value.ljust(stride, b"\0")
+        return Span(self.start, bytes(marks), bytes(values), self.shape, presets)
+
     def packed(self, booted_us: int | None = None) -> "Page":
         own = self.presets and {index: self.presets[index] for index in self.indexes if index in self.presets}
         content = zlib.compress(self.marks + self.values, level=1)
@@ -120,15 +136,24 @@ class RegisterCopy(NamedTuple):
     presets: Presets
 
     @classmethod
-    def taken_up(cls, pages: list[Page], shape: Shape, presets: Presets | None) -> "RegisterCopy":
-        """Return what a version makes of a register. A version that gives no `presets` changes no cell."""
-        cast, had = [], dict[int, bytes]()
-        for page in pages:
-            if page.start < shape.size:
-                span = page.unpacked().cast(shape)
-                cast.append(page if page.shape == shape else span.packed(page.booted_us))
-                had.update(span.presets)
-        return cls(shape, cast, {} if presets is None else changed_presets(had, presets))
+    def taken_up(cls, pages: list[Page], shape: Shape, presets: Presets) -> "RegisterCopy":
+        """Return what a version with this shape and these presets makes of a register."""
+        converted = list(converted_pages(pages, shape, presets))
+        in_pages = {index for page in converted for index in unpack_presets(page.presets)}
+        return cls(shape, converted, {i: value for i, value in presets.items() if i not in in_pages})
+
+
+def converted_pages(pages: Iterable[Page], shape: Shape, presets: Presets) -> Iterator[Page]:
+    """Cast pages to a version's shape, and set those of their cells whose presets the version changes."""
+    step = cells_in_a_page(shape.width_bits)
+    for page in pages:
+        own = {index: value for index, value in presets.items() if page.start <= index < page.stop}
+        if page.shape == shape and unpack_presets(page.presets) == own:
+            yield page
+            continue
+        span = page.unpacked()
+        for start in range(page.start, min(page.stop, shape.size), step):
+            yield span.part(range(start, start + step)).cast(shape).with_presets(own).packed(page.booted_us)
 
 
 def cell_words(width_bits: int) -> int:
@@ -169,16 +194,23 @@ def presets_of(cells: Mapping[int, int]) -> Presets:
     return {index: value.to_bytes(-(-value.bit_length() // 8), "little") for index, value in cells.items()}
 
 
+def cast_number(bits: int, old: Shape, new: Shape) -> int:
+    """Cast one cell, whose `bits` are given and returned as an unsigned number."""
+    is_negative = old.is_signed and bits >> old.width_bits - 1
+    return (bits - (1 << old.width_bits) if is_negative else bits) % (1 << new.width_bits)
+
+
 def cast_presets(presets: Presets, old: Shape, new: Shape) -> Presets:
     if old.width_bits == new.width_bits and old.size <= new.size:
         return presets
 
     @cache
     def cast(value: bytes) -> bytes:
-        number = int.from_bytes(value, "little")
-        if old.is_signed and number >> old.width_bits - 1:
-            number -= 1 << old.width_bits
-        return (number % (1 << new.width_bits)).to_bytes(new.stride, "little").rstrip(b"\0")
+        return (
+            cast_number(int.from_bytes(value, "little"), old, new)
+            .to_bytes(new.stride, "little")
+            .rstrip(b"\0")
+        )
 
     return {index: cast(value) for index, value in presets.items() if index < new.size and cast(value)}
 

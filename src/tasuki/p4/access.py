@@ -7,7 +7,7 @@ stages, adds `implicit_reads` and `implicit_writes`. A field counts as written i
 
 from collections.abc import Iterable
 
-from tasuki.p4.expressions import Field, fields_in, valid
+from tasuki.p4.expressions import Const, Expression, Field, Op, fields_in, valid
 from tasuki.p4.program import (
     COUNTED_BYTES,
     EGRESS_SPEC,
@@ -111,14 +111,24 @@ def most_writes(program: Program, register: str) -> int:
 def signed_registers(program: Program) -> dict[str, bool]:
     """Say of each register whether it is an `int<W>`, if that can be told.
 
-    p4c's JSON does not say. It shows in the fields that the register is read into, or else written from.
+    p4c's JSON does not say. It shows in the fields that the register is read into, or else in what is
+    written to it. An action's parameter, or a constant that is not negative, shows nothing.
     """
     statements = [each for table in program.tables().values() for each in statements_in(table)]
-    sources = {
-        s.array: s.value for s in statements if isinstance(s, WriteRegister) and isinstance(s.value, Field)
-    }
-    targets = {s.array: s.target for s in statements if isinstance(s, ReadRegister)}
-    return {name: program.type_of(field).signed for name, field in (sources | targets).items()}
+    signs: dict[str, bool] = {}
+    for write in (each for each in statements if isinstance(each, WriteRegister)):
+        if (is_signed := _is_signed(write.value, program)) is not None:
+            signs[write.array] = is_signed or signs.get(write.array, False)
+    reads = (each for each in statements if isinstance(each, ReadRegister))
+    return signs | {read.array: program.type_of(read.target).signed for read in reads}
+
+
+def _is_signed(value: Expression, program: Program) -> bool | None:
+    if isinstance(value, Field):
+        return program.type_of(value).signed
+    is_negative = isinstance(value, Const) and value.value < 0
+    is_cast_to_int = isinstance(value, Op) and value.operator in ("two_comp_mod", "sat_cast")
+    return is_negative or is_cast_to_int or None
 
 
 def implicit_reads(code: Code, program: Program) -> set[Field]:

@@ -8,7 +8,7 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.p4.faults import Place, Value, find, read_number
 from tasuki.p4.limits import MAX_PRESET_CELLS, words
-from tasuki.p4.program import Program, is_added
+from tasuki.p4.program import Array, Program, is_added
 
 
 class RegisterEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -19,9 +19,13 @@ class RegisterEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     index: Annotated[int, msgspec.Meta(ge=0)] | None = None
 
 
+def _registers_of(program: Program) -> dict[str, Array]:
+    return {name: a for name, a in program.arrays.items() if a.kind == "register" and not is_added(name)}
+
+
 def read_presets(given: Iterable[RegisterEntry], program: Program) -> dict[str, dict[int, int]]:
     """Return the cells that are not 0, of each register that is named. Negative ones are two's complement."""
-    registers = {name: a for name, a in program.arrays.items() if a.kind == "register" and not is_added(name)}
+    registers = _registers_of(program)
     values: dict[str, dict[int | None, int]] = {}
     for entry in given:
         register = find(registers, entry.register, "register")
@@ -50,6 +54,22 @@ def write_presets(presets: Mapping[str, Mapping[int, int]]) -> list[RegisterEntr
 
 class _Bank(msgspec.Struct, frozen=True):
     register_entries: tuple[RegisterEntry, ...] = ()
+
+
+def as_given(
+    presets: Mapping[str, Mapping[int, int]], entries: bytes, program: Program
+) -> dict[str, Mapping[int, int]]:
+    """Return what `read_presets` has read from an entries file, with the signs that the file gave."""
+    is_negative: dict[str, dict[int | None, bool]] = {name: {} for name in presets}
+    for entry in msgspec.json.decode(entries, type=_Bank).register_entries if presets else ():
+        name = find(_registers_of(program), entry.register, "register").name
+        is_negative[name][entry.index] = str(entry.value).lstrip().startswith("-")
+    given = dict(presets)
+    for name, signs in is_negative.items():
+        if any(signs.values()):
+            modulus, for_all = 1 << program.arrays[name].bits, signs.get(None, False)
+            given[name] = {i: value - modulus * signs.get(i, for_all) for i, value in presets[name].items()}
+    return given
 
 
 def presets_in_bank(bank: bytes) -> dict[str, dict[int, int]]:

@@ -18,6 +18,8 @@ from tasuki.digests import digest
 from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.memo import recall
+from tasuki.p4.access import signed_registers
+from tasuki.p4.bmv2.annotations import annotated_signs
 from tasuki.p4runtime.packets import MOST_FIELDS
 
 PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
@@ -59,6 +61,18 @@ def as_described(program: bytes, p4info: str | None) -> bytes:
         if table.has_initial_entries and not table.is_const_table:
             initial[table.preamble.name] = p4.InitialEntries(table.size)
     return p4.with_initial_entries(program, initial)
+
+
+def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> dict[str, bool]:
+    """Say whether each register is an `int<W>`: by the P4Info, or else the P4 source, or else its uses."""
+    if not any(array.kind == "register" for array in program.arrays.values()):
+        return {}
+    described = {
+        register.preamble.name: register.type_spec.bitstring.HasField("int")
+        for register in (read_p4info(p4info).registers if p4info is not None else ())
+        if register.type_spec.HasField("bitstring")
+    }
+    return signed_registers(program) | annotated_signs(source) | described
 
 
 def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p4i.P4Info:

@@ -160,6 +160,13 @@ def _with_sizes(versions: Iterator[Version], sized: Sequence[Sized]) -> Iterator
         yield replace(drawn[each.number], program=program, files={})
 
 
+def _loses_cells(before: p4.Program, after: p4.Program) -> bool:
+    """A generated edit leaves a register as it is, or removes it."""
+    return any(
+        each.kind == "register" and after.arrays.get(name) != each for name, each in before.arrays.items()
+    )
+
+
 def _write_tenant(
     tenant: Tenant, sized: Sequence[Sized], family: Family, fabric: Fabric, folder: Path
 ) -> None:
@@ -170,12 +177,15 @@ def _write_tenant(
     program, paths = None, {}
     for number, (file, version) in enumerate(zip(files, versions, strict=False), 1):
         stem = f"../programs/{name}.v{number}"
+        keys: dict[str, object] = {"name": name}
+        if program and _loses_cells(program, version.program):
+            keys["accept_loss"] = True
         if version.program is not program:
             program, paths["program"] = version.program, f"{stem}.json"
             for suffix, content in {".json": p4.dump_program(program), **version.files}.items():
                 (file.parent / f"{stem}{suffix}").write_bytes(content)
         paths["entries"] = f"{stem}.entries.json"
         (file.parent / paths["entries"]).write_bytes(p4.dump_entries(version.entries, program))
-        file.write_bytes(msgspec.json.encode({"name": name, **paths, **dump_service(tenant.service)}))
+        file.write_bytes(msgspec.json.encode({**keys, **paths, **dump_service(tenant.service)}))
         vectors = record_vectors(program, version.entries, version.packets, counter_at=version.counter_at)
         (folder / "vectors" / file.name).write_bytes(vectors)

@@ -16,6 +16,7 @@ from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
 from tasuki.rollout import Build, Deployment, Generation, Release, Situation
+from tasuki.rollout.model.heritage import HeritageChangedError
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
 from tasuki.writes.log import Head, Receipt, Stored
@@ -42,8 +43,6 @@ class Kept:
     lineage: int
     catalog: bytes
     clones: frozenset[str] = frozenset()
-    follows_the_latest: bool = False
-    """The edit is not an undo, and starts from the latest version even if that version is paused."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -268,42 +267,50 @@ class DeploymentWrites:
 
     # Keeping entries through an edit
 
-    @property
-    def has_only_its_file(self) -> bool:
-        """Whether the latest version's entries are its own file's, and have never been written to."""
-        lineage = self.latest.build.lineage
+    def release_of(self, version: int) -> Release:
+        """Return the newest release of the version that an edit starts from."""
+        for release in (self.latest, *reversed(self.releases)):
+            if release.version == version:
+                return release
+        raise HeritageChangedError(f"Version {version} has just been replaced.")
+
+    def has_only_its_file(self, version: int) -> bool:
+        """Say whether a version's entries are its own file's, and have never been written to."""
+        lineage = self.release_of(version).build.lineage
         is_unwritten = self.logs[lineage].is_empty and not self._log_of(lineage)
-        return lineage == self.latest.version and is_unwritten
+        return lineage == version and is_unwritten
 
-    @property
-    def written_spaces(self) -> set[Space]:
-        """The spaces that the latest version's log has changed."""
-        return {space for record in self._log_of(self.latest.build.lineage) for space in record.changes}
+    def written_spaces(self, version: int) -> set[Space]:
+        """Return the spaces that a version's log has changed."""
+        records = self._log_of(self.release_of(version).build.lineage)
+        return {space for record in records for space in record.changes}
 
-    @property
-    def latest_catalog(self) -> Catalog:
-        return self._opened[self.latest.build.lineage].catalog
+    def _opened_for(self, version: int) -> _Opened:
+        return self._opened[self.release_of(version).build.lineage]
 
-    def merge(self, edit: Edit, *, on_a_copy: bool = False) -> Generator[None, None, Merged]:
-        """Work out what a coming version starts from. `on_a_copy`, writes may go on between the steps."""
-        contents = self._opened[self.latest.build.lineage].contents
-        return merge(self.latest_catalog, contents.copy_to_read() if on_a_copy else contents, edit)
+    def catalog_of(self, version: int) -> Catalog:
+        return self._opened_for(version).catalog
 
-    @property
-    def has_sessions(self) -> bool:
-        """Whether the latest version has a clone session."""
-        opened = self._opened[self.latest.build.lineage]
+    def merge(self, origin: int, edit: Edit, *, on_a_copy: bool = False) -> Generator[None, None, Merged]:
+        """Merge an edit into version `origin`. `on_a_copy`, writes may go on between the steps."""
+        opened = self._opened_for(origin)
+        return merge(opened.catalog, opened.contents.copy_to_read() if on_a_copy else opened.contents, edit)
+
+    def has_sessions(self, version: int) -> bool:
+        """Say whether a version has a clone session."""
+        opened = self._opened_for(version)
         return any(opened.contents.spaces[space] for space in opened.catalog.schema.session_spaces)
 
-    def begin_admission(self, merged: Merged) -> Generator[None, None, int]:
+    def begin_admission(self, origin: int, merged: Merged) -> Generator[None, None, int]:
         """Return a lineage with the merged entries, which gets every write from now on too.
 
         All that is decided must be durable. A write must fit that version as well, until `end_admission`.
         """
-        lineage, schema, written = self.latest.build.lineage, merged.catalog.schema, self.written_spaces
+        lineage, schema = self.release_of(origin).build.lineage, merged.catalog.schema
+        written = self.written_spaces(origin)
         names = {each.build.catalog for each in self.releases if each.build.lineage == lineage}
         sharing = [
-            self.latest_catalog.schema,
+            self.catalog_of(origin).schema,
             *(self.catalogs[n].schema for n in names & self.catalogs.keys()),
         ]
 

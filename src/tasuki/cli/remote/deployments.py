@@ -34,6 +34,10 @@ app = typer.Typer()
 
 Files = Annotated[list[Path], typer.Argument(help="Deployments, as JSON or YAML.", dir_okay=False)]
 Wait = Annotated[bool, typer.Option("--wait", help="Return only once it is live at every port in reach.")]
+AcceptLoss = Annotated[
+    bool,
+    typer.Option("--accept-loss", help="Let it destroy registers' cells, or removed tables' written rows."),
+]
 
 
 def _percent(text: str) -> float:
@@ -118,6 +122,7 @@ def apply(
     ] = None,
     message: Annotated[str | None, typer.Option("--message", "-m", help="Why, for the history.")] = None,
     force: Annotated[bool, typer.Option("--force", help="Submit it even if nothing has changed.")] = False,
+    accept_loss: AcceptLoss = False,
     undo_if_drops: Annotated[
         float | None,
         typer.Option(
@@ -163,7 +168,9 @@ def apply(
     with session.progress("Reading"):
         given = preprocessing(defines, include_dirs)
         wanted = [
-            read_deployment(file, name=name, preprocessing=given, parses_large_entries=False)
+            read_deployment(
+                file, name=name, preprocessing=given, parses_large_entries=False, accept_loss=accept_loss
+            )
             for file in files
         ]
     wait_s, is_any_refused = timeout_s if wait or undo_if_drops is not None else None, False
@@ -258,6 +265,7 @@ def plan(
     session: "Session",
     files: Files,
     name: Rename = None,
+    accept_loss: AcceptLoss = False,
     replay: Annotated[
         bool, typer.Option("--replay", help="Run both versions on a sample of the deployment's packets.")
     ] = False,
@@ -297,7 +305,9 @@ def plan(
     client, given = session.client, preprocessing(defines, include_dirs)
     with session.progress("Splitting and placing"):
         bodies = dict(
-            read_deployment(file, name=name, preprocessing=given, parses_large_entries=False)
+            read_deployment(
+                file, name=name, preprocessing=given, parses_large_entries=False, accept_loss=accept_loss
+            )
             for file in files
         )
         if len(bodies) < len(files):

@@ -8,7 +8,8 @@ from typing import Any, Protocol
 
 import msgspec
 
-from tasuki.control.compiling.inheritance import Arrays, inherit_arrays, registers_as_cut
+from tasuki.control.compiling.inheritance import Arrays, inherit_arrays, refuse_data_loss, registers_as_cut
+from tasuki.control.compiling.presets import encode_given
 from tasuki.control.compiling.request import Request, read_request
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, starting_entries
@@ -39,9 +40,9 @@ from tasuki.p4 import (
     unused_tables,
 )
 from tasuki.p4.limits import words
-from tasuki.p4.presets import write_presets
+from tasuki.p4.presets import as_given, write_presets
 from tasuki.p4.runtime import load_presets
-from tasuki.p4runtime.p4info import packet_out_fields
+from tasuki.p4runtime.p4info import packet_out_fields, register_signs
 from tasuki.p4runtime.pipeline import load_pipeline
 from tasuki.place import Chain, ChainSegment
 from tasuki.place.reserve import memory_faults
@@ -81,10 +82,10 @@ It raises UnsupportedError for a segment that the switch could not run.
 
 
 def blobs_needed(job: CompileJob) -> set[str]:
-    """Return the digests of the latest earlier build's split, and of the banks of all of them."""
-    digests = {build.split for build in job.earlier[-1:]}
+    """Return the digests of the latest earlier build's split, the banks of all of them, and the presets."""
+    digests = {build.split for build in job.earlier[-1:]} | job.heritage.blobs
     for build in job.earlier:
-        digests.update(filter(None, (*build.banks, build.unused_presets)))
+        digests.update(filter(None, build.banks))
     return digests
 
 
@@ -116,19 +117,20 @@ def compile_version(
     previous = decode_split(earlier_split) if earlier_split else None
     if previous and not job.split_to_carve and job.earlier[-1].is_outdated:
         previous = previous.as_a_hint()
-    targets, heir = _Targets(job, target_compiler), _as_heir(job, kept)
-
+    targets = _Targets(job, target_compiler)
     loader = _Loader(request, kept, meter_rates, rows_can_wait=on_draft is not None)
 
     def split_program(program: Program) -> Split | Refusal:
         def send_draft(written: Split) -> None:
             nonlocal on_draft
-            arrays = _arrays(heir, blobs, program, written, loader.first_entries, ended_rows)
+            arrays = _arrays(job, request, blobs, program, written, loader.first_entries, ended_rows)
             if on_draft and isinstance(arrays, Arrays) and (draft := _draft(job, request, written, arrays)):
                 on_draft(draft)
                 on_draft = None  # The program may be split again, without its clones.
 
-        registers, copies = registers_as_cut(heir), request.service.copies
+        if refusal := refuse_data_loss(job, program):
+            return refusal
+        registers, copies = registers_as_cut(job.heritage), request.service.copies
         drafting = send_draft if on_draft and _has_few_rows(request, kept) else None
         return _split(job, program, source, previous, targets, registers, copies, drafting)
 
@@ -147,12 +149,13 @@ def compile_version(
         return found
     program, _, result = found
     result = with_omissions(result, find_omissions(request.program, request.entries))
-    arrays = _arrays(heir, blobs, program, result, entries, ended_rows)
+    arrays = _arrays(job, request, blobs, program, result, entries, ended_rows)
     if isinstance(arrays, Refusal):
         return arrays
     entries = replace(entries, presets=arrays.presets)
     idle = {each.name: entries.presets[each.name] for each in arrays.unused if each.presets}
     idle_bank = msgspec.json.encode({"register_entries": write_presets(idle)}) if idle else b""
+    given_presets = encode_given(arrays.given_presets)
     banks = segment_entries(program, result, entries)
     try:
         targets.load_banks(result.segments, banks)
@@ -181,20 +184,22 @@ def compile_version(
         unused_registers=arrays.unused,
         unused_presets=digest(idle_bank) if idle else "",
         packet_out_fields=packet_out_fields(program, request.p4info) if request.service.cpu_port else None,
-        counter_epoch=_counter_epoch(heir),
+        counter_epoch=job.heritage.counter_epoch,
         counter_sizes=arrays.counter_sizes,
         lost_cells=arrays.lost_cells,
         was_misread=_was_misread(program),
         sharding=result.sharding,
         has_row_state=request.has_row_state,
+        given_presets=digest(given_presets) if given_presets else "",
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
     made = dict(zip(names, (stored, catalog, *programs, *banks), strict=True))
-    return Compiled(build, made | ({build.unused_presets: idle_bank} if idle else {}))
+    return Compiled(build, made | {digest(blob): blob for blob in (idle_bank, given_presets) if blob})
 
 
 def _arrays(
-    heir: CompileJob,
+    job: CompileJob,
+    request: Request,
     blobs: Mapping[str, bytes],
     program: Program,
     result: Split,
@@ -202,7 +207,9 @@ def _arrays(
     ended_rows: Sequence[Reason],
 ) -> Arrays | Refusal:
     shapes = [shape for segment in result.segments for shape in segment.registers]
-    return inherit_arrays(heir, blobs, program, result.sharding, shapes, entries.presets, ended_rows)
+    presets = as_given(entries.presets, request.entries, program)
+    signs = register_signs(program, request.program, request.p4info)
+    return inherit_arrays(job, blobs, program, result.sharding, shapes, presets, signs, ended_rows)
 
 
 def _chain(request: Request, result: Split, ids: Sequence[str], arrays: Arrays) -> Chain:
@@ -431,20 +438,3 @@ def _fits_beside(
     if bank == other and not written_here:
         return True
     return other is not None and fit_together(program, bank, other, written_here)
-
-
-def _as_heir(job: CompileJob, kept: Kept | None) -> CompileJob:
-    """Drop the earlier builds of other counter epochs, if this build's own epoch is known."""
-    epoch = job.own_counter_epoch
-    if epoch is None and kept and kept.follows_the_latest and job.earlier:
-        epoch = job.earlier[-1].counter_epoch
-    return replace(job, earlier=tuple(each for each in job.earlier if epoch in (None, each.counter_epoch)))
-
-
-def _counter_epoch(job: CompileJob) -> int:
-    """Return the counter epoch of the build that traffic will come from, unless this version begins one."""
-    if job.clears_arrays:
-        return job.new_counter_epoch
-    if job.own_counter_epoch is not None:
-        return job.own_counter_epoch
-    return job.earlier[0 if job.is_paused else -1].counter_epoch if job.earlier else 0

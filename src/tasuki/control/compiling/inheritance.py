@@ -1,4 +1,4 @@
-"""What a version's registers inherit from the versions before it, and what its arrays lose.
+"""What a version's arrays make of its heritage (`rollout/model/heritage.py`), and what they lose.
 
 A register keeps its id, and so its cells, for as long as it keeps its name. Its owner casts the cells and
 sets the changed presets as the version begins (`emulator/engine/cells.py`), so a build only declares the new
@@ -10,18 +10,24 @@ from dataclasses import dataclass, replace
 
 import msgspec
 
+from tasuki.control.compiling.presets import PresetsByName, inherit_presets
 from tasuki.digests import digest
 from tasuki.fabric import Reason, Refusal
+from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.forwarding import Register
-from tasuki.forwarding.pages import cast_presets, presets_of
-from tasuki.p4 import BUCKETS_PREFIX, Program, is_added, presets_in_bank
-from tasuki.p4.access import signed_registers
-from tasuki.rollout import Build, CompileJob
+from tasuki.forwarding.pages import presets_of
+from tasuki.p4 import BUCKETS_PREFIX, Program, is_added
+from tasuki.rollout import CompileJob
+from tasuki.rollout.model.heritage import Heritage
 from tasuki.shards import ArrayShards, Sharding, sharded_presets, sharded_program
 from tasuki.split import RegisterShape
 
 MOST_UNUSED_REGISTERS, MOST_UNUSED_REGISTER_BYTES = 1024, 64 << 20
 _COUNTS_STAY = " What they have counted is kept, and a cell that comes back goes on from there."
+_HOW_TO_ACCEPT = "Keep it as it is, or give it up with `accept_loss: true` or `tasuki apply --accept-loss`."
+
+_Sizes = Mapping[tuple[str, str], int]
+"""The sizes of arrays, by their kind and their name."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,7 +36,8 @@ class Arrays:
 
     used: Mapping[str, Register]
     unused: tuple[Register, ...]
-    presets: Mapping[str, Mapping[int, int]]
+    presets: PresetsByName
+    given_presets: PresetsByName
     counter_sizes: Mapping[str, int]
     lost_cells: tuple[Reason, ...]
 
@@ -41,32 +48,30 @@ def inherit_arrays(
     program: Program,
     sharding: Sharding,
     used: Sequence[RegisterShape],
-    given_presets: Mapping[str, Mapping[int, int]],
+    own_presets: PresetsByName,
+    signs: Mapping[str, bool],
     ended_rows: Sequence[Reason],
 ) -> Arrays | Refusal:
-    """Name a version's registers. A register that is given no presets keeps its earlier presets.
+    """Name a version's registers. `own_presets` are as its document gives them.
 
-    A version that is only split again keeps its presets too, since that must change no cell.
-    `ended_rows` warn of direct counters and meters, and join the warnings of what the other arrays lose.
+    A version that is only split again keeps the presets that it has, since that must change no cell. A
+    register that `signs` say nothing of keeps its sign. `ended_rows` warn of direct counters and meters, and
+    join the warnings of what the other arrays lose.
     """
-    sources, signed = _sources(job), signed_registers(program)
-    if reasons := tuple(_cut_otherwise(registers_as_cut(job), program, sharding)):
+    heritage = job.heritage
+    if reasons := tuple(_cut_otherwise(registers_as_cut(heritage), program, sharding)):
         return Refusal(reasons)
-    earlier = {b.sharding.slice_of(each.name): (b, each) for b in reversed(sources) for each in b.registers}
-    given_presets = sharded_presets(given_presets, sharding)
-    banks, registers, presets = _Banks(blobs), {}, {}
+    earlier = {heritage.sharding.slice_of(each.name): each for each in heritage.registers}
+    inherited = inherit_presets(heritage, blobs, program, {} if job.own_build else own_presets)
+    by_slice, registers, presets = sharded_presets(inherited.for_switches, sharding), {}, {}
     for shape in _declared(sharded_program(program, sharding), used):
         name, own = shape.name, sharding.slice_of(shape.name)
-        new_id = f"{job.deployment}:{name}.{job.version}"
+        new_id, before = f"{job.deployment}:{name}.{job.version}", earlier.get(own)
         register = Register(new_id, name, shape.width_bits, shape.size, shape.writes_per_packet)
-        build, before = earlier.get(own, (None, None))
-        register = replace(register, is_signed=signed.get(own.array, bool(before and before.is_signed)))
-        cells = given_presets.get(name, {})
-        if build and before and _can_become(before, register):
+        register = replace(register, is_signed=signs.get(own.array, bool(before and before.is_signed)))
+        if before and _can_become(before, register):
             register = replace(register, id=before.id)
-            if name not in given_presets or build is job.own_build:
-                cells = banks.presets_of(build, before, register)
-        if cells:
+        if cells := by_slice.get(name):
             presets[name] = cells
             register = replace(register, presets=digest(msgspec.msgpack.encode(presets_of(cells)))[:12])
         registers[name] = register
@@ -78,19 +83,31 @@ def inherit_arrays(
     counter_sizes = {
         each.name: each.size for each in arrays if each.kind == "counter" and not is_added(each.name)
     }
-    declared = _as_declared(registers.values(), sharding)
-    losses = *_losses(job, declared, counter_sizes), *(() if job.clears_arrays else ended_rows)
+    sizes_before = _sizes(_as_declared(heritage.registers, heritage.sharding), heritage.counter_sizes)
+    sizes = _sizes(_as_declared(registers.values(), sharding), counter_sizes)
+    losses = *_lost_cells(sizes_before, sizes), *_register_losses(heritage, program), *ended_rows
     lost = job.own_build.lost_cells if job.own_build else losses
-    return _refuse_if_too_large(unused) or Arrays(in_use, unused, presets, counter_sizes, lost)
+    found = Arrays(in_use, unused, presets, inherited.as_given, counter_sizes, lost)
+    return _refuse_if_too_large(unused) or found
 
 
-def registers_as_cut(job: CompileJob) -> dict[str, ArrayShards]:
+def refuse_data_loss(job: CompileJob, program: Program) -> Refusal | None:
+    """Refuse a version that would destroy cells or written rows, unless its request accepts that.
+
+    The verdict still holds at the acknowledging commit. That commit requires the same heritage, and a write
+    that races the edit either waits for the new version or must fit it (`leading/submitting.py`).
+    """
+    losses = () if job.accepts_loss else (*_register_losses(job.heritage, program), *job.orphaned_rows)
+    reasons = (Reason(DATA_LOSS, e.message, subjects=e.subjects, remedy=_HOW_TO_ACCEPT) for e in losses)
+    return Refusal(tuple(reasons)) if losses else None
+
+
+def registers_as_cut(heritage: Heritage) -> dict[str, ArrayShards]:
     """Say how each register that has cells to keep is cut at present, if only into one slice."""
-    found = {}
-    for build in reversed(_sources(job)):
-        for name, register in _as_declared(build.registers, build.sharding).items():
-            found[name] = build.sharding.arrays.get(name, ArrayShards(register.size, register.size))
-    return found
+    return {
+        name: heritage.sharding.arrays.get(name, ArrayShards(register.size, register.size))
+        for name, register in sorted(_as_declared(heritage.registers, heritage.sharding).items())
+    }
 
 
 def _as_declared(registers: Iterable[Register], sharding: Sharding) -> dict[str, Register]:
@@ -121,15 +138,6 @@ def _cut_otherwise(
             )
 
 
-def _sources(job: CompileJob) -> Sequence[Build]:
-    """List the builds from which traffic may come to this one, the likeliest first."""
-    if job.own_build:
-        return (job.own_build,)
-    if job.clears_arrays:
-        return ()
-    return job.earlier if job.is_paused else job.earlier[::-1]
-
-
 def _declared(program: Program, used: Sequence[RegisterShape]) -> Iterable[RegisterShape]:
     arrays = (each for each in program.arrays.values() if each.kind == "register" and not is_added(each.name))
     shapes = {each.name: RegisterShape(each.name, each.bits, each.size) for each in arrays}
@@ -141,61 +149,35 @@ def _can_become(before: Register, register: Register) -> bool:
     return not is_added(register.name) or before.width_bits == register.width_bits
 
 
-class _Banks:
-    """Finds presets in earlier builds' banks, and reads each bank once. A damaged bank counts as missing."""
-
-    def __init__(self, blobs: Mapping[str, bytes]) -> None:
-        self._blobs = blobs
-        self._read: dict[str, dict[str, dict[int, int]]] = {}
-
-    def presets_of(self, build: Build, before: Register, register: Register) -> dict[int, int]:
-        """Return the presets that a register had `before`, cast to its present shape."""
-        bank = build.bank_with_presets_of(before)
-        if not before.presets or bank not in self._blobs:
-            return {}
-        if bank not in self._read:
-            self._read[bank] = presets_in_bank(self._blobs[bank])
-        cast = cast_presets(presets_of(self._read[bank].get(before.name, {})), before.shape, register.shape)
-        return {index: int.from_bytes(value, "little") for index, value in cast.items()}
+def _register_losses(heritage: Heritage, program: Program) -> Iterator[Reason]:
+    """Yield a warning for each of a tenant's registers that is gone, or has fewer cells or bits."""
+    declared = {shape.name: shape for shape in _declared(program, ())}
+    sizes = {("Register", name): shape.size for name, shape in declared.items()}
+    for name, before in sorted(_as_declared(heritage.registers, heritage.sharding).items()):
+        if not is_added(name):
+            yield from _lost_cells({("Register", name): before.size}, sizes)
+        if name in declared and (bits := declared[name].width_bits) < (had := before.width_bits):
+            message = f"Register {name} narrows from {had} bits to {bits}, and loses the high ones."
+            yield Reason("bits_lost", message, had, bits, subjects=(name,))
 
 
-def _losses(
-    job: CompileJob, registers: Mapping[str, Register], counter_sizes: Mapping[str, int]
-) -> Iterator[Reason]:
-    """Compare with the most that each array has in any build that may serve before this one."""
-    sizes: dict[tuple[str, str], int] = {}
-    widths_bits: dict[str, int] = {}
-    for build in _sources(job)[: 1 if job.is_paused else None]:
-        declared = _as_declared(build.registers, build.sharding).values()
-        for key, size in _sizes(declared, build.counter_sizes).items():
-            sizes[key] = max(size, sizes.get(key, 0))
-        for register in declared:
-            widths_bits[register.name] = max(register.width_bits, widths_bits.get(register.name, 0))
-
-    new_sizes = _sizes(registers.values(), counter_sizes)
-    for (kind, name), size in sorted(sizes.items()):
+def _lost_cells(before: _Sizes, after: _Sizes) -> Iterator[Reason]:
+    for (kind, name), size in sorted(before.items()):
         kept = _COUNTS_STAY if kind == "Counter" else ""
-        if (new_size := new_sizes.get((kind, name))) is None:
+        if (new_size := after.get((kind, name))) is None:
             message = f"{kind} {name} is gone, with its {size:,} cells.{kept}"
             yield Reason("array_removed", message, subjects=(name,))
         elif new_size < size:
             message = f"{kind} {name} shrinks from {size:,} cells to {new_size:,}, and loses the rest.{kept}"
             yield Reason("cells_lost", message, size, new_size, subjects=(name,))
-        if kind == "Register" and new_size and (bits := registers[name].width_bits) < widths_bits[name]:
-            message = (
-                f"{kind} {name} narrows from {widths_bits[name]} bits to {bits}, and loses the high ones."
-            )
-            yield Reason("bits_lost", message, widths_bits[name], bits, subjects=(name,))
 
 
-def _sizes(registers: Iterable[Register], counter_sizes: Mapping[str, int]) -> dict[tuple[str, str], int]:
-    """Return the size of each of a tenant's arrays that holds anything, by its kind and its name."""
+def _sizes(registers: Mapping[str, Register], counter_sizes: Mapping[str, int]) -> _Sizes:
+    """Return the sizes of a tenant's counters, and of the meters whose buckets are among the `registers`."""
     sizes = {("Counter", name): size for name, size in counter_sizes.items()}
-    for register in registers:
-        if register.name.startswith(BUCKETS_PREFIX):
-            sizes["Meter", register.name.removeprefix(BUCKETS_PREFIX)] = register.size
-        elif not is_added(register.name):
-            sizes["Register", register.name] = register.size
+    for name, register in registers.items():
+        if name.startswith(BUCKETS_PREFIX):
+            sizes["Meter", name.removeprefix(BUCKETS_PREFIX)] = register.size
     return sizes
 
 

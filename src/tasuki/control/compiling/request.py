@@ -21,6 +21,7 @@ from tasuki.entries.large_files import Stored, TextChunk, take_chunks_out, to_st
 from tasuki.errors import InputError
 from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import COMPILER_KEYS, plain_request
+from tasuki.inputs.accepted_loss import take_accept_loss_out
 from tasuki.json_text import as_utf8, whole_if_possible
 from tasuki.p4.faults import Place, Value, decode
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
@@ -70,6 +71,8 @@ class Request:
     row_texts: Mapping[str, bytes] = field(default_factory=dict)
     """The blob with the chunks' texts, by its digest. It is empty until the leader fills it in."""
     has_direct_arrays: bool = True
+    accepts_loss: bool = False
+    """Whether it was sent with `accept_loss`. No stored document has that key."""
 
     @property
     def has_row_state(self) -> bool:
@@ -168,7 +171,8 @@ def read_sent_request(
     """
     body = as_utf8(sent.read_bytes()) if isinstance(sent, Path) else sent
     plain, texts = to_store(body, plain_request, earlier)
-    request = read_request(name, plain)
+    plain, accepts_loss = take_accept_loss_out(plain)
+    request = replace(read_request(name, plain), accepts_loss=accepts_loss)
     if texts and not (earlier and texts is earlier.texts):
         request = request.with_row_texts(texts)
     return request, None if plain is sent else plain

@@ -12,6 +12,7 @@ import msgspec
 
 from tasuki import api, p4, trial
 from tasuki.control.compiling.builds import TargetCompiler, load_version
+from tasuki.control.compiling.presets import inherit_presets
 from tasuki.control.compiling.request import Request, read_request
 from tasuki.control.inspection.narration import Narrator
 from tasuki.control.inspection.sources import sessions_left_out
@@ -23,6 +24,8 @@ from tasuki.forwarding import Shape
 from tasuki.forwarding.pages import RegisterCopy, presets_of
 from tasuki.inputs import read_tests
 from tasuki.json_text import parse_json
+from tasuki.p4.presets import as_given
+from tasuki.rollout.model.heritage import Heritage
 
 _NEW = "the new version"
 
@@ -62,10 +65,10 @@ def replay(
     candidate: Candidate, live: Snapshot, sample: trial.Sample, compiler: TargetCompiler
 ) -> api.Replay:
     sides = []
-    for version in (_load_live(live), candidate.load()):
+    for version, file in ((_load_live(live), b"{}"), (candidate.load(), candidate.request.entries)):
         target = compiler(version.program)
         bank = target.load_bank(replace(version.entries, presets={}))
-        sides.append(trial.Side(version, partial(target.sandbox, bank, _registers_for(version, live))))
+        sides.append(trial.Side(version, partial(target.sandbox, bank, _registers_for(version, file, live))))
     return trial.replay(sample, sides[0], sides[1], live.version)
 
 
@@ -98,7 +101,7 @@ def _trace(
         ports = ", ".join(map(str, sorted(version.ports)))
         raise InputError(f"Version {number} of {request.name} has no port {port}, only {ports}.")
     narrator, state = Narrator(request, without=()), p4.State()
-    for name, copy in _registers_for(version, live).items():
+    for name, copy in _registers_for(version, request.entries, live).items():
         present = live.registers.get(name) if live else None
         cells = state.registers[name] = PagedCells(
             copy.pages, copy.shape, 0 if present is None else present.lag_us
@@ -152,9 +155,14 @@ def _presets_in(request: Request, program: p4.Program) -> Mapping[str, Mapping[i
     return p4.load_entries(msgspec.json.encode(presets), program).presets
 
 
-def _registers_for(version: trial.Unsplit, live: Snapshot | None) -> dict[str, RegisterCopy]:
-    """Give each of a version's registers as it would be if that version took over now."""
-    copies = {}
+def _registers_for(version: trial.Unsplit, file: bytes, live: Snapshot | None) -> dict[str, RegisterCopy]:
+    """Give each of a version's registers as it would be if that version took over now.
+
+    `file` is the entries file from which the version's own presets were read.
+    """
+    heritage, blobs = (live.heritage, live.heritage_blobs) if live else (Heritage(), {})
+    own = as_given(version.entries.presets, file, version.program)
+    all_presets, copies = inherit_presets(heritage, blobs, version.program, own).for_switches, {}
     for array in version.program.arrays.values():
         if array.kind == "register":
             present = live.registers.get(array.name) if live else None
@@ -163,7 +171,6 @@ def _registers_for(version: trial.Unsplit, live: Snapshot | None) -> dict[str, R
             kept = [
                 each for each in pages if not p4.is_added(array.name) or each.shape.width_bits == array.bits
             ]
-            given = version.entries.presets.get(array.name)
-            presets = None if given is None else presets_of(given)
+            presets = presets_of(all_presets.get(array.name, {}))
             copies[array.name] = RegisterCopy.taken_up(kept, Shape(array.bits, array.size), presets)
     return copies

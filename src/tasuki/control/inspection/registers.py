@@ -9,7 +9,6 @@ from collections.abc import (
     AsyncIterator,
     Awaitable,
     Callable,
-    Container,
     Iterable,
     Iterator,
     Mapping,
@@ -22,10 +21,11 @@ from typing import TypeVar
 from tasuki import api
 from tasuki.control.callers import commit_guard
 from tasuki.control.leading.leader import Leader
+from tasuki.control.leading.stored_cells import cells_of_unused
 from tasuki.digests import digest
 from tasuki.errors import ConflictError, NotFoundError, OvertakenError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
-from tasuki.forwarding.pages import changed_presets, presets_of
+from tasuki.forwarding.pages import cast_number, presets_of
 from tasuki.p4 import presets_in_bank
 from tasuki.rollout import Build, Deployment, Situation, State
 from tasuki.rollout.operations import stopping
@@ -55,9 +55,14 @@ class RegisterWrite:
 
 @dataclass(frozen=True, slots=True)
 class SomeCells:
-    """Some `indexes` of a slice that begins at `first_cell`. With no register, they are all 0."""
+    """Some `indexes` of a slice that begins at `first_cell`. With no register, they are all 0.
 
+    They are in a register of `build`, and are cast to the latest version's register, `read_as`.
+    """
+
+    build: Build
     register: Register | None
+    read_as: Register | None
     first_cell: int
     indexes: range
 
@@ -151,15 +156,20 @@ def cells_to_read(state: State, deployment: Deployment, name: str, indexes: rang
     While the rollout is paused, the serving version's registers are used. Raises ConflictError if they have
     no such cells.
     """
-    build, serving = _latest_build(state, deployment), _serving_in_a_pause(state, deployment)
-    declared, found = {build.sharding.slice_of(each.name): each for each in build.registers}, []
+    present = state.deployments.get(deployment.id, deployment)
+    build, serving = _latest_build(state, deployment), state.release(present.serving)
+    running = serving.build if serving and present.paused and serving.version != present.version else build
+    declared, kept = (
+        {b.sharding.slice_of(each.name): each for each in b.registers} for b in (build, running)
+    )
+    found = []
     for own, cells in build.sharding.slices_with(name, indexes):
-        source = latest = declared.get(own)
-        if serving is not None and latest and (own in serving or latest not in build.unused_registers):
-            source = serving.get(own)
+        holder, source = build, (latest := declared.get(own))
+        if latest and (own in kept or latest not in build.unused_registers):
+            holder, source = running, kept.get(own)
             if source is None or source.width_bits > latest.width_bits or cells.stop > source.size:
                 raise ConflictError(f"Those cells of {name!r} belong to a version that a pause holds back.")
-        found.append(SomeCells(source, own.first_cell, cells))
+        found.append(SomeCells(holder, source, latest, own.first_cell, cells))
     return found
 
 
@@ -168,15 +178,17 @@ async def each_cell(
 ) -> AsyncIterator[tuple[int, int]]:
     """Yield the index and the value of some cells. A page is read only once the last has been taken."""
     for some in wanted:
-        async for index, value in _each_cell_of(leader, deployment, some.register, some.indexes):
-            yield some.first_cell + index, value
+        old, new = some.register, some.read_as
+        shapes = (old.shape, new.shape) if old and new and old.width_bits != new.width_bits else None
+        async for index, value in _each_cell_of(leader, deployment, some):
+            yield some.first_cell + index, cast_number(value, *shapes) if shapes else value
 
 
 async def _each_cell_of(
-    leader: Leader, deployment: Deployment, register: Register | None, indexes: range
+    leader: Leader, deployment: Deployment, some: SomeCells
 ) -> AsyncIterator[tuple[int, int]]:
-    start = indexes.start
-    if register and (stored := await _stored_cells(leader, deployment, register)) is not None:
+    register, indexes, start = some.register, some.indexes, some.indexes.start
+    if register and (stored := await _stored_cells(leader, deployment, some.build, register)) is not None:
         for index in indexes:
             yield index, stored(index)
         return
@@ -189,26 +201,16 @@ async def _each_cell_of(
 
 
 async def _stored_cells(
-    leader: Leader, deployment: Deployment, register: Register
+    leader: Leader, deployment: Deployment, build: Build, register: Register
 ) -> Callable[[int], int] | None:
     """Return how to look up the cells of a register that is only declared, or None if a switch owns them."""
-    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
-    while time.monotonic() < deadline_s:
-        state = leader.state
-        build, current = (
-            state.target(state.deployments.get(deployment.id, deployment)).build,
-            state.current(deployment.id),
-        )
-        if register not in build.unused_registers or (current and register.id in current.routing.holders):
-            return None
-        if (
-            current is None or register.id not in current.keepers
-        ):  # Otherwise the register's last writes have yet to be stored.
-            pages = state.saved_cells.get(register.id, ())
-            bank = await leader.blobs.get(build.unused_presets) if build.unused_presets else b"{}"
-            return _looking_up(pages, register, presets_in_bank(bank).get(register.name, {}))
-        await asyncio.sleep(_RETRY_AFTER_S)
-    raise UnavailableError(f"The cells of register {register.name!r} have yet to be stored.")
+    pages = (
+        await cells_of_unused(leader, deployment, register) if register in build.unused_registers else None
+    )
+    if pages is None:
+        return None
+    bank = await leader.blobs.get(build.unused_presets) if build.unused_presets else b"{}"
+    return _looking_up(pages, register, presets_in_bank(bank).get(register.name, {}))
 
 
 def _looking_up(
@@ -221,16 +223,14 @@ def _looking_up(
     wanted = presets_of(presets)
 
     @lru_cache(maxsize=1)
-    def opened(number: int) -> tuple[Mapping[int, int], Container[int]]:
-        span = pages[number].unpacked().cast(register.shape)
-        return span.nonzero(), changed_presets(span.presets, wanted)
+    def opened(number: int) -> Mapping[int, int]:
+        return pages[number].unpacked().cast(register.shape).with_presets(wanted).nonzero()
 
     def look_up(index: int) -> int:
         number = bisect.bisect_right(pages, index, key=lambda page: page.start) - 1
         if number < 0 or index >= pages[number].stop:
             return presets.get(index, 0)
-        values, newly_preset = opened(number)
-        return (presets if index in newly_preset else values).get(index, 0)
+        return opened(number).get(index, 0)
 
     return look_up
 

@@ -9,7 +9,7 @@ import time
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import islice
 from typing import Any
@@ -17,6 +17,7 @@ from typing import Any
 from msgspec import structs
 
 from tasuki import api, p4
+from tasuki.control.compiling.presets import converted_for
 from tasuki.control.compiling.request import read_request
 from tasuki.control.inspection import answers
 from tasuki.control.inspection.narration import Narrator
@@ -24,13 +25,15 @@ from tasuki.control.inspection.registers import clock_lag_us, read_pages
 from tasuki.control.inspection.sources import document_of, sessions_left_out
 from tasuki.control.inspection.splits import split_of
 from tasuki.control.leading.leader import Leader
+from tasuki.control.leading.stored_cells import cells_of_unused
 from tasuki.entries import View
 from tasuki.entries.excerpts import Excerpt, Lookup
-from tasuki.errors import ConflictError, InputError, UnavailableError
+from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.rollout import Deployment, Generation, Release, Situation
+from tasuki.rollout.model.heritage import Heritage
 from tasuki.shards import shard_name, sharded_entries
 from tasuki.split import Split
 from tasuki.trial import Passes, changed_fields, copies_of
@@ -93,6 +96,8 @@ class Snapshot:
     tenant_mtu_bytes: int
     now_us: int = 0
     """The time by the clock of this machine's switches, so that a meter's buckets refill as they do there."""
+    heritage: Heritage = field(default_factory=Heritage)
+    heritage_blobs: Mapping[str, bytes] = field(default_factory=dict)
 
     def new_state(self) -> p4.State:
         """Return the registers for one packet to change."""
@@ -164,7 +169,10 @@ def port_of(situation: Situation, deployment: Deployment, number: int) -> Port:
 async def snapshot_of(
     leader: Leader, deployment: Deployment, *, port: int | None = None, entries_of: _EntriesOf | None = None
 ) -> Snapshot:
-    """Take a snapshot of the serving version. Retry if another version replaces it meanwhile."""
+    """Take a snapshot of the serving version. Retry if another version replaces it meanwhile.
+
+    Without `entries_of` it has all that another version could take over, even what no packet meets now.
+    """
     while True:
         situation = leader.situation()
         if port is not None:
@@ -188,11 +196,34 @@ async def _take_snapshot(
             holds_times = pages and register.name.startswith(p4.BUCKETS_PREFIX)
             lag_us = await clock_lag_us(leader, deployment, register) if holds_times else 0
             registers[register.name] = PagedCells(pages, register.shape, lag_us)
+    if entries_of is None:
+        snapshot = await _with_heritage(leader, deployment, release, snapshot)
+        registers |= snapshot.registers
     for name, shards in release.build.sharding.arrays.items():
         names = {cells.start: shard_name(name, number) for number, cells in enumerate(shards.slices)}
         if slices := {first: registers[own] for first, own in names.items() if own in registers}:
             registers[name] = PagedCells.joined(slices, shards.size)
     return replace(snapshot, registers=registers, now_us=time.monotonic_ns() // 1000)
+
+
+async def _with_heritage(
+    leader: Leader, deployment: Deployment, release: Release, snapshot: Snapshot
+) -> Snapshot:
+    """Add a release's presets to a snapshot, and the cells of the registers that it only declares."""
+    heritage, blobs, registers = Heritage.of(release.build), {}, {}
+    for name in heritage.blobs:
+        with contextlib.suppress(NotFoundError):  # The blob is damaged, and an edit would do without it too.
+            blobs[name] = await leader.blobs.get(name)
+    for register in release.build.unused_registers:
+        if (pages := await cells_of_unused(leader, deployment, register)) is None:
+            raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
+        if pages:
+            converting = partial(
+                converted_for, register, blobs.get(release.build.unused_presets, b"{}"), pages
+            )
+            converted = await leader.workers.run(converting, deployment.tenant or None)
+            registers[register.name] = PagedCells(list(converted), register.shape)
+    return replace(snapshot, registers=registers, heritage=heritage, heritage_blobs=blobs)
 
 
 async def snapshot_without_registers(

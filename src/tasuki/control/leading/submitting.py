@@ -5,6 +5,8 @@ Writes can arrive meanwhile, and no write is lost:
 
 - A version that keeps written rows also gets every later write, so each such write must fit the version.
 - A version that starts from its file alone blocks writes. They are then applied to the new version.
+
+The version before it may flip meanwhile. If that changes the edit's heritage, the edit begins again.
 """
 
 import asyncio
@@ -22,8 +24,11 @@ from tasuki.control.compiling.key_changes import (
     inherit_key_changes,
     tables_to_check,
 )
+from tasuki.control.compiling.orphans import orphaned_rows
 from tasuki.control.compiling.pipeline_configs import keep_settings
 from tasuki.control.leading.leader import Document, Leader
+from tasuki.control.leading.stored_cells import convert_ahead_of
+from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, View
 from tasuki.entries.items import encode
@@ -32,6 +37,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedE
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Submission, reconciler, version_key
 from tasuki.rollout.model.deployment_records import EntriesChange, Version
+from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next
 from tasuki.rollout.wishes import intent
 from tasuki.split import tables_left_out
 from tasuki.writes import Kept
@@ -63,7 +69,7 @@ async def dry_run(leader: Leader, submission: Submission, document: Document) ->
     known = own_deployment(leader, submission)
     if known is None:
         return Submitted(await _ask_after_trial(leader, reconciler.DryRun(submission), document))
-    return await _Edit(leader, known, submission, document, dry=True).run()
+    return await _run_edit(leader, known, submission, document, dry=True)
 
 
 async def _submit(leader: Leader, submission: Submission, document: Document, of: str | None) -> Submitted:
@@ -83,16 +89,35 @@ async def _submit(leader: Leader, submission: Submission, document: Document, of
         )
     try:
         pinned = replace(submission, base_version=known.version)
-        return await _Edit(leader, known, pinned, document, dry=False).run()
+        return await _run_edit(leader, known, pinned, document, dry=False)
     except (ConflictError, NotFoundError):
         depends_on_it = of is not None or document.request.keep_entries
         if leader.state.named(submission.name) is not None or not depends_on_it:
             raise
-    finally:
-        leader.entries.end_admission(known)
-        leader.entries.release_writes(known)
     # The deployment was deleted meanwhile, so the request comes after that.
     return await _submit(leader, submission, document, of)
+
+
+async def _run_edit(
+    leader: Leader, known: Deployment, submission: Submission, document: Document, *, dry: bool
+) -> Submitted:
+    def present_heritage() -> Heritage:
+        deployment = leader.state.named(submission.name)
+        if deployment is None or deployment.id != known.id:
+            raise NotFoundError(f"{submission.name} is deleted.")
+        return heritage_of_next(leader.state, deployment, submission.restores)
+
+    while True:
+        heritage = present_heritage()
+        try:
+            return await _Edit(leader, known, submission, document, heritage, dry).run()
+        except HeritageChangedError:
+            if present_heritage() == heritage:
+                raise
+        finally:
+            if not dry:
+                leader.entries.end_admission(known)
+                leader.entries.release_writes(known)
 
 
 async def _ask_after_trial(leader: Leader, request: reconciler.Request, document: Document) -> Any:
@@ -111,12 +136,13 @@ def own_deployment(leader: Leader, submission: Submission) -> Deployment | None:
 
 @dataclass(frozen=True, slots=True)
 class _Edit:
-    """A new version of the deployment that is `known`."""
+    """A new version of the deployment that is `known`. That record's releases may have moved since."""
 
     leader: Leader
     known: Deployment
     submission: Submission
     document: Document
+    heritage: Heritage
     dry: bool
 
     async def run(self) -> Submitted:
@@ -125,7 +151,7 @@ class _Edit:
             await entries.hold_writes(self.known)
         undone = [version.set_aside for version in self._undone() if version.set_aside]
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
-        is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known)
+        is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
         if not (self.dry or is_plain or mode is Mode.REPLACE):
             entries.release_writes(self.known)
         document, discarded = await self._with_settings_kept()
@@ -144,6 +170,8 @@ class _Edit:
                 return Submitted(Refusal(tuple(map(_reason, merged.misfits))))
             blob = encode(merged.set_aside) if merged.set_aside.writes and not self.dry else b""
             change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
+            if mode is not Mode.REPLACE:
+                change = replace(change, orphaned_rows=await in_steps(orphaned_rows(merged)))
             revise = partial(self._revised, merged.catalog.schema)
             blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
             document = replace(document, kept=kept, blobs=blobs, revise=revise)
@@ -151,8 +179,8 @@ class _Edit:
                 document = replace(document, merged_rows=View(merged.catalog.schema, merged.result))
             discarded += merged.discarded
         if document.kept is None:
-            meter_rates = await entries.meter_rates(self.known)
-            document = replace(document, meter_rates=meter_rates, revise=self._with_room_for_both_banks)
+            meter_rates = await entries.meter_rates(self.known, self._origin)
+            document = replace(document, meter_rates=meter_rates, revise=partial(self._revised, None))
         return Submitted(
             await self._ask(document, replace(change, discarded_rows=discarded.total())), discarded
         )
@@ -173,7 +201,8 @@ class _Edit:
                     correct = partial(correct_key_changes, name, document.body, tables)
                     body = await leader.workers.run(correct, self._tenant)
                 if body is None:
-                    return replace(document, ended_rows=tuple(ended_rows(merged))), merging
+                    ended = () if self.submission.clears_arrays else tuple(ended_rows(merged))
+                    return replace(document, ended_rows=ended), merging
                 if self.dry:
                     may_correct = False
                 elif not (is_plain or self._mode is Mode.REPLACE):  # For those, writes wait already.
@@ -189,7 +218,7 @@ class _Edit:
         """Return None if the present entries are damaged, and are to be replaced anyway."""
         try:
             edit = await self._edit(document, file, undone)
-            return await self.leader.entries.merge(self.known, edit, dry=self.dry or is_plain)
+            return await self.leader.entries.merge(self.known, self._origin, edit, dry=self.dry or is_plain)
         except NotFoundError:
             if not (is_plain or self._mode is Mode.REPLACE):
                 raise
@@ -198,6 +227,11 @@ class _Edit:
     @property
     def _mode(self) -> Mode:
         return _MODES[self.document.request.keep_entries] if self.submission.restores is None else Mode.UNDO
+
+    @property
+    def _origin(self) -> int:
+        """The version whose entries the edit starts from."""
+        return self.heritage.entries_of
 
     def _version(self, number: int) -> Version:
         version = self.leader.state.versions.get(version_key(self.known.id, number))
@@ -213,7 +247,7 @@ class _Edit:
     def _file(self) -> str:
         """Name the document that the next edit's entries are to be compared with."""
         if self.submission.restores is None:
-            return self._own_file if self.submission.has_a_file else self._version(self.known.version).file
+            return self._own_file if self.submission.has_a_file else self._version(self._origin).file
         restored = self._version(self.submission.restores)
         if restored.lacks_its_entries:
             raise InputError(
@@ -230,8 +264,8 @@ class _Edit:
 
     async def _with_settings_kept(self) -> tuple[Document, Counter[str]]:
         """Add the settings that the document keeps, and count the value sets that it discards."""
-        leader, latest = self.leader, self._version(self.known.version)
-        written = leader.entries.written_tables(self.known)
+        leader, latest = self.leader, self._version(self._origin)
+        written = leader.entries.written_tables(self.known, self._origin)
         if latest.document == latest.file and self._mode is not Mode.KEEP and not written:
             return self.document, Counter()
         present = last_file = self.document.body
@@ -248,11 +282,11 @@ class _Edit:
     async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
         """Add the document's `key_changes`, and say whether they differ from the latest version's."""
         leader, name = self.leader, self.known.name
-        target = leader.state.release(self.known.target)
-        if target and not (target.build.has_row_state or document.request.has_row_state):
+        origin = leader.entries.release_to_edit(self.known, self._origin)
+        if not (origin.build.has_row_state or document.request.has_row_state):
             return document, False
         try:
-            latest = await leader.blobs.get(self._version(self.known.version).document)
+            latest = await leader.blobs.get(self._version(self._origin).document)
         except NotFoundError:  # The blob is damaged, and this very edit may repair it.
             return document, False
         inherit = partial(inherit_key_changes, name, latest, document.body)
@@ -260,7 +294,7 @@ class _Edit:
         return await leader.read_amended(document, body, self._tenant) if body else document, is_rekeyed
 
     async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
-        blobs, latest = self.leader.blobs, self._version(self.known.version)
+        blobs, latest = self.leader.blobs, self._version(self._origin)
         has_its_own = file == self._own_file
         others = list({latest.file, *([] if has_its_own else [file])})
         given, *found = await asyncio.gather(
@@ -280,13 +314,17 @@ class _Edit:
         try:
             return await self._given_by(*await self.leader.blobs.get_with_texts(document))
         except (NotFoundError, InputError, UnsupportedError):
-            return await self.leader.entries.base(self.known)
+            return await self.leader.entries.base(self.known, self._origin)
 
-    async def _revised(self, schema: Schema, document: Document, compiled: Compiled) -> Document | None:
-        """Say how a build that keeps entries must be made again, if the writes have made it wrong."""
+    async def _revised(self, kept: Schema | None, document: Document, compiled: Compiled) -> Document | None:
+        """Prepare the stored cells for a build, and say how to make it again if writes have made it wrong.
+
+        `kept` is the schema of the entries that it keeps, if it keeps any.
+        """
         if self.dry:
-            return None
-        with_clones = await self._with_clones_kept(schema, document, compiled)
+            return None if kept else await self._with_room_for_both_banks(document, compiled)
+        await convert_ahead_of(self.leader, self.known, compiled.build, self._tenant)
+        with_clones = await self._with_clones_kept(kept, document, compiled) if kept else None
         return with_clones or await self._with_room_for_both_banks(document, compiled)
 
     async def _with_room_for_both_banks(self, document: Document, compiled: Compiled) -> Document | None:
@@ -304,15 +342,16 @@ class _Edit:
         left_out = set(tables_left_out(compiled.build.chain.warnings))
         if document.kept is None or not left_out.intersection(space.name for space in schema.session_spaces):
             return None
-        clones = await self.leader.entries.clones_to_keep(self.known, schema, left_out)
+        clones = await self.leader.entries.clones_to_keep(self.known, self._origin, schema, left_out)
         return replace(document, kept=replace(document.kept, clones=clones)) if clones & left_out else None
 
     async def _ask(self, document: Document, change: EntriesChange) -> Any:
         row_texts = {*self.submission.entries.row_texts, *document.request.row_texts}
         if change.file != self.submission.document:
-            row_texts.update(self._version(self.submission.restores or self.known.version).row_texts)
+            row_texts.update(self._version(self.submission.restores or self._origin).row_texts)
         change = replace(change, row_texts=tuple(sorted(row_texts)))
         submission = replace(self.submission, document=document.request.digest, entries=change)
+        submission = replace(submission, heritage=None if self.dry else self.heritage)
         if submission.document != self.submission.document:
             submission = replace(submission, as_submitted=self.submission.document)
             document = replace(

@@ -11,12 +11,13 @@ from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki import p4
+from tasuki import api, p4
 from tasuki.control.compiling.pipeline_configs import program_in, with_config, with_settings
 from tasuki.control.http.routes import submissions
 from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.errors import ConflictError
+from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Situation, State, version_key
 from tasuki.rollout.wishes import intent, repeats
@@ -29,6 +30,7 @@ _Get = p4r.GetForwardingPipelineConfigRequest
 _TAKE_A_CONFIG = (_Set.VERIFY, _Set.VERIFY_AND_SAVE, _Set.VERIFY_AND_COMMIT, _Set.RECONCILE_AND_COMMIT)
 _MESSAGE = "Set by a controller, over P4Runtime."
 _SETTINGS_MESSAGE = "A controller has set a value set, or turned on a meter or a digest."
+_CANNOT_RECONCILE = "The forwarding state cannot be preserved (data_loss)."
 _POLL_S = 0.01
 _CHECK_ACCESS_EVERY_S = 0.1
 _BEGUN, _DONE = b"begun", b"done"
@@ -82,7 +84,12 @@ async def _set(
     commits = request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE)
     with switch.controllers.changing():
         if request.action in _TAKE_A_CONFIG:
-            await _submit(switch, request, config, key, repeatable)
+            try:
+                await _submit(switch, request, config, key, repeatable)
+            except api.RefusedError as refusal:
+                if losses := [each.message for each in refusal.reasons if each.code == DATA_LOSS]:
+                    raise invalid(calls.shortened(" ".join([_CANNOT_RECONCILE, *losses]))) from None
+                raise
         elif not has_begun:
             if not (switch.deployment.paused and switch.leader.state.is_held(switch.deployment)):
                 raise GRPCError(Status.NOT_FOUND, "No config is saved.")
@@ -140,6 +147,10 @@ async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeat
     """
     context, leader = switch.context, switch.leader
     async with switch.controllers.settings_turn:
+        # To overtake a version would take back its presets if it is an undo, and the losses that it accepted.
+        while leader.state.awaits_flip(switch.deployment):
+            await asyncio.sleep(_POLL_S)
+            switch.require_access()
         before = switch.deployment
         amend = partial(with_settings, await leader.blobs.get(switch.document(before.version)), settings)
         body = await leader.workers.run(amend, context.tenant)

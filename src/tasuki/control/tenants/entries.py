@@ -286,27 +286,34 @@ class Entries:
 
     # For the one edit of a deployment whose turn it is
 
-    def has_only_its_file(self, deployment: Deployment) -> bool:
-        """Say whether the entries are the latest version's own file, with no write."""
-        return self._writer.deployment(deployment.id).has_only_its_file
+    def release_to_edit(self, deployment: Deployment, origin: int) -> Release:
+        """Return the release of the version that an edit starts from, which is called its `origin`."""
+        return self._writer.deployment(deployment.id).release_of(origin)
 
-    def written_tables(self, deployment: Deployment) -> frozenset[str]:
-        return frozenset(space.name for space in self._writer.deployment(deployment.id).written_spaces)
+    def has_only_its_file(self, deployment: Deployment, origin: int) -> bool:
+        """Say whether a version's entries are its own file, with no write."""
+        return self._writer.deployment(deployment.id).has_only_its_file(origin)
 
-    async def base(self, deployment: Deployment) -> Catalog:
-        """Return the entries that the latest version started from."""
+    def written_tables(self, deployment: Deployment, origin: int) -> frozenset[str]:
+        return frozenset(each.name for each in self._writer.deployment(deployment.id).written_spaces(origin))
+
+    async def base(self, deployment: Deployment, origin: int) -> Catalog:
+        """Return the entries that a version started from."""
         async with self._opened(deployment) as writes:
-            return writes.latest_catalog
+            return writes.catalog_of(origin)
 
-    async def merge(self, deployment: Deployment, edit: Edit, *, dry: bool) -> tuple[Merged, Kept | None]:
+    async def merge(
+        self, deployment: Deployment, origin: int, edit: Edit, *, dry: bool
+    ) -> tuple[Merged, Kept | None]:
         """Work out a coming version's entries. There is no `Kept` if it has misfits, or keeps nothing.
 
         Unless the run is `dry`, a version that keeps entries gets every later write, until `end_admission`.
         """
         async with contextlib.AsyncExitStack() as turn:
             writes = await turn.enter_async_context(self._opened(deployment))
-            schema, lineage = edit.given.schema, writes.latest.build.lineage
-            clones, merging = _clones_to_keep(writes, schema), writes.merge(edit, on_a_copy=dry)
+            schema, lineage = edit.given.schema, writes.release_of(origin).build.lineage
+            clones = _clones_to_keep(writes, origin, schema)
+            merging = writes.merge(origin, edit, on_a_copy=dry)
             if dry:
                 await turn.aclose()
             merged = await in_steps(merging)
@@ -317,14 +324,13 @@ class Entries:
             if not dry:
                 if writes.revision > writes.feeding.revision:
                     await self._writing.wait(writes, live=0)
-                lineage = await in_steps(writes.begin_admission(merged))
+                lineage = await in_steps(writes.begin_admission(origin, merged))
         if not dry:
             await self._writing.wait(writes, live=0)
-        follows_the_latest = edit.mode is not Mode.UNDO
-        return merged, Kept(lineage, merged.catalog.encode(), clones, follows_the_latest)
+        return merged, Kept(lineage, merged.catalog.encode(), clones)
 
     async def clones_to_keep(
-        self, deployment: Deployment, schema: Schema, left_out: Set[str]
+        self, deployment: Deployment, origin: int, schema: Schema, left_out: Set[str]
     ) -> frozenset[str]:
         """Name the tables of sessions that the coming version needs by now.
 
@@ -332,11 +338,12 @@ class Entries:
         first session is refused.
         """
         async with self._opened(deployment) as writes:
-            now, coming = ({space.name for space in each.session_spaces} for each in (writes.schema, schema))
+            present = writes.catalog_of(origin).schema
+            now, coming = ({space.name for space in each.session_spaces} for each in (present, schema))
             has_them_now = bool(now & left_out) or (bool(now) and coming <= left_out)
-            if has_them_now and not writes.has_sessions:
+            if has_them_now and not writes.has_sessions(origin):
                 writes.refuse_sessions()
-            return _clones_to_keep(writes, schema)
+            return _clones_to_keep(writes, origin, schema)
 
     async def make_room(
         self, deployment: Deployment, build: Build, catalog: bytes, *, dry: bool
@@ -382,17 +389,15 @@ class Entries:
         """Return the oldest version that a write would have to fit."""
         return min((release.version for release in self._writer.deployment(deployment).releases), default=0)
 
-    async def meter_rates(self, deployment: Deployment) -> Mapping[str, Mapping[bytes, bytes]]:
+    async def meter_rates(self, deployment: Deployment, origin: int) -> Mapping[str, Mapping[bytes, bytes]]:
         """Return the present rates of its direct meters' rows, which say where their buckets are."""
-        # The deployment may have moved or gone since the edit began.
-        latest = self._state.deployments.get(deployment.id)
-        target = self._state.release(latest.target) if latest else None
-        if target is None or not any(each.name.startswith(BUCKETS_PREFIX) for each in target.build.registers):
+        registers = self.release_to_edit(deployment, origin).build.registers
+        if not any(each.name.startswith(BUCKETS_PREFIX) for each in registers):
             return {}
         # The stored entries are damaged, and this very edit may repair them.
         with contextlib.suppress(NotFoundError):
             async with self._opened(deployment) as writes:
-                return rates_of_direct_meters(writes.view(writes.latest))
+                return rates_of_direct_meters(writes.view(writes.release_of(origin)))
         return {}
 
     def write_count(self, deployment: str) -> int:
@@ -529,13 +534,13 @@ def _weight(part: CheckedUpdate | Run | Rejection) -> int:
     return 1 + (len(part.keys) // ROWS_OF_A_RUN_FOR_AN_UPDATE if isinstance(part, Run) else 0)
 
 
-def _clones_to_keep(writes: DeploymentWrites, schema: Schema) -> frozenset[str]:
+def _clones_to_keep(writes: DeploymentWrites, origin: int, schema: Schema) -> frozenset[str]:
     """Name the session tables that a new version must keep.
 
     If any session is written, it may leave out only the clones that are already left out.
     """
-    names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions)
-    return names.difference(tables_left_out(writes.latest.chain.warnings))
+    names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions(origin))
+    return names.difference(tables_left_out(writes.release_of(origin).chain.warnings))
 
 
 def _read_packed(document: bytes, schema: bytes) -> bytes:

@@ -18,6 +18,7 @@ from tasuki.emulator.engine import _native, planes
 from tasuki.emulator.engine.memory import WORD_BYTES, zeroed
 from tasuki.errors import InputError
 from tasuki.forwarding.pages import (
+    WRITTEN,
     Page,
     Presets,
     Shape,
@@ -33,7 +34,7 @@ from tasuki.forwarding.pages import (
 INDEX_BYTES = 4
 WRITES, CHANGED, _HEAD_WORDS = range(3)
 HEAD_BYTES = _HEAD_WORDS * WORD_BYTES
-DIRTY, _CLEAN = b"\x01", b"\x02"
+DIRTY, _CLEAN = b"\x01", WRITTEN
 _WRITTEN = _CLEAN, DIRTY
 # A snapshot begins with an index that no cell has, and the length of its shape and presets. Its cells follow.
 _SNAPSHOT = struct.Struct("<4sI")

@@ -111,9 +111,11 @@ class Version:
         return replace(self, service=replace(self.service, ports=tuple(ports)))
 
     def request(self) -> bytes:
-        """The body that submits it."""
+        """The body that submits it. Only the generator's packets have written its registers."""
         parts = {key: msgspec.Raw(text) for key, text in self._parts().items()}
-        return msgspec.json.encode({"name": self.name, **dump_service(self.service), **parts})
+        return msgspec.json.encode(
+            {"name": self.name, "accept_loss": True, **dump_service(self.service), **parts}
+        )
 
     def load(self) -> tuple[p4.Program, p4.Entries]:
         parts = self._parts()

@@ -1,8 +1,8 @@
 """Adds facts from the P4 source that p4c's JSON lacks. simple_switch ignores the added keys.
 
 The JSON does not distinguish `entries` from `const entries`, gives their number as the table's size, and has
-no names for a digest's members. A P4Info has these facts. It is read in protobuf's JSON form, because the
-client does not depend on protobuf.
+neither names for a digest's members nor signs for registers. A P4Info has these facts. It is read in
+protobuf's JSON form, because the client does not depend on protobuf.
 """
 
 from collections import defaultdict
@@ -30,9 +30,10 @@ class _Table(Struct, rename="camel"):
 
 class _TypeSpec(Struct):
     struct: _Named = msgspec.field(default_factory=_Named)
+    bitstring: dict[str, Any] = {}
 
 
-class _Digest(Struct, rename="camel"):
+class _Typed(Struct, rename="camel"):
     preamble: _Named
     type_spec: _TypeSpec
 
@@ -47,7 +48,8 @@ class _Types(Struct):
 
 class _P4Info(Struct, rename="camel"):
     tables: list[_Table] = []
-    digests: list[_Digest] = []
+    digests: list[_Typed] = []
+    registers: list[_Typed] = []
     type_info: _Types = msgspec.field(default_factory=_Types)
 
 
@@ -85,7 +87,27 @@ def annotated(program: bytes, p4info: bytes, entries: bytes) -> bytes:
     for learn_list in document.get("learn_lists", ()):
         if struct := members.get(learn_list["name"]):
             learn_list["members"] = [member.name for member in struct.members]
+    types = {each.preamble.name: each.type_spec.bitstring for each in info.registers}
+    for register in document.get("register_arrays", ()):
+        if bitstring := types.get(register["name"]):
+            register["is_signed"] = "int" in bitstring
     return msgspec.json.encode(document)
+
+
+class _Register(Struct):
+    name: str
+    is_signed: bool | None = None
+
+
+class _Registers(Struct):
+    register_arrays: list[_Register] = []
+
+
+def annotated_signs(program: bytes) -> dict[str, bool]:
+    """Say whether each register is an `int<W>`, where `annotated` has recorded that."""
+    with Place("program"):
+        registers = decode(program, _Registers).register_arrays
+    return {each.name: each.is_signed for each in registers if each.is_signed is not None}
 
 
 class _RawPipeline(Struct):

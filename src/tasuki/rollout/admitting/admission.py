@@ -20,6 +20,7 @@ from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.retries import CutShort, SearchLog
 from tasuki.rollout.admitting.submissions import Proposal, Subject, Submission
 from tasuki.rollout.model.deployment_records import Build, Receipt
+from tasuki.rollout.model.heritage import require_heritage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, until
@@ -76,6 +77,7 @@ class Admission:
                 yield from let_a_near_flip_pass(self._now, name)
             while True:
                 yield from until(lambda: not intent.is_leaving(self._now(), name))
+                require_heritage(self._now().state, name, edit.restores, edit.heritage)
                 with contextlib.suppress(_MoveUnderWayError):
                     return (yield from place(build.chain, decide))
 
@@ -100,6 +102,7 @@ class Admission:
             del self._tenants_by_name[name]
             newcomers[edit.tenant] -= edit.version == 1
         if isinstance(outcome, Refusal):
+            require_heritage(self._now().state, name, edit.restores, edit.heritage)
             failed = self._now().observed.down.keys() - self._now().state.requested()
             if failed and any(reason.code == "rollout" for reason in outcome.reasons):
                 # The other rollout may be waiting for a failed node, and a failure must not refuse an edit.
@@ -192,6 +195,7 @@ class Admission:
             as_submitted=submission.as_submitted,
             pauses=submission.pauses,
             clears_arrays=submission.clears_arrays,
+            heritage=submission.heritage,
             read_s=self._now().now_s,
             rights=caller.rights,
         )
@@ -234,6 +238,9 @@ def _subject(edit: intent.Edit, submission: Submission) -> Subject:
         tenant,
         edit.clears_arrays,
         edit.restores,
+        edit.heritage,
+        accepts_loss=submission.accepts_loss or edit.restores is not None,
+        orphaned_rows=edit.entries.orphaned_rows,
     )
 
 

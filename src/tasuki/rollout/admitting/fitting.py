@@ -21,6 +21,7 @@ from tasuki.rollout.admitting.making_room import RoomMaker
 from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.model.deployment_records import Build, Deployment
+from tasuki.rollout.model.heritage import Heritage, heritage_of_next, require_heritage
 from tasuki.rollout.model.state import State, version_key
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import Compiled, CompileJob, Draft, ForJob, Procedure, in_worker
@@ -217,20 +218,23 @@ class Fitter:
         known = state.deployments.get(subject.deployment)
         releases = state.releases_of(known) if known else []
         earlier = tuple(release.build for release in releases)
-        own_epochs = [each.build.counter_epoch for each in releases if each.version == subject.version]
-        restored = state.versions.get(version_key(subject.deployment, subject.restores or 0))
-        if known and known.paused and restored and restored.counter_epoch > earlier[0].counter_epoch:
-            own_epochs.append(restored.counter_epoch)  # Its clearing has yet to take effect.
+        own_build = next((each.build for each in releases if each.version == subject.version), None)
+        require_heritage(state, subject.name, subject.restores, subject.heritage)
+        if own_build:
+            heritage = Heritage.of(own_build)
+        elif subject.clears_arrays:
+            heritage = Heritage(counter_epoch=state.serial)  # Unlike a version, no restore winds that back.
+        else:
+            heritage = heritage_of_next(state, known, subject.restores)
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )
         return replace(
             job,
-            is_paused=known is not None and known.paused,
-            clears_arrays=subject.clears_arrays,
-            new_counter_epoch=state.serial if subject.clears_arrays else 0,
-            own_counter_epoch=own_epochs[0] if own_epochs else None,
-            own_build=next((each.build for each in releases if each.version == subject.version), None),
+            heritage=heritage,
+            accepts_loss=subject.accepts_loss,
+            orphaned_rows=subject.orphaned_rows,
+            own_build=own_build,
         )
 
     def compile(self, job: CompileJob, tenant: str | None) -> Procedure[Compiled | Refusal]:

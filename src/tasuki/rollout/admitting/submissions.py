@@ -3,12 +3,13 @@
 from dataclasses import dataclass, field
 
 from tasuki.errors import ConflictError
-from tasuki.fabric import Service
+from tasuki.fabric import Reason, Service
 from tasuki.place import (
     Placement,
 )
 from tasuki.rollout.admitting.making_room import PlannedMove
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
+from tasuki.rollout.model.heritage import Heritage
 from tasuki.rollout.model.state import State, Tenant, version_key
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.situation import Situation
@@ -56,6 +57,9 @@ class Submission:
     """False for a controller's version that keeps the entries, whose document says nothing of rows."""
     after: tuple["Proposal", ...] = ()
     """Proposals that a dry run treats as live."""
+    heritage: Heritage | None = None
+    """What it must take over. Admission raises `HeritageChangedError` if it would get anything else."""
+    accepts_loss: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -91,6 +95,9 @@ class Subject:
     tenant: str | None = None
     clears_arrays: bool = False
     restores: int | None = None
+    heritage: Heritage | None = None
+    accepts_loss: bool = True
+    orphaned_rows: tuple[Reason, ...] = ()
 
 
 def subject_of(state: State, deployment: Deployment, release: Release) -> Subject:

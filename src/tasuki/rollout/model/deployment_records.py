@@ -60,6 +60,8 @@ class Version:
     counter_epoch: int = 0
     row_texts: tuple[str, ...] = ()
     """The blobs that its documents name: see `entries/large_files.py`."""
+    given_presets: str | None = None
+    """As in its `Build`, for an undo to go back to."""
 
     @property
     def submitted(self) -> str:
@@ -67,7 +69,8 @@ class Version:
 
     @property
     def blobs(self) -> set[str]:
-        return {self.document, self.submitted, self.file, self.set_aside, *self.row_texts} - {""}
+        documents = self.document, self.submitted, self.file
+        return {*documents, self.set_aside, self.given_presets or "", *self.row_texts} - {""}
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,6 +82,8 @@ class EntriesChange:
     discarded_rows: int = 0
     restored_rows: int = 0
     row_texts: tuple[str, ...] = ()
+    orphaned_rows: tuple[Reason, ...] = ()
+    """One reason for each table, profile or meter that is gone, and had written rows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -143,6 +148,11 @@ class Build:
     sharding: Sharding = field(default_factory=Sharding)
     has_row_state: bool = True
     """Whether its document may have direct counters, direct meters or `key_changes`."""
+    given_presets: str | None = None
+    """The blob with all its presets as files gave them, inherited or not. It is "" if there are none.
+
+    It is None if that was not recorded.
+    """
 
     @property
     def registers(self) -> list[Register]:

@@ -9,7 +9,7 @@ from collections.abc import Callable, Generator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from tasuki.fabric import Refusal, StageUse
+from tasuki.fabric import Reason, Refusal, StageUse
 from tasuki.forwarding import Page
 from tasuki.place import (
     Bookings,
@@ -24,6 +24,7 @@ from tasuki.place import (
     place,
 )
 from tasuki.rollout.model.deployment_records import Build
+from tasuki.rollout.model.heritage import Heritage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.route_jobs import RouteBatch
 from tasuki.rollout.view.situation import Situation
@@ -52,13 +53,10 @@ class CompileJob:
     may_keep_split: bool = True
     improve: bool = False
     seed: int = 0
-    is_paused: bool = False
-    """A pause keeps traffic on the first of the `earlier` builds, so the others will never serve."""
-    clears_arrays: bool = False
-    new_counter_epoch: int = 0
-    """The store's serial, if it clears them. Unlike a version's number, no restore winds that back."""
-    own_counter_epoch: int | None = None
-    """The version's counter epoch, if it was compiled before or restores one with a paused clearing."""
+    heritage: Heritage = field(default_factory=Heritage)
+    accepts_loss: bool = True
+    """Otherwise it is refused if it would destroy cells of its heritage, or has `orphaned_rows`."""
+    orphaned_rows: tuple[Reason, ...] = ()
     own_build: Build | None = None
     """The build among the `earlier` ones that is of this same version, if it is being split again."""
     room_left: tuple[StageUse, StageUse] | None = field(default=None, compare=False)

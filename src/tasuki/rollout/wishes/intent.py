@@ -15,6 +15,7 @@ from tasuki.rollout.model.deployment_records import (
     Version,
 )
 from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.heritage import Heritage, require_heritage
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, users_of_releases
@@ -58,6 +59,7 @@ class Edit:
     as_submitted: str = ""
     pauses: bool = False
     clears_arrays: bool = False
+    heritage: Heritage | None = None
 
     @property
     def request(self) -> str:
@@ -158,6 +160,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         raise ConflictError(f"Tenant {edit.tenant} was removed while this edit was being placed.")
     if not edit.tenant and (owner := tenant_of(state, edit.name)):
         raise ConflictError(f"Tenant {owner} was added while this edit was being placed.")
+    require_heritage(state, edit.name, edit.restores, edit.heritage)
     check_ports(state, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)
@@ -268,8 +271,12 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         discarded_rows=edit.entries.discarded_rows,
         as_submitted=edit.as_submitted,
         counter_epoch=build.counter_epoch,
+        given_presets=build.given_presets,
     )
     _forget_versions(state, state.deployments[edit.deployment])
+    for key, passed_over in state.versions.of(edit.deployment).items():
+        if edit.heritage and edit.heritage.entries_of < passed_over.number < edit.version:
+            state.versions[key] = replace(passed_over, set_aside="")  # An undo has nothing to bring back.
     if edit.idempotency_key is not None:
         receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt

@@ -223,7 +223,9 @@ async def explain_document(name: Name, request: Request, context: Context) -> ap
     Its tests are not run, and nothing changes.
     """
     wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
-    proposal = await _unless_refused(context, wanted, replace(document, trial=None))
+    proposal = await _unless_refused(
+        context, replace(wanted, accepts_loss=True), replace(document, trial=None)
+    )
     known = context.state.named(wanted.name)
     number = known.version + 1 if known else 1
     return await inspection.explain_proposal(
@@ -301,7 +303,8 @@ async def _read(
         )
     fresh_id = f"{name}@{secrets.token_hex(4)}"
     wanted = Submission(name, service, document.request.digest, caller, fresh_id, arrived_s=context.arrived_s)
-    return replace(wanted, entries=EntriesChange(row_texts=tuple(document.request.row_texts))), document
+    entries = EntriesChange(row_texts=tuple(document.request.row_texts))
+    return replace(wanted, entries=entries, accepts_loss=document.request.accepts_loss), document
 
 
 def _own_key(context: RequestContext, key: str | None) -> str | None:

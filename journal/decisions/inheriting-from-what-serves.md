@@ -1,0 +1,28 @@
+# A version inherits from the one that serves
+
+**The problem.** A build took its register ids, presets, slices and counter epoch from the "likeliest" earlier build: the latest, or the serving one under a pause. Three functions
+each had their own rule. The cells are always those of the version that serves, so an undo in time, an overtaking edit or an abandoned save lost data.
+
+**The rule.** `rollout/model/heritage.py` derives everything from the version that serves at the acknowledgement. A superseded target can never flip, so that version also serves at the flip.
+
+| option | why not, or why |
+|---|---|
+| Make an undo a special case, like a pause. | An overtaking edit has the same fault, and the undone version may flip while the undo is compiled. |
+| Bind ids and presets at the flip. | Slices decide the split and the placement, which must be known before the acknowledgement. |
+| Hold the waiting version's flip while an edit is compiled. | Steady edits would keep every version from serving. |
+| **Compile against what serves, compare at the commit, and begin again if it differs.** | Chosen. Only one version can flip during an edit's turn, and most flips change no array, so most edits are compiled once. |
+
+None of the others was built, so they have no numbers.
+
+**Rows are different.** They are read and written in the latest version from its acknowledgement on, and its answer has counted what it discards. To bring discarded rows back because the
+next edit came before the flip would revive rows that reads had shown to be gone. So rows come from the latest version. The exception is a saved config, which by P4Runtime's specification changes
+nothing until its commit. Writes since the save also went to the serving version, so an edit merges from there. Putting the save's set-aside writes back, as an undo does, would lose the file's rows.
+
+**A committed clearing is owed.** Its controller is answered OK once any later version is live, so an edit that overtakes it clears too. An undo does not.
+
+**The refusal of losses** is made before the split, against the same heritage, so a refused edit reprograms no switch. It holds at the commit because the heritage is compared there, and
+because a racing write must fit the coming version. As a verdict of the gate it would have been taken for a lost race, and placed again.
+
+**Presets as given** are stored with each version. An undo needs the restored version's inherited presets, which may have been named more than ten versions ago.
+
+**Stored cells** are converted for the serving version before the next change is acknowledged. Converting at the flip would need blobs in the reconciler, and the cells may then still be on their keepers.

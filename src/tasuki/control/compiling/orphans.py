@@ -1,0 +1,36 @@
+"""Finds the written rows that an edit discards because their table, action profile or meter is gone."""
+
+from collections import Counter
+
+from tasuki import p4
+from tasuki.entries import Kind
+from tasuki.entries.items import Step
+from tasuki.entries.merging import Merged
+from tasuki.entries.rows import ITEMS_IN_A_STEP, Steps, is_a_meter, rates_table, spaces_of
+from tasuki.fabric import Reason
+from tasuki.fabric.refusal import DATA_LOSS
+
+
+def orphaned_rows(merged: Merged) -> Steps[tuple[Reason, ...]]:
+    """Return a reason for each owner of such rows. A row that a write has deleted is no loss."""
+    origin, schema = merged.set_aside.schema, merged.catalog.schema
+    remaining, counts, step = set(spaces_of(schema)), Counter[tuple[str, str]](), Step(ITEMS_IN_A_STEP)
+    for space, writes in merged.set_aside.writes.items():
+        is_gone, rates = space not in remaining, rates_table(origin, space)
+        if is_gone and is_a_meter(space):
+            owner = "Meter", space.name.removeprefix(p4.RATES_PREFIX)
+        elif is_gone and not p4.is_added(space.name):
+            owner = "Table" if space.kind in (Kind.ROW, Kind.DEFAULT) else "Action profile", space.name
+        elif rates and not rates_table(schema, space):
+            owner = "Meter", rates.name.removeprefix(p4.RATES_PREFIX)
+        else:
+            continue
+        for row in writes.values():
+            if step.is_full_after(None):
+                yield
+            if row and (is_gone or row.rates):
+                counts[owner] += 1
+    return tuple(
+        Reason(DATA_LOSS, f"{kind} {name} is gone, with its written rows: {count:,}.", subjects=(name,))
+        for (kind, name), count in sorted(counts.items())
+    )

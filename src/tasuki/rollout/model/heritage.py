@@ -1,0 +1,89 @@
+"""What a new version takes over, and from which version. Nothing else decides that.
+
+**A version inherits from the one that serves at its acknowledgement.** From that commit on, no earlier
+version can flip, so the same version serves until the new one does. Versions that were paused, saved, undone
+or overtaken in between never had the cells, and pass nothing on.
+
+An edit is worked out from the heritage at its start. The version before it may flip meanwhile, so the
+acknowledging commit compares the heritage once more, and the edit begins again if it has changed.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+
+from tasuki.errors import UnavailableError
+from tasuki.forwarding import Register
+from tasuki.rollout.model.deployment_records import Build, Deployment
+from tasuki.rollout.model.state import State, version_key
+from tasuki.shards import Sharding
+
+
+class HeritageChangedError(UnavailableError):
+    """An edit was worked out from a heritage that it would no longer get."""
+
+
+@dataclass(frozen=True, slots=True)
+class Heritage:
+    """The arrays and entries that a version takes over. See `Build` for most fields."""
+
+    registers: frozenset[Register] = frozenset()
+    unused_registers: frozenset[Register] = frozenset()
+    sharding: Sharding = field(default_factory=Sharding)
+    """How the arrays are cut."""
+    counter_epoch: int = 0
+    counter_sizes: Mapping[str, int] = field(default_factory=dict)
+    given_presets: str | None = ""
+    preset_banks: Mapping[str, str] = field(default_factory=dict, compare=False)
+    """By the name of each register that has presets, the bank with them."""
+    restored_presets: str | None = None
+    """For an undo, the `given_presets` of the version that it restores."""
+    entries_of: int = 0
+    """The version whose entries, settings and key changes it starts from."""
+
+    @classmethod
+    def of(cls, build: Build) -> "Heritage":
+        return cls(
+            frozenset(build.registers),
+            frozenset(build.unused_registers),
+            Sharding(arrays=build.sharding.arrays),
+            build.counter_epoch,
+            build.counter_sizes,
+            build.given_presets,
+            {each.name: build.bank_with_presets_of(each) for each in build.registers if each.presets},
+        )
+
+    @property
+    def blobs(self) -> set[str]:
+        return set(filter(None, (self.given_presets, self.restored_presets, *self.preset_banks.values())))
+
+
+def heritage_of_next(state: State, deployment: Deployment | None, restores: int | None = None) -> Heritage:
+    """Return what a deployment's next version would take over, if it were acknowledged now.
+
+    Rows are read and written in the latest version, so they come from there. The exception is a controller's
+    config that is saved and not committed: an edit replaces it, and starts from the rows that serve.
+
+    A clearing that a controller has committed is owed, and only an undo calls it off.
+    """
+    if deployment is None or deployment.target is None:
+        return Heritage()
+    serving, latest = state.release(deployment.serving), state.target(deployment)
+    heritage = Heritage.of(serving.build) if serving else Heritage()
+    entries_of, epoch = latest.version, latest.build.counter_epoch
+    restored = state.versions.get(version_key(deployment.id, restores or 0))
+    if restored:
+        is_saved_again = deployment.paused and (serving is None or restored.number > serving.version)
+        epoch = restored.counter_epoch if is_saved_again else heritage.counter_epoch
+    elif serving and deployment.paused and epoch > heritage.counter_epoch:
+        entries_of, epoch = serving.version, heritage.counter_epoch
+    if epoch > heritage.counter_epoch:
+        heritage = Heritage(counter_epoch=epoch)
+    restored_presets = restored.given_presets if restored else None
+    return replace(heritage, entries_of=entries_of, restored_presets=restored_presets)
+
+
+def require_heritage(state: State, name: str, restores: int | None, expected: Heritage | None) -> None:
+    """Raise unless a deployment's next version would still get the heritage that its edit expects."""
+    deployment = state.named(name)
+    if expected and deployment and heritage_of_next(state, deployment, restores) != expected:
+        raise HeritageChangedError(f"The rollout of {name} went on during this edit. Send it again.")
