@@ -2,13 +2,17 @@
 
 import asyncio
 import itertools
+import os
+import socket
 from types import SimpleNamespace
 
 import pytest
 
+from tasuki import api
 from tasuki.cluster import agent, up
 from tasuki.cluster.layout.machines import draft_cluster
-from tasuki.wire.directory import Address
+from tasuki.cluster.processes.starting import SURVIVES_FOR_S
+from tasuki.wire.peers import is_listening
 from tests.support.cluster import FABRIC
 
 
@@ -18,23 +22,52 @@ def test_two_machines_of_one_host_give_added_nodes_different_ports():
     assert len({take() for take in takers for _ in range(3)}) == 6
 
 
+async def test_a_replaced_machine_keeps_off_the_ports_of_the_nodes_that_it_has_yet_to_start():
+    blueprint = draft_cluster(FABRIC, dict.fromkeys("ab", "127.0.0.2"), control_hosts={}, first_port=7400)
+    homes = {}
+    for device_id, name in enumerate(list(FABRIC.switches)[:2], 100):
+        machine = agent.Agent(
+            "a", None, SimpleNamespace(blueprint=blueprint), None, up._later_ports(blueprint, "a")
+        )
+        homes[name] = api.Home(machine="a", device_id=device_id, addresses={})
+        await machine._follow_fabric(FABRIC, SimpleNamespace(homes=homes))
+        homes[name] = api.Home(machine="a", device_id=device_id, addresses=machine._chosen[device_id])
+    assert len({home.addresses[port] for home in homes.values() for port in ("p4runtime", "link")}) == 4
+
+
+def test_another_process_that_listens_at_a_port_is_not_taken_for_its_owner():
+    with socket.create_server(("127.0.0.1", 0)) as ours:
+        address = ours.getsockname()
+        assert (is_listening(os.getpid(), *address), is_listening(os.getppid(), *address)) == (True, False)
+    assert not is_listening(os.getpid(), *address)
+
+
+@pytest.mark.parametrize("fault", ["crashes", "never listens"])
 @pytest.mark.parametrize("is_withdrawn", [False, True])
-async def test_a_machine_does_not_report_an_added_node_as_started_while_it_keeps_crashing(is_withdrawn):
+async def test_a_machine_does_not_report_an_added_node_as_started_until_it_works(is_withdrawn, fault):
     async def adopt(_change):
         return next(launches, [])
 
-    launches, boots, orders = iter([["s9"]]), itertools.count(1), SimpleNamespace(homes={}, edition=5)
-    async with await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1") as stranger:
-        address = Address(*stranger.sockets[0].getsockname())
-        blueprint = SimpleNamespace(processes={"s9": None}, address=lambda *_: address)
-        supervisor = SimpleNamespace(adopt=adopt, blueprint=blueprint, boot_of=lambda _: next(boots))
-        machine = agent.Agent("a", None, supervisor, None, None)
+    async def listens(_name):
+        return fault != "never listens"
+
+    async def edition_after_two_looks() -> int:
         for _ in range(2):
-            await machine._follow_fabric(FABRIC, orders)
-            assert machine._edition == 0
-        if is_withdrawn:
-            blueprint.processes.clear()
-        else:
-            boots = itertools.repeat(9)
-        await machine._follow_fabric(FABRIC, orders)
-    assert machine._edition == 5
+            await machine._follow_fabric(FABRIC, SimpleNamespace(homes={}, edition=5))
+            await asyncio.sleep(1.1 * SURVIVES_FOR_S)
+        return machine._edition
+
+    launches, boots, wanted = iter([["s9"]]), itertools.count(1), {"s9"}
+    supervisor = SimpleNamespace(
+        adopt=adopt,
+        is_wanted=wanted.__contains__,
+        is_listening=listens,
+        boot_of=lambda _: next(boots) if fault == "crashes" else 0,
+    )
+    machine = agent.Agent("a", None, supervisor, None, None)
+    assert await edition_after_two_looks() == 0
+    if is_withdrawn:
+        wanted.clear()
+    else:
+        fault = None
+    assert await edition_after_two_looks() == 5

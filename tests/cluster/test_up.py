@@ -145,3 +145,14 @@ def test_an_address_that_cannot_work_is_refused_at_once(tmp_path, option):
     refused = tasuki("up", tmp_path / "fabric.json", "--state", tmp_path / "run", *option)
     assert refused.returncode == 1
     assert option[1] in refused.stderr
+
+
+def test_cluster_json_is_written_again_once_it_can_be(tmp_path):
+    with running_cluster(clos(pods=1, racks=1, planes=1, spines=1), tmp_path) as cluster:
+        before, obstacle = cluster.state.read_info(), tmp_path / ".cluster.json.partial"
+        obstacle.mkdir()
+        cluster.stop("controller-0")
+        cluster.start("controller-0")
+        assert cluster.state.read_info() == before
+        obstacle.rmdir()
+        eventually(lambda: cluster.state.read_info() != before)

@@ -14,6 +14,7 @@ import tasuki
 from tasuki import api
 from tasuki.cluster import running_cluster
 from tasuki.cluster.etcd import find_etcd
+from tasuki.cluster.state import Role
 from tasuki.software import PROTOCOL, SCHEMA
 from tests.live.test_fabric_changes import pods
 from tests.support.fabrics import without
@@ -34,7 +35,7 @@ class Version:
         numbers = {"OLDEST_PROTOCOL": protocols[0], "PROTOCOL": protocols[1], "SCHEMA": schema}
         _assign(package / "__init__.py", {"__version__": version})
         _assign(package / "software.py", numbers)
-        with (package / "control" / "schema.py").open("a") as file:
+        with (package / "control" / "persistence" / "schema.py").open("a") as file:
             file.write(f"_MIGRATIONS += ([],) * {schema - SCHEMA}\n")
 
     def start(self, *arguments) -> subprocess.Popen:
@@ -179,3 +180,19 @@ def test_a_version_that_cannot_read_the_store_says_so_and_stops(tmp_path):
         assert cluster.processes() == before
     code, printed = old.run("up", state / "fabric.json", "--state", state)
     assert (code, f"The store has schema {SCHEMA + 1}" in printed) == (1, True)
+
+
+def test_an_upgrade_goes_no_further_than_the_first_orchestrator_that_does_not_come_back(tmp_path):
+    state, new, cure = tmp_path / "run", Version(tmp_path, "99.0"), tmp_path / "cure"
+    with (new.folder / "tasuki" / "control" / "orchestrator.py").open("a") as file:
+        file.write(f"if not __import__('os').path.exists({str(cure)!r}):\n    del _run\n")
+    with running_cluster(pods(1), state, orchestrators=2) as cluster, patient_client(cluster) as client:
+        before = cluster.processes(Role.ORCHESTRATOR)
+        assert new.run("upgrade", "--no-wait", "--state", state)[0] == 0
+        eventually(lambda: cluster.processes(Role.ORCHESTRATOR) != before)
+        [broken] = [name for name, now in cluster.processes(Role.ORCHESTRATOR).items() if now != before[name]]
+        eventually(lambda: cluster.state.log_file(broken).read_text().count("NameError") >= 3)
+        assert client.machines()[0].waiting_for == "orchestrator-0, orchestrator-1 to restart"
+        assert sum(now == before[name] for name, now in cluster.processes(Role.ORCHESTRATOR).items()) == 1
+        cure.touch()
+        eventually(lambda: client.machines()[0].waiting_for is None)

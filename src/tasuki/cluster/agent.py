@@ -6,7 +6,7 @@ machine that was away, or has started from an old cluster file, catches up with 
 
 import asyncio
 import itertools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import asdict, replace
 from functools import partial
@@ -19,17 +19,15 @@ from tasuki import api
 from tasuki.addresses import host_and_port
 from tasuki.cluster.layout import rotation
 from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, Process
+from tasuki.cluster.processes.starting import SURVIVES_FOR_S, Starting
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError
 from tasuki.fabric import Fabric, dump_fabric, load_fabric
 from tasuki.software import NO_COMMON_PROTOCOL, THIS_SOFTWARE
-from tasuki.wire.directory import Address
 
 _IDLE_S, _BUSY_S = 1.0, 0.1
 _ANSWER_WITHIN_S = 3.0
-_LISTENS_WITHIN_S = 30.0
-_SURVIVES_FOR_S = 0.5
 _BY_A_PLANNED_STOP = (
     "If there is none, make a planned stop: run the old version's `tasuki cluster stop`, end `tasuki up` on "
     "every machine, and start this version on the same state folders."
@@ -106,7 +104,8 @@ class Agent:
         self._new_client = new_client
         self._take_port = take_port
         self._edition = 0
-        self._starting: set[str] = set()
+        self._added, self._replacements = Starting(supervisor), Starting(supervisor)
+        self._replaced_boots: dict[str, str] = {}
         self._chosen: dict[int, dict[str, str]] = {}
 
     async def run(self, *, is_checked: bool) -> None:
@@ -134,7 +133,7 @@ class Agent:
         report = api.MachineReport(
             software=_SOFTWARE,
             edition=self._edition,
-            outdated=supervisor.outdated(),
+            outdated=await self._outdated(),
             is_upgrading=supervisor.is_upgrading,
             secrets=list(supervisor.secret_labels()),
             layout=supervisor.blueprint.layout,
@@ -157,7 +156,7 @@ class Agent:
             await supervisor.adopt(partial(rotation.advance, reported=orders.secrets))
         if orders.fabric is None:
             self.has_reported.set()
-        return orders.is_busy or orders.fabric is not None
+        return orders.is_busy or orders.fabric is not None or bool(self._replacements.names)
 
     # The fabric
 
@@ -165,53 +164,65 @@ class Agent:
         """Run a fabric once every node of it has its addresses. Until then, choose those of this machine."""
         homeless = {name: home for name, home in orders.homes.items() if not home.addresses}
         self._chosen = {
-            home.device_id: self._chosen.get(home.device_id) or self._choose_addresses(_role(name, fabric))
+            home.device_id: self._chosen.get(home.device_id)
+            or self._choose_addresses(_role(name, fabric), orders.homes.values())
             for name, home in homeless.items()
             if home.machine == self._machine
         }
         if homeless:
             self.has_reported.set()
             return
-        started = await self._supervisor.adopt(partial(_with_fabric, fabric=fabric, homes=orders.homes))
-        self._starting = self._supervisor.blueprint.processes.keys() & {*self._starting, *started}
-        if self._starting and not await self._have_all_started():
-            log.warning("an added node does not start, so the change of the fabric waits")
+        self._added.add(
+            await self._supervisor.adopt(partial(_with_fabric, fabric=fabric, homes=orders.homes))
+        )
+        await self._added.look()
+        if self._added.names:
             self.has_reported.set()
-            return
-        self._starting, self._edition = set(), orders.edition
+        else:
+            self._edition = orders.edition
 
-    async def _have_all_started(self) -> bool:
-        """Another process may listen at a node's port. The node then ends as soon as it tries to."""
-        supervisor = self._supervisor
-        boots = {name: supervisor.boot_of(name) for name in self._starting}
-        for name, boot in boots.items():
-            if not (boot and await _until_listening(supervisor.blueprint.address(name, "p4runtime"))):
-                return False
-        await asyncio.sleep(_SURVIVES_FOR_S)
-        return all(supervisor.boot_of(name) == boot for name, boot in boots.items())
-
-    def _choose_addresses(self, role: Role) -> dict[str, str]:
+    def _choose_addresses(self, role: Role, homes: Iterable[api.Home]) -> dict[str, str]:
+        """Keep off the ports of all `homes`. They seem free until this machine has started their nodes."""
         blueprint = self._supervisor.blueprint
-        process = Process(role, 0, self._machine, {port: self._take_port() for port in PORTS_OF[role]})
+        host = blueprint.machines[self._machine].host
+        neighbours = {name for name, machine in blueprint.machines.items() if machine.host == host}
+        here = (home for home in homes if home.machine in neighbours)
+        given = {host_and_port(address)[1] for home in here for address in home.addresses.values()}
+        free = (port for port in iter(self._take_port, None) if port not in given)
+        process = Process(role, 0, self._machine, {port: next(free) for port in PORTS_OF[role]})
         alone = replace(blueprint, processes={"": process})
         addresses = {port: str(alone.address("", port)) for port in process.ports}
         return addresses | {"process_probe": str(blueprint.process_probe(self._machine))}
 
     # Restarts
 
+    async def _outdated(self) -> dict[str, str]:
+        """Return the outdated boots. A replaced one counts until its successor works, to keep the turn."""
+        await self._replacements.look()
+        self._replaced_boots = {name: self._replaced_boots[name] for name in self._replacements.names}
+        return self._replaced_boots | self._supervisor.outdated()
+
     async def _restart(self, boots: Mapping[str, str]) -> None:
-        """Nodes go together. The control plane goes one at a time, each back before the next goes."""
+        """Restart nodes together, or else one process of the control plane, if all earlier ones are back."""
         supervisor = self._supervisor
         due = [name for name, boot in boots.items() if supervisor.boot_of(name) == boot]
+        if awaited := self._replacements.names:
+            due = [name for name in due if name in awaited]  # To replace those once more does no harm.
         roles = {name: supervisor.blueprint.processes[name].role for name in due}
-        await asyncio.gather(*(supervisor.restart(name) for name in due if roles[name].is_node))
+        if nodes := [name for name in due if roles[name].is_node]:
+            await self._replace({name: boots[name] for name in nodes}, must_last_s=0)
+            return
         for role, name in itertools.product((Role.CONTROLLER, Role.ORCHESTRATOR, Role.STORE), due):
-            if roles[name] is not role or (
-                role is Role.STORE and not await can_spare(name, supervisor.blueprint, self._state)
+            if roles[name] is role and (
+                role is not Role.STORE or await can_spare(name, supervisor.blueprint, self._state)
             ):
-                continue
-            await supervisor.restart(name)
-            await _until_listening(supervisor.blueprint.address(name, PORTS_OF[role][0]))
+                await self._replace({name: boots[name]}, must_last_s=SURVIVES_FOR_S)
+                return
+
+    async def _replace(self, boots: Mapping[str, str], *, must_last_s: float) -> None:
+        self._replaced_boots.update(boots)
+        self._replacements.add(boots, must_last_s=must_last_s)
+        await asyncio.gather(*map(self._supervisor.restart, boots))
 
 
 async def can_spare(member: str, blueprint: Blueprint, state: StateFolder) -> bool:
@@ -247,15 +258,3 @@ def _with_fabric(blueprint: Blueprint, fabric: Fabric, homes: Mapping[str, api.H
         fabric=msgspec.json.decode(dump_fabric(fabric)),
         probe_ports=blueprint.all_probe_ports(),
     )
-
-
-async def _until_listening(address: Address) -> bool:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(_LISTENS_WITHIN_S):
-            while True:
-                with suppress(OSError):
-                    _, connection = await asyncio.open_connection(address.host, address.port)
-                    connection.close()
-                    return True
-                await asyncio.sleep(_BUSY_S)
-    return False

@@ -14,6 +14,7 @@ import socket
 import struct
 import sys
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -88,6 +89,18 @@ def require_listener(connection: Any, also_trusted: Collection[int] = ()) -> Non
         raise ConnectionResetError("The peer closed the connection.")
     if found.user not in (os.geteuid(), _ROOT, *also_trusted):
         raise StrangerError(f"User {found.user} listens at {theirs[0]}:{theirs[1]}, and is sent no secret.")
+
+
+def is_listening(pid: int, host: str, port: int) -> bool:
+    """Say whether this very process, which must be of our own user, listens at a TCP address."""
+    address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0][4]
+    listener = _look_in_proc(socket.AF_UNSPEC, (str(address[0]), port), ("0.0.0.0", 0))
+    with suppress(FileNotFoundError, PermissionError, ProcessLookupError):  # The process has ended.
+        for file in Path(f"/proc/{pid}/fd").iterdir():
+            with suppress(FileNotFoundError):  # It has closed that file.
+                if listener and str(file.readlink()) == f"socket:[{listener.inode}]":
+                    return True
+    return False
 
 
 def _far_end(

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 
 import structlog
 
-from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint
 from tasuki.cluster.layout.ports import keep_from_other_users
 from tasuki.cluster.processes.children import Child, Children
 from tasuki.cluster.processes.messages import RELEASE_SIGNAL, Inheritance, Life, Spawn
@@ -24,6 +24,7 @@ from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import load_fabric
 from tasuki.fabric.changes import limits_of
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
+from tasuki.wire.peers import is_listening
 from tasuki.wire.process_probe import LEAVE_SIGNAL, ProcessState, state_of_process
 
 if TYPE_CHECKING:
@@ -33,6 +34,7 @@ _FIRST_RESTART_DELAY_S = 0.05
 _LONGEST_RESTART_DELAY_S = 5.0
 _STEADY_AFTER_S = 10.0
 _DYING_TAKES_S = 3.0
+_WRITE_AGAIN_AFTER_S = 0.5
 
 log = structlog.get_logger()
 
@@ -75,6 +77,7 @@ class Supervisor:
         self._adopting = asyncio.Lock()
         self._api_ports: dict[str, socket.socket] = {}
         self._announced = False
+        self._is_info_stale = False
 
     def _take_on(self, blueprint: Blueprint) -> None:
         self.blueprint, self._share = blueprint, blueprint.share(self._machine)
@@ -186,6 +189,17 @@ class Supervisor:
     def boot_of(self, name: str) -> str | None:
         """Return a process's boot, or None unless it is running here."""
         return self._lives[name].boot if name in self._latest and self._latest[name].running else None
+
+    def is_wanted(self, name: str) -> bool:
+        """Say whether a process belongs on this machine, and the operator has not stopped it."""
+        return name in self._share and name not in self._stopped
+
+    async def is_listening(self, name: str) -> bool:
+        """Say whether a process has got so far as to open its port. Another's listener does not count."""
+        if name not in self._latest or not (child := self._latest[name]).running:
+            return False
+        address = self.blueprint.address(name, PORTS_OF[self._share[name].role][0])
+        return await asyncio.to_thread(is_listening, child.pid, address.host, address.port)
 
     async def bequeath(self) -> Inheritance:
         """Describe all that runs, at a moment when nothing is starting or stopping. Do not wait after it."""
@@ -338,7 +352,17 @@ class Supervisor:
                 )
             )
         except OSError as error:
-            log.error("cluster.json is out of date", error=str(error))
+            if not self._is_info_stale:
+                log.error("cluster.json is out of date, and will be written again", error=str(error))
+                self._is_info_stale = True
+                self._tasks.create_task(self._write_info_again())
+        else:
+            self._is_info_stale = False
+
+    async def _write_info_again(self) -> None:
+        while self._is_info_stale:
+            await asyncio.sleep(_WRITE_AGAIN_AFTER_S)
+            self._write_info()
 
     def _check_name(self, name: str) -> None:
         if name in self._share:
