@@ -497,12 +497,13 @@ def test_the_cells_that_a_restore_loses_are_reported():
     assert losses(cluster) == 1
 
 
-def test_a_restore_starts_a_register_afresh_although_it_was_stored_for_want_of_a_standby():
+def test_a_restore_uses_and_reports_the_cells_that_were_stored_for_want_of_a_standby():
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "X", copies=1)
     cluster.until(lambda: cluster.leader.state.saved_cells)
+    stored = cluster.leader.state.saved_cells
     restore(cluster)
-    assert (cluster.leader.state.saved_cells, losses(cluster)) == ({}, 1)
+    assert (cluster.leader.state.saved_cells, losses(cluster)) == (stored, 1)
 
 
 def test_a_backup_of_a_stopped_cluster_brings_its_cells_back():
@@ -514,7 +515,7 @@ def test_a_backup_of_a_stopped_cluster_brings_its_cells_back():
 
 
 @pytest.mark.parametrize("is_stopped_again", [False, True])
-def test_the_cells_of_a_stop_do_not_come_back_once_the_cluster_has_run_on(is_stopped_again):
+def test_the_cells_of_a_stop_come_back_with_a_reported_loss_once_the_cluster_has_run_on(is_stopped_again):
     cluster = counting_cluster()
     stop(cluster)
     backup = cluster.leader.state
@@ -522,9 +523,9 @@ def test_the_cells_of_a_stop_do_not_come_back_once_the_cluster_has_run_on(is_sto
     expect_counting_to_go_on(cluster)
     if is_stopped_again:
         stop(cluster)
-    for booked in (1, 2):
+    for _ in range(2):  # The second restore loses nothing more.
         restore(cluster, backup)
-        assert (cluster.leader.state.saved_cells, losses(cluster)) == ({}, booked)
+        assert (cluster.leader.state.saved_cells, losses(cluster)) == (backup.saved_cells, 1)
 
 
 def test_the_cells_of_a_stop_are_used_and_reported_if_the_store_is_lost():

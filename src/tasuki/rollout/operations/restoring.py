@@ -238,18 +238,16 @@ def _raise_packet_counts(state: State, saved: State) -> None:
 
 
 def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
-    """Book the registers whose cells were on the switches, and so are in no backup, or have changed since.
+    """Book the registers whose cells in the backup may not be the latest.
 
-    A register with no standby has an older copy in the store. It starts afresh all the same, like the others.
-    If the store is lost, it is unknown whether the cells of a stop are the latest. They are used, and booked.
+    Those were on the switches during the backup, or have been since, or the store that would know is lost.
+    Whatever cells the backup has are used all the same, since they are nearer to the truth than none.
     """
     state = situation.state
     for name, deployment in state.deployments.items():
         lost, current = _in_switches(state, name), state.current(name)
         doubtful = _registers(state, deployment) - lost
         outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}
-        for register in (*outdated, *(current.routing.holders if current else ())):
-            state.saved_cells.pop(register, None)
         lost |= outdated if latest else doubtful
         if current:
             accounts.book_lost_registers(situation, current, lost)
