@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from tasuki.control.persistence import ledger, old_entries, schema
+from tasuki.control.persistence import ledger, opening, schema
 from tasuki.entries import Catalog
 from tests.control.test_submitting import app  # noqa: F401
 
@@ -22,8 +22,9 @@ async def test_a_catalog_is_completed_once(app, has_a_catalog):  # noqa: F811
     state.releases[release.serial] = replace(release, build=replace(release.build, catalog=name))
     state.versions[key] = replace(version, file="")
     stored = schema.applied(await term.load(), ledger.changes(app.leader.state, state))
+    stored[schema.VERSION_KEY] = b"5"
 
-    stored = schema.applied(stored, await old_entries.conversion(term, stored))
+    stored = schema.applied(stored, await opening.changes_to_open(term, stored, now_s=0))
     converted = ledger.load_state(stored).releases[release.serial].build.catalog
     assert Catalog.decode(await term.get_blob(converted)) == Catalog.decode(whole)
-    assert await old_entries.conversion(term, stored) == {}
+    assert await opening.changes_to_open(term, stored, now_s=0) == {}

@@ -85,7 +85,7 @@ def backup(
                 "If the store was lost, restore that backup. Otherwise give another file."
             )
     asyncio.run(store.write_backup(copy, file))
-    _warn(lost)
+    _warn([loss.message for loss in lost])
     typer.echo(f"Saved {_summary(copy)} to {file}.")
 
 
@@ -110,7 +110,8 @@ def restore(
     lost = recovery.losses(copy)
     if any(loss.vital for loss in lost):
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
-    _warn(lost)
+    copy, faults = asyncio.run(recovery.converted(copy))
+    _warn([*(loss.message for loss in lost), *faults])
     directory = blueprint.directory(StateFolder(state))
     fabric, homes = load_fabric(blueprint.fabric), recovery.homes_of(directory.nodes)
     is_moved = bool(claim := blueprint.claim_on_store) and _on_store(
@@ -184,6 +185,6 @@ def _damaged(verdict: str, lost: list["Loss"], remedy: str) -> DamagedError:
     return DamagedError("\n  ".join([verdict, *(loss.message for loss in lost)]) + f"\n{remedy}")
 
 
-def _warn(lost: list["Loss"]) -> None:
-    for loss in lost:
-        typer.echo(f"warning: {loss.message}", err=True)
+def _warn(messages: list[str]) -> None:
+    for message in messages:
+        typer.echo(f"warning: {message}", err=True)

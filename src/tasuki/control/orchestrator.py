@@ -6,6 +6,7 @@ import errno
 import gc
 import socket
 import sys
+import time
 from collections.abc import Callable, Collection
 
 import structlog
@@ -22,7 +23,7 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.forgetting import forget_counts
 from tasuki.control.leading.leader import FabricChangedError, Leader
 from tasuki.control.p4runtime import P4RuntimeServer, expire_unheard_packet_ins
-from tasuki.control.persistence import ledger, lineage, old_entries, schema
+from tasuki.control.persistence import ledger, lineage, opening
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.errors import DamagedError, DeposedError, IncompatibleError
@@ -165,8 +166,7 @@ async def is_out_of_reach(address: str) -> bool:
 
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     stored = await term.load()
-    migration = await asyncio.to_thread(schema.migration, stored)
-    migration |= await old_entries.conversion(term, schema.applied(stored, migration))
+    migration = await opening.changes_to_open(term, stored, now_s=time.time())
     await term.commit(migration | lineage.new_stretch(stored, after_commit=term.last_commit))
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)

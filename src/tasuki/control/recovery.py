@@ -5,12 +5,12 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import api
-from tasuki.control.persistence import ledger, lineage, schema
+from tasuki.control.persistence import ledger, lineage, opening, schema
 from tasuki.fabric import Fabric
 from tasuki.rollout import State
 from tasuki.rollout.model.records import Home, Topology, pack
 from tasuki.rollout.operations import restoring
-from tasuki.store import Backup
+from tasuki.store import Backup, BackupBlobs
 from tasuki.wire.directory import NodeAddresses
 
 
@@ -25,6 +25,17 @@ class Loss:
 
 def state_of(copy: Backup) -> State:
     return ledger.load_state(schema.migrated(copy.values))
+
+
+async def converted(copy: Backup) -> tuple[Backup, list[str]]:
+    """Return a backup as this release would store it, and a message for each fault in converting it."""
+    blobs, now_s = BackupBlobs(copy), time.time()
+    changes = await opening.changes_to_open(blobs, copy.values, now_s=now_s)
+    new = replace(
+        copy, values=schema.applied(copy.values, changes), blobs=[*copy.blobs, *blobs.added.values()]
+    )
+    events = state_of(new).events.values() if changes else ()
+    return new, [event.message for event in events if (event.kind, event.at_s) == (opening.FAULT, now_s)]
 
 
 def losses(copy: Backup) -> list[Loss]:
@@ -127,7 +138,7 @@ def _possible_losses(state: State) -> Iterator[Loss]:
         message = f"The request for version {kept.number} of {deployment.name} is damaged."
         for digest in (kept.document, *kept.row_texts):
             yield Loss(digest, message, vital=kept.number in (deployment.version, deployment.live_version))
-        for digest in {kept.submitted, kept.file} - {kept.document}:
+        for digest in {kept.submitted, kept.file} - {kept.document, ""}:  # Before 0.5.0 there was no `file`.
             yield Loss(digest, message, vital=False)
         if kept.set_aside:
             message = f"The rows that version {kept.number} of {deployment.name} discarded are damaged."

@@ -11,12 +11,22 @@ backends                   get, scan and compare-and-swap: all that SQLite and e
 
 from tasuki.store.backends.interface import Store, TlsFiles, Usage
 from tasuki.store.backends.urls import open_store
-from tasuki.store.backup import Backup, read_backup, read_ledger, read_store, repair, restore, write_backup
+from tasuki.store.backup import (
+    Backup,
+    BackupBlobs,
+    read_backup,
+    read_ledger,
+    read_store,
+    repair,
+    restore,
+    write_backup,
+)
 from tasuki.store.election import Timing, belongs_to_another, campaign, current_leader
 from tasuki.store.term import Term
 
 __all__ = [
     "Backup",
+    "BackupBlobs",
     "Store",
     "Term",
     "Timing",

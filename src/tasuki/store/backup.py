@@ -7,10 +7,10 @@ missing one, and a caller that knows which blobs the ledger needs can tell wheth
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Set
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from itertools import groupby
 from pathlib import Path
 from typing import TypeVar
@@ -19,7 +19,7 @@ import msgspec
 import zstandard
 
 from tasuki.digests import digest
-from tasuki.errors import DamagedError, InputError, UnavailableError
+from tasuki.errors import DamagedError, InputError, NotFoundError, UnavailableError
 from tasuki.private_files import create_private
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
@@ -63,6 +63,28 @@ class Backup:
     def sound_blobs(self) -> set[str]:
         """Return the digests of what the copy really holds, worked out from the content."""
         return {digest(content) for _, content in self.contents()}
+
+
+class BackupBlobs:
+    """A backup's blobs by digest, as a `Term` gives a store's. `added` has the new ones, compressed."""
+
+    def __init__(self, backup: Backup) -> None:
+        self._backup = backup
+        self.added: dict[str, bytes] = {}
+
+    @cached_property
+    def _packed(self) -> dict[str, bytes]:
+        return {digest(content): records.compress_now(content) for _, content in self._backup.contents()}
+
+    async def get_blob(self, digest: str) -> bytes:
+        if (packed := self.added.get(digest) or self._packed.get(digest)) is None:
+            raise NotFoundError(f"The backup has no blob {digest}.")
+        return records.decompress(packed)
+
+    async def put_blobs(self, blobs: Iterable[bytes]) -> list[str]:
+        packed = [(digest(content), records.compress_now(content)) for content in blobs]
+        self.added.update(packed)
+        return [name for name, _ in packed]
 
 
 async def read_store(store: Store) -> Backup:

@@ -2,7 +2,7 @@
 
 Without them its rows would lose their direct counters and meters once it went live. The edit keeps its
 segments and its hosts: only the blobs and records that hold a row's `state_id`, or the rule for it, are
-rewritten. `old_entries.py` runs this once.
+rewritten. `opening.py` runs this once.
 """
 
 import asyncio
@@ -15,14 +15,15 @@ from tasuki import p4
 from tasuki.control.compiling.builds import catalog_of, decode_split
 from tasuki.control.compiling.key_changes import correct_key_changes, inherit_key_changes, tables_to_check
 from tasuki.control.pacing import in_steps
+from tasuki.control.persistence.conversion import BlobStore, Conversion
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Change, Contents, Kind, Schema, Space, items, starting_entries
 from tasuki.entries.banks import dump_bank
 from tasuki.entries.merging import Edit, Merged, Mode, Successors, merge
 from tasuki.entries.rows import Rows, rows_in
 from tasuki.forwarding.feeds import Record
-from tasuki.rollout import Build, Deployment, Release, Stage, State, version_key
-from tasuki.store import Term
+from tasuki.p4.rekeying import KeyChange, are_numbered_alike
+from tasuki.rollout import Build, Release, State
 from tasuki.writes import log
 from tasuki.writes.replaying import replay
 
@@ -54,26 +55,30 @@ class _Renumbering:
         return Change(*self.item(change.key, change.value), change.is_new)
 
 
-async def follow_waiting_keys(
-    term: Term, state: State, deployment: Deployment, stored: log.Stored
-) -> dict[str, bytes]:
-    """Rewrite a waiting edit in `state` and `stored`, and return the records of its log that have changed."""
-    serving, target = state.release(deployment.serving), state.release(deployment.target)
-    served = {each.release for each in state.generations_of(deployment.id) if each.stage is not Stage.PENDING}
-    if not (serving and target) or serving.version == target.version or target.serial in served:
-        return {}
-    name, key = deployment.name, version_key(deployment.id, target.version)
-    live, version = state.versions[version_key(deployment.id, serving.version)], state.versions[key]
-    documents = [await term.get_blob(each.document) for each in (live, version)]
-    body, _ = await asyncio.to_thread(inherit_key_changes, name, *documents)
+async def follow_waiting_keys(conversion: Conversion) -> None:
+    """Rewrite a waiting edit's document, its build and its log."""
+    if (edit := conversion.waiting_edit()) is None or (
+        version := conversion.version(edit[1].version)
+    ) is None:
+        return
+    (serving, target), name, blobs = edit, conversion.deployment.name, conversion.blobs
+    if not serving.build.catalog:  # Schemas 0 and 1 had none, and their rows had no state.
+        return
+    old, new = [await _entries_of(blobs, each, conversion.written) for each in edit]
+    waiting = await blobs.get_blob(version.document)
+    if live := conversion.version(serving.version):
+        body, _ = await asyncio.to_thread(
+            inherit_key_changes, name, await blobs.get_blob(live.document), waiting
+        )
+    else:
+        body = _with_changes_between(old.catalog.schema, new.catalog.schema, waiting)
     if body is None:
-        return {}
+        return
 
-    old, new = [await _entries_of(term, each, stored) for each in (serving, target)]
     merged = await _merged(name, body, old, new)
     if corrected := await asyncio.to_thread(correct_key_changes, name, body, tables_to_check(merged)):
         body, merged = corrected, await _merged(name, corrected, old, new)
-    schema, records = merged.catalog.schema, stored.logs[target.build.lineage].records
+    schema, records = merged.catalog.schema, conversion.written.logs[target.build.lineage].records
     renumberings = {
         Space(Kind.ROW, table.rates_table): await _renumbering(table, merged, old, new, records)
         for table in schema.tables.values()
@@ -84,22 +89,33 @@ async def follow_waiting_keys(
         renumbering = renumberings[space]
         base[space] = dict(renumbering.item(k, v) for k, v in base[space].items() if k in renumbering.keys)
 
-    (document,) = await term.put_blobs([body])
-    state.versions[key] = replace(version, document=document, as_submitted=version.submitted)
-    build = await _rebuilt(term, target.build, Catalog(schema, base), {each.name for each in renumberings})
-    _replace_build(state, target, build)
-    changed = {}
-    for index, record in enumerate(records):
+    (document,) = await blobs.put_blobs([body])
+    conversion.replace_version(replace(version, document=document, as_submitted=version.submitted))
+    build = await _rebuilt(blobs, target.build, Catalog(schema, base), {each.name for each in renumberings})
+    _replace_build(conversion.state, target, build)
+    renumbered = [_renumbered(record, renumberings) for record in records]
+    for record in renumbered:
         if not renumberings.keys().isdisjoint(record.changes):
-            records[index] = _renumbered(record, renumberings)
-            changed[log.record_key(deployment.id, build.lineage, record.revision)] = items.encode(
-                records[index]
-            )
-    return changed
+            key = log.record_key(conversion.deployment.id, build.lineage, record.revision)
+            conversion.changes[key] = items.encode(record)
+    records[:] = renumbered
 
 
-async def _entries_of(term: Term, release: Release, stored: log.Stored) -> _Entries:
-    catalog = Catalog.decode(await term.get_blob(release.build.catalog))
+def _with_changes_between(old: Schema, new: Schema, body: bytes) -> bytes | None:
+    """Give a document its `key_changes` from two schemas, if the serving version's own document is gone."""
+    changes = {
+        name: (KeyChange(old.tables[name].keys, table.keys),)
+        for name, table in new.tables.items()
+        if name in old.tables
+        and (table.rates_table or name in new.direct_counters)
+        and not are_numbered_alike(old.tables[name].keys, table.keys)
+    }
+    keys = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    return msgspec.json.encode({**keys, "key_changes": changes}) if changes else None
+
+
+async def _entries_of(blobs: BlobStore, release: Release, stored: log.Stored) -> _Entries:
+    catalog = Catalog.decode(await blobs.get_blob(release.build.catalog))
     records = stored.logs[release.build.lineage].records
     return _Entries(catalog, await in_steps(replay(catalog, records)))
 
@@ -149,13 +165,13 @@ def _renumbered(record: Record, renumberings: Mapping[Space, _Renumbering]) -> R
     return Record(record.revision, changes)
 
 
-async def _rebuilt(term: Term, build: Build, catalog: Catalog, rates_tables: set[str]) -> Build:
+async def _rebuilt(blobs: BlobStore, build: Build, catalog: Catalog, rates_tables: set[str]) -> Build:
     """Store a build's blobs again, with the `key_changes` and the `rates_tables` of a catalog."""
-    split, rows = decode_split(await term.get_blob(build.split)), starting_entries(catalog, p4.Entries())
+    split, rows = decode_split(await blobs.get_blob(build.split)), starting_entries(catalog, p4.Entries())
     segments, banks = [], []
     for segment, name in zip(split.segments, build.banks, strict=True):
         segments.append(replace(segment, program=_with_key_changes(segment.program, catalog.schema)))
-        bank = await term.get_blob(name)
+        bank = await blobs.get_blob(name)
         if held := rates_tables.intersection(segment.tables):
             program = p4.load_segment(segment.program)
             entries = p4.load_entries(bank, program)
@@ -164,7 +180,7 @@ async def _rebuilt(term: Term, build: Build, catalog: Catalog, rates_tables: set
         banks.append(bank)
     stored_split = msgspec.msgpack.encode(replace(split, segments=tuple(segments)))
     stored_catalog, programs = catalog.encode(), [each.program for each in segments]
-    await term.put_blobs([stored_split, stored_catalog, *programs, *banks])
+    await blobs.put_blobs([stored_split, stored_catalog, *programs, *banks])
     return replace(
         build,
         split=digest(stored_split),

@@ -4,7 +4,8 @@ A new field with a default needs no migration. A field that is renamed, moved or
 one: add a function to `_MIGRATIONS`, and raise `software.SCHEMA`. Migrations see plain dictionaries and never
 the present classes, so that they go on working when the classes change again.
 
-A leader migrates in its first commit, so a crash leaves the store wholly old or wholly new.
+What needs blobs is a step in `opening.py`. A leader migrates in its first commit, so a crash leaves the store
+wholly old or wholly new.
 """
 
 import zlib
@@ -63,18 +64,23 @@ def _page_saved_cells(tables: Tables) -> None:
             widths_bits.update({each["id"]: each["width_bits"] for each in segment.get("registers", ())})
     saved, tables["saved_cells"] = tables["saved_cells"], {}
     for register in saved.keys() & widths_bits.keys():
-        stride = 8 * max(1, -(-widths_bits[register] // 64))
-        by_page: dict[int, list[int]] = defaultdict(list)
-        for index in sorted(saved[register]):
-            by_page[index * stride >> 19].append(index)
-        pages = tables["saved_cells"][register] = []
-        for indexes in by_page.values():
-            start, count = indexes[0], indexes[-1] + 1 - indexes[0]
-            marks, values = bytearray(count), bytearray(count * stride)
-            for index in indexes:
-                value, at = saved[register][index], (index - start) * stride
-                marks[index - start], values[at : at + len(value)] = 2, value
-            pages.append([start, count, zlib.compress(marks + values)])
+        tables["saved_cells"][register] = pages_of(saved[register], widths_bits[register])
+
+
+def pages_of(cells: Mapping[int, bytes], width_bits: int) -> list[tuple[int, int, bytes]]:
+    """Return the start, the count and the content of each page of a register that schema 3 has saved."""
+    stride, pages = 8 * max(1, -(-width_bits // 64)), []
+    by_page: dict[int, list[int]] = defaultdict(list)
+    for index in sorted(cells):
+        by_page[index * stride >> 19].append(index)
+    for indexes in by_page.values():
+        start, count = indexes[0], indexes[-1] + 1 - indexes[0]
+        marks, values = bytearray(count), bytearray(count * stride)
+        for index in indexes:
+            value, at = cells[index], (index - start) * stride
+            marks[index - start], values[at : at + len(value)] = 2, value
+        pages.append((start, count, zlib.compress(marks + values)))
+    return pages
 
 
 def _set_idle_counts_apart(tables: Tables) -> None:
@@ -240,9 +246,13 @@ _MIGRATIONS: tuple[list[Callable[[Tables], None]], ...] = (
 VERSION = THIS_SOFTWARE.store_schema
 
 
+def version_of(stored: Mapping[str, bytes]) -> int:
+    return int(stored.get(VERSION_KEY, 0))
+
+
 def migration(stored: Mapping[str, bytes]) -> dict[str, bytes | None]:
     """Return the changes that bring a ledger up to `VERSION`: none if it is there already."""
-    version = int(stored.get(VERSION_KEY, 0))
+    version = version_of(stored)
     THIS_SOFTWARE.require_fit({}, store_schema=version)
     if version == VERSION:
         return {}
