@@ -246,3 +246,9 @@ def test_a_source_for_which_p4c_writes_no_p4info_is_not_deployed_with_all_its_en
     (source := tmp_path / "plain_enum.p4").write_text(text)
     with pytest.raises(InputError, match="no underlying type"):
         compile_p4(source)
+
+
+def test_a_delete_ignores_the_strings_in_its_action(new_switch):
+    controller = new_switch(**KEYS).primary()
+    assert controller.write((INSERT, in_vrf(8, b"red")), (DELETE, in_vrf(8, b"unknown"))) == ["OK", "OK"]
+    assert controller.read(p4r.TableEntry(table_id=IDS["vrfs"])) == []

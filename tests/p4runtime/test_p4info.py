@@ -1,5 +1,7 @@
 """A P4Info is tied to its program, or derived from it."""
 
+from dataclasses import replace
+
 import pytest
 from finsy.proto import p4i, p4r
 from google.protobuf import json_format
@@ -159,3 +161,15 @@ def test_tables_that_share_an_action_share_its_parameters():
     """Otherwise a short P4Info would make the leader hold a copy for each table."""
     bound = [action for table in pipeline(P4INFO_TEXT).tables.values() for action in table.actions.values()]
     assert len({id(each.parameters) for each in bound}) == len({each.id for each in bound}) < len(bound)
+
+
+def test_keys_parameters_and_packet_metadata_are_bound_by_name_whatever_their_order():
+    stale = p4i.P4Info.FromString(P4INFO.SerializeToString())
+    for fields in (
+        *(table.match_fields for table in stale.tables),
+        *(action.params for action in stale.actions),
+        *(header.metadata for header in stale.controller_packet_metadata),
+    ):
+        fields.reverse()
+    bound = pipeline(json_format.MessageToJson(stale))
+    assert bound == replace(pipeline(P4INFO_TEXT), p4info=stale.SerializeToString())

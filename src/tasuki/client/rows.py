@@ -47,15 +47,21 @@ def parse_row(table: api.TableSummary, words: Iterable[str]) -> api.Row:
         name, equals, text = word.partition("=")
         if action is None and equals:
             key = keys[resolve(name, keys, "key")]
-            match[key.name] = _parse_match(text, key)
+            _give_once(match, key.name, _parse_match(text, key))
         elif action is None:
             action = resolve(name, table.actions, "action")
         elif equals:
-            arguments[resolve(name, table.actions[action], "parameter")] = text
+            _give_once(arguments, resolve(name, table.actions[action], "parameter"), text)
         else:
             raise InputError(f"After the action {action!r}, {word!r} must be written as PARAMETER=VALUE.")
     call = {"action_name": action, "action_params": arguments} if action else {}
     return {"table": table.name, "match": match, **call}
+
+
+def _give_once(given: dict[str, Any], name: str, value: object) -> None:
+    if name in given:
+        raise InputError(f"{name!r} is given twice.")
+    given[name] = value
 
 
 def _parse_match(text: str, key: api.TableKey) -> object:

@@ -6,6 +6,7 @@ schema       what one version allows
 groups       how much room groups of actions may take
 items        the packed form in which all of it is kept, logged and sent
 contents     the present entries, and what an update does to them
+partial      a modification that gives only some parts of its row
 timed        which rows with idle time-outs were written lately
 catalog      a version's schema with the entries that it starts from
 following    an item of one version, converted for another
@@ -34,6 +35,7 @@ from tasuki.entries.updates import (
     DefaultAction,
     Entity,
     Group,
+    Keeps,
     Member,
     Rejection,
     TableEntry,
@@ -52,6 +54,7 @@ __all__ = [
     "DefaultAction",
     "Entity",
     "Group",
+    "Keeps",
     "Kind",
     "Member",
     "Rejection",

@@ -16,7 +16,7 @@ from tasuki.entries.items import Body, Change, Changes, Kind, ShallowBody, Space
 from tasuki.entries.packed import PackedRows, is_worth_packing, open_in_steps, size_bytes_of
 from tasuki.entries.schema import CheckedUpdate, Schema
 from tasuki.entries.timed import TimedWrites
-from tasuki.entries.updates import Code, DefaultAction, Entity, Rejection, TableEntry, Verb
+from tasuki.entries.updates import Code, DefaultAction, Entity, Keeps, Rejection, TableEntry, Verb
 
 MOST_BYTES = 1 << 30
 """The most bytes of one deployment's items.
@@ -421,7 +421,7 @@ class Transaction:
     def apply_rates(self, update: CheckedUpdate, schema: Schema, order: int) -> Rejection | None:
         """Carry out what an update does to its row's direct meter."""
         table = schema.tables[update.space.name] if update.space.kind is Kind.ROW else None
-        if table is None or table.rates_table is None:
+        if table is None or table.rates_table is None or Keeps.RATES in update.keeps:
             return None
         row_id = items.state_id(update.key, table)
         return self._set_rates(schema.tables[table.rates_table], row_id, update.meter_config, order)

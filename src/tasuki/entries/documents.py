@@ -13,11 +13,31 @@ from tasuki.entries.contents import Columns
 from tasuki.entries.items import Body, Kind, Space
 from tasuki.entries.runs import MOST_UPDATES, JsonReader, Run, is_within_limits, tables_named_in
 from tasuki.entries.schema import TOO_MANY_KEYS, CheckedUpdate, Schema
-from tasuki.entries.updates import DefaultAction, Entity, Member, Rejection, TableEntry, Update, Verb
+from tasuki.entries.updates import DefaultAction, Entity, Keeps, Member, Rejection, TableEntry, Update, Verb
 from tasuki.errors import InputError
 from tasuki.json_text import reject_repeated_keys
 from tasuki.p4.faults import decode, find
 from tasuki.p4.limits import MAX_MATCH_WORDS
+
+_UNLESS_GIVEN = Keeps.TIMEOUT | Keeps.METADATA | Keeps.RATES
+
+
+class _Resources(msgspec.Struct, gc=False):
+    """Tells a key that a row leaves out from one that it gives as 0 or null."""
+
+    idle_timeout_ns: msgspec.Raw | msgspec.UnsetType = msgspec.UNSET
+    meter_config: msgspec.Raw | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def keeps(self) -> Keeps:
+        timeout = Keeps.TIMEOUT if self.idle_timeout_ns is msgspec.UNSET else Keeps.NOTHING
+        return (
+            Keeps.METADATA | timeout | (Keeps.RATES if self.meter_config is msgspec.UNSET else Keeps.NOTHING)
+        )
+
+
+class _Modifications(msgspec.Struct):
+    modify: list[_Resources] = []
 
 
 class _Write(msgspec.Struct, forbid_unknown_fields=True):
@@ -54,6 +74,10 @@ def read_write(document: bytes, schema: Schema) -> list[CheckedUpdate]:
                 updates.append(_read_update(verb, row, readers[row.table], schema))
             except InputError as error:
                 raise InputError(f"{verb.value} {number}: {error}.") from None
+    modifications = decode(document, _Modifications).modify if write.modify else []
+    for place, given in enumerate(modifications, len(updates) - len(modifications)):
+        if updates[place].space.kind is Kind.ROW:
+            updates[place] = msgspec.structs.replace(updates[place], keeps=given.keeps)
     return updates
 
 
@@ -68,12 +92,14 @@ def read_runs(document: bytes, schema: Schema) -> list[Run] | None:
     named = {name: schema.tables[name] for name in schema.tables.keys() & tables_named_in(document)}
     reader, runs = JsonReader(named), list[Run]()
     for verb, section in zip((Verb.DELETE, Verb.INSERT, Verb.MODIFY), sections, strict=True):
-        if not section.startswith(b"["):
+        keeps = _UNLESS_GIVEN if verb is Verb.MODIFY else Keeps.NOTHING
+        # A run cannot say which of its rows give a time-out.
+        if not section.startswith(b"[") or (keeps and b"idle_timeout_ns" in section):
             return None
         for part in reader.read(section[1:-1], verb):
             if not isinstance(part, Run):
                 return None
-            runs += part.in_parts()
+            runs += msgspec.structs.replace(part, keeps=keeps).in_parts()
     return runs if is_within_limits(runs, schema.tables) else None
 
 
@@ -89,7 +115,11 @@ def name_update(document: bytes, index: int) -> str:
 
 def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: Schema) -> CheckedUpdate:
     """A default action always exists, so to insert one sets it, and to delete one resets it."""
+    if p4.is_added(row.table) and not _sets_a_meters_cell(verb, row, schema):
+        raise InputError(f"{row.table!r} is Tasuki's own table. Use P4Runtime, or the deployment's `entries`")
     if row.default_action:
+        if row.match:
+            raise InputError("a default action is one action, and has no match")
         call = None if verb is Verb.DELETE else reader.default(row)
         checked = schema.check(Update(Verb.MODIFY, DefaultAction(row.table, call)))
         if isinstance(checked, Rejection):
@@ -107,6 +137,11 @@ def _read_update(verb: Verb, row: p4.WrittenRow, reader: p4.RowReader, schema: S
     reader.check_resources(row)
     body = Body((), items.pack_calls(reader.calls(row)), idle_timeout_ns=row.idle_timeout_ns)
     return CheckedUpdate(verb, Space(Kind.ROW, row.table), key, items.encode_body(body), row.meter_config)
+
+
+def _sets_a_meters_cell(verb: Verb, row: p4.WrittenRow, schema: Schema) -> bool:
+    is_a_cell = row.table.startswith(p4.RATES_PREFIX) and row.table not in schema.direct_rates
+    return is_a_cell and verb is not Verb.DELETE and not row.default_action
 
 
 def dump_row(entity: TableEntry | DefaultAction, schema: Schema) -> dict[str, Any]:

@@ -16,7 +16,7 @@ from tasuki import p4
 from tasuki.entries import _reading
 from tasuki.entries.items import Kind, Space
 from tasuki.entries.schema import CheckedUpdate
-from tasuki.entries.updates import Rejection, Verb
+from tasuki.entries.updates import Keeps, Rejection, Verb
 from tasuki.p4.faults import names_ending_in
 from tasuki.p4.limits import MAX_MATCH_WORDS
 
@@ -40,16 +40,18 @@ class Run(msgspec.Struct, frozen=True, gc=False):
     space: Space
     keys: list[bytes]
     bodies: list[bytes]
+    keeps: Keeps = Keeps.NOTHING
 
     def updates(self) -> Iterator[CheckedUpdate]:
         return (
-            CheckedUpdate(self.verb, self.space, k, body) for k, body in zip_longest(self.keys, self.bodies)
+            CheckedUpdate(self.verb, self.space, k, body, None, self.keeps)
+            for k, body in zip_longest(self.keys, self.bodies)
         )
 
     def in_parts(self) -> Iterator["Run"]:
         for start in range(0, len(self.keys), MOST_ROWS_IN_A_RUN):
             part = slice(start, start + MOST_ROWS_IN_A_RUN)
-            yield Run(self.verb, self.space, self.keys[part], self.bodies[part])
+            yield Run(self.verb, self.space, self.keys[part], self.bodies[part], self.keeps)
 
 
 Checked = Sequence[CheckedUpdate | Run | Rejection]

@@ -9,7 +9,17 @@ import msgspec
 from tasuki import p4
 from tasuki.entries import groups, items
 from tasuki.entries.items import SESSION_SPACES, Kind, PackedCall, Space
-from tasuki.entries.updates import Code, DefaultAction, Group, Member, Rejection, TableEntry, Update, Verb
+from tasuki.entries.updates import (
+    Code,
+    DefaultAction,
+    Group,
+    Keeps,
+    Member,
+    Rejection,
+    TableEntry,
+    Update,
+    Verb,
+)
 from tasuki.errors import InputError
 from tasuki.p4 import ActionProfile, Call, TableSignature
 from tasuki.p4.faults import Place, Value, find, read_number, shown, unknown
@@ -38,7 +48,11 @@ class CheckedUpdate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key: bytes
     body: bytes | None
     meter_config: p4.MeterConfig | None = None
-    sets_only_rates: bool = False
+    keeps: Keeps = Keeps.NOTHING
+
+    @property
+    def sets_only_rates(self) -> bool:
+        return Keeps.ALL_BUT_RATES in self.keeps
 
 
 @dataclass(frozen=True)
@@ -181,11 +195,9 @@ class Schema:
             profile = self.profile_by_table.get(entity.table)
             meter_config = None if update.verb is Verb.DELETE else entity.meter_config
         is_reset = isinstance(entity, DefaultAction) and entity.call is None
-        goes = update.verb is Verb.DELETE or is_reset or update.sets_only_rates
+        goes = update.verb is Verb.DELETE or is_reset or Keeps.ALL_BUT_RATES in update.keeps
         body = None if goes else items.pack(entity, profile.name if profile else "")
-        return CheckedUpdate(
-            update.verb, *items.address_of(entity), body, meter_config, update.sets_only_rates
-        )
+        return CheckedUpdate(update.verb, *items.address_of(entity), body, meter_config, update.keeps)
 
     def allows_all_of(self, origin: "Schema", space: Space) -> bool:
         """Say whether any one item that another version allows in a space fits this one too."""
@@ -275,14 +287,14 @@ class Schema:
         return None if update.verb is Verb.DELETE else self._check_member(entity, profile)
 
     def _check_row(self, update: Update, entry: TableEntry, table: TableSignature) -> Rejection | None:
-        if table.is_const(entry.match, entry.priority) and not update.sets_only_rates:
+        if table.is_const(entry.match, entry.priority) and Keeps.ALL_BUT_RATES not in update.keeps:
             why = "the table has const entries" if table.has_const_entries else "the entry is const"
             return Rejection(Code.PERMISSION_DENIED, why)
         if (rejection := _check_match(entry, table)) or update.verb is Verb.DELETE:
             return rejection
         if fault := table.fault_in_resources(entry.idle_timeout_ns, entry.meter_config):
             return _invalid(fault)
-        return None if update.sets_only_rates else self._check_action(entry, table)
+        return None if Keeps.ACTION in update.keeps else self._check_action(entry, table)
 
     def _check_action(self, entry: TableEntry, table: TableSignature) -> Rejection | None:
         named = entry.group if entry.member is None else entry.member

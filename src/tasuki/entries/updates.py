@@ -66,13 +66,22 @@ class Verb(enum.Enum):
     DELETE = "delete"
 
 
+class Keeps(enum.Flag):
+    """The parts of a row that a modification does not give, and that stay as they are."""
+
+    NOTHING = 0
+    ACTION = 1
+    TIMEOUT = 2
+    METADATA = 4
+    RATES = 8
+    ALL_BUT_RATES = ACTION | TIMEOUT | METADATA
+
+
 @dataclass(frozen=True, slots=True)
 class Update:
-    """An update. With `sets_only_rates` it modifies only a row's `meter_config`."""
-
     verb: Verb
     entity: Entity
-    sets_only_rates: bool = False
+    keeps: Keeps = Keeps.NOTHING
 
 
 class Code(enum.IntEnum):

@@ -1,4 +1,4 @@
-"""A P4Info tied to its program. Things are matched by name, and their keys and parameters by position."""
+"""A P4Info tied to its program. Everything is matched by name, so the P4Info's order does not matter."""
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import TypeVar
 
 from finsy.proto import p4i
+from google.protobuf.internal.containers import RepeatedCompositeFieldContainer
 
 from tasuki import p4
 from tasuki.entries import Schema
@@ -21,6 +22,7 @@ from tasuki.p4runtime.translated import header_widths, string_fields
 from tasuki.p4runtime.values import invalid
 
 Thing = TypeVar("Thing")
+_Field = TypeVar("_Field", p4i.MatchField, p4i.Action.Param)
 _SharedParameters = dict[tuple[int, tuple[p4.Parameter, ...]], Mapping[int, p4.Parameter]]
 """An action's parameters by their ids, made once for all the tables that have that action."""
 
@@ -184,6 +186,8 @@ def _bind(
     info: p4i.P4Info, program: p4.Program, schema: Schema, externs: p4.Externs, settings: p4.Settings
 ) -> Pipeline:
     _require_each_once(info)
+    as_given = info.SerializeToString()
+    _put_in_the_programs_order(info, schema)
     actions, sources = {action.preamble.id: action for action in info.actions}, program.tables()
     tables, shared = {}, _SharedParameters()
     for table in info.tables:
@@ -209,7 +213,7 @@ def _bind(
     headers = {header.preamble.name: header for header in info.controller_packet_metadata}
     widths = {name: header_widths(header, info.type_info, program) for name, header in headers.items()}
     return Pipeline(
-        p4info=info.SerializeToString(),
+        p4info=as_given,
         tables=tables,
         profiles=profiles,
         counters={each.preamble.id: _bind_array(each.preamble, program) for each in info.counters},
@@ -238,6 +242,26 @@ def _require_each_once(info: p4i.P4Info) -> None:
         for name, times in names.most_common(1):
             if times > 1:
                 raise InputError(f"{name!r} is listed {times} times")
+
+
+def _put_in_the_programs_order(info: p4i.P4Info, schema: Schema) -> None:
+    """Sort keys and parameters, since a P4Info may be older than an edit that has reordered them."""
+    parameters = {name: each for table in schema.tables.values() for name, each in table.actions.items()}
+    for table in info.tables:
+        if signature := schema.tables.get(table.preamble.name):
+            _sort_by_name(table.match_fields, [key.name for key in signature.keys])
+    for action in info.actions:
+        _sort_by_name(action.params, [each.name for each in parameters.get(action.preamble.name, ())])
+
+
+def _sort_by_name(described: "RepeatedCompositeFieldContainer[_Field]", names: Sequence[str]) -> None:
+    """Any whose names the program lacks take the places that are left, in their own order."""
+    given = [each.name for each in described]
+    if len(set(given)) == len(given) == len(set(names)) == len(names):
+        places, known = {name: place for place, name in enumerate(names)}, set(given)
+        left = (place for place, name in enumerate(names) if name not in known)
+        places |= dict(zip([name for name in given if name not in places], left, strict=True))
+        described.sort(key=lambda each: places[each.name])
 
 
 def _bind_fields(table: p4i.Table, signature: p4.TableSignature) -> tuple[MatchField, ...]:

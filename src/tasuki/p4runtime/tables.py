@@ -10,7 +10,7 @@ from finsy.proto import p4i, p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.entries import DefaultAction, TableEntry, Verb
+from tasuki.entries import DefaultAction, Keeps, TableEntry, Verb
 from tasuki.entries.groups import MOST_CALLS
 from tasuki.entries.masks import visible_part
 from tasuki.p4 import Call, Masked, Match, Range
@@ -36,9 +36,9 @@ def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEnt
 
     extras, action = _extras_of(message), message.action
     kind = action.WhichOneof("type")
-    if kind is None:
+    if kind is None and (verb is Verb.INSERT or message.HasField("action")):
         raise invalid("An entry needs an action.")
-    if (kind == "action") == bool(table.profile_id):
+    if kind and (kind == "action") == bool(table.profile_id):
         has = "has an" if table.profile_id else "has no"
         raise invalid(f"Table {table.name!r} {has} action profile, so it takes no {kind}.")
     calls: tuple[Call, ...] = ()
@@ -49,12 +49,24 @@ def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEnt
         member = action.action_profile_member_id
     elif kind == "action_profile_group_id":
         group = action.action_profile_group_id
-    else:
+    elif kind:
         calls = _read_one_shot(pipeline.profiles[table.profile_id], table, action, extras)
     _check_resources(table, message)
     rates = meters.read_config(message.meter_config) if message.HasField("meter_config") else None
     kept = extras.SerializeToString()
     return TableEntry(table.name, match, priority, calls, member, group, kept, message.idle_timeout_ns, rates)
+
+
+def parts_kept(verb: Verb, message: p4r.TableEntry) -> Keeps:
+    """A MODIFY with an action replaces its whole row. One without changes only the parts that it has."""
+    if verb is not Verb.MODIFY or message.is_default_action or message.HasField("action"):
+        return Keeps.NOTHING
+    keeps = Keeps.ACTION
+    if not message.idle_timeout_ns:
+        keeps |= Keeps.TIMEOUT
+    if not (message.metadata or message.controller_metadata):
+        keeps |= Keeps.METADATA
+    return keeps if message.HasField("meter_config") else keeps | Keeps.RATES
 
 
 def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:

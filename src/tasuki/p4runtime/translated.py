@@ -19,18 +19,22 @@ Widths = Sequence[tuple[int, int]]
 
 
 def header_widths(header: p4i.ControllerPacketMetadata, types: p4t.P4TypeInfo, program: p4.Program) -> Widths:
-    """Return the widths that the program has. Its header is known by the names of its fields."""
+    """Return the program's own order and widths. Its header is known by the names of its fields."""
+    ids = {each.name: each.id for each in header.metadata}
+    alike = (
+        each for each in program.headers.values() if not each.metadata and each.fields.keys() == ids.keys()
+    )
+    layouts = {tuple((name, kind.bits) for name, kind in each.fields.items()) for each in alike}
     translated = {name for name, each in types.new_types.items() if each.HasField("translated_type")}
-    if not any(each.type_name.name in translated for each in header.metadata):
-        return [(each.id, each.bitwidth) for each in header.metadata]
-    names = [each.name for each in header.metadata]
-    alike = (each for each in program.headers.values() if not each.metadata and list(each.fields) == names)
-    layouts = {tuple(kind.bits for kind in each.fields.values()) for each in alike}
-    if len(layouts) != 1:
+    is_translated = any(each.type_name.name in translated for each in header.metadata)
+    layouts = {each for each in layouts if [name for name, _ in each] == list(ids)} or layouts
+    if len(layouts) == 1:
+        return [(ids[name], bits) for name, bits in layouts.pop()]
+    if is_translated:
         raise InputError(
             f"{header.preamble.name} has translated fields, and no one header has just its fields"
         )
-    return list(zip((each.id for each in header.metadata), layouts.pop(), strict=True))
+    return [(each.id, each.bitwidth) for each in header.metadata]
 
 
 def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths]) -> StringFields:

@@ -32,6 +32,7 @@ from tasuki.entries.items import (
     sources_in,
     values_of,
 )
+from tasuki.entries.partial import completed, has_more_than_an_action
 from tasuki.entries.rows import rates_table
 from tasuki.entries.runs import Run
 from tasuki.p4.key_conversion import CannotFollowError
@@ -110,6 +111,7 @@ class JointTransaction:
         """Carry out one update everywhere, or else nowhere. It yields after each `Step`."""
         if self._work_bytes > _MOST_WORK_BYTES:
             return _TOO_LARGE
+        update = completed(update, self._own.contents, self._latest.schema)
         own, sizes_before = self._own, (self.size_bytes, self.unlogged_bytes)
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
         done = len(own.steps)
@@ -159,6 +161,8 @@ class JointTransaction:
         else:
             olds = list(map(contents.spaces[space].get, keys))
             if not all(olds) or len(set(keys)) < len(keys):
+                return False
+            if run.keeps and any(map(has_more_than_an_action, filter(None, olds))):
                 return False
             values = values_of(map(order_in, filter(None, olds)), run.bodies)
         schemas = [version.schema for version in (self._latest, *self._others)]

@@ -118,7 +118,7 @@ def modify(
     default: Default = False,
     file: RowsFile = None,
 ) -> None:
-    """Give an entry, or with --default a table, another action.
+    """Give an entry, or with --default a table, another action. An entry keeps its rates and time-out.
 
     Examples:
       tasuki entries modify router ipv4_lpm dstAddr=10.0.9.0/24 drop
@@ -161,6 +161,10 @@ def _rows(
 
     if (table is None) == (file is None):
         raise typer.BadParameter("give either a table and an entry, or --file")
+    if file and (default or priority):
+        raise typer.BadParameter("--default and --priority do not apply to the rows of a --file")
+    if default and priority:
+        raise typer.BadParameter("a default action has no priority")
     client = session.client
     tables = {each.name: each for each in client.tables(name)}
     if file:

@@ -20,7 +20,19 @@ from tasuki.control.inspection import arrays as cells
 from tasuki.control.inspection import registers
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import BulkPace
-from tasuki.entries import DefaultAction, Entity, Group, Kind, Member, Space, TableEntry, Update, Verb, View
+from tasuki.entries import (
+    DefaultAction,
+    Entity,
+    Group,
+    Keeps,
+    Kind,
+    Member,
+    Space,
+    TableEntry,
+    Update,
+    Verb,
+    View,
+)
 from tasuki.entries.contents import FixedView
 from tasuki.entries.items import row_key
 from tasuki.errors import ConflictError, UnavailableError
@@ -111,18 +123,9 @@ class Reader:
 def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -> Plan:
     table = by_id(pipeline.tables, message.table_id, "table")
     sets_count = verb is not Verb.DELETE and message.HasField("counter_data")
-    is_const = tables.names_a_const_row(table, message)
-    if is_const and sets_count and verb is Verb.MODIFY and not message.HasField("action"):
-        return _plan_count(table, message, message.counter_data)
-    if (
-        is_const
-        and verb is Verb.MODIFY
-        and message.HasField("meter_config")
-        and not message.HasField("action")
-    ):
-        return _plan_direct_meter(
-            pipeline, verb, p4r.DirectMeterEntry(table_entry=message, config=message.meter_config)
-        )
+    keeps = tables.parts_kept(verb, message)
+    if keeps and tables.names_a_const_row(table, message):
+        message.is_const = False  # A read has set it, and only the row's count or rates can change.
     row, before, counter = tables.read_row(pipeline, table, verb, message), None, None
     if sets_count and (not table.counter or any(arrays.read_count(message.counter_data))):
         _require_counter(table, message)  # A default entry counts nothing, so its count may be set to 0.
@@ -137,7 +140,7 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
             before = partial(profiles.require_one_style, profile, is_one_shot=True)
         elif table.signature.has_priorities and not row.priority:
             before = partial(_require_row, table, row)
-    return Plan(before, Update(verb, row), counter=counter, settings=settings)
+    return Plan(before, Update(verb, row, keeps), counter=counter, settings=settings)
 
 
 async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIterator[p4r.Entity]:
@@ -375,9 +378,9 @@ def _plan_direct_meter(pipeline: Pipeline, verb: Verb, message: p4r.DirectMeterE
         table.name, tables.read_match(table, entry), tables.read_priority(table, entry), meter_config=config
     )
     if config and not table.signature.rates_table:
-        without_rates = Update(verb, replace(row, meter_config=None), sets_only_rates=True)
+        without_rates = Update(verb, replace(row, meter_config=None), Keeps.ALL_BUT_RATES)
         return Plan(update=without_rates, settings=_naming_meter(meter))
-    return Plan(update=Update(verb, row, sets_only_rates=True))
+    return Plan(update=Update(verb, row, Keeps.ALL_BUT_RATES))
 
 
 async def _read_direct_meters(reader: Reader, wanted: p4r.DirectMeterEntry) -> AsyncIterator[p4r.Entity]:

@@ -227,9 +227,11 @@ class Planner:
                 kind, message = kind_of(update.entity)
                 if update.type not in _VERBS:
                     raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
+                is_a_delete = update.type == p4r.Update.DELETE
+                if is_a_delete and isinstance(message, p4r.TableEntry | p4r.ActionProfileMember):
+                    message.ClearField("action")  # Only its key counts, whatever else it has.
                 if renumbered and not renumbered.isdisjoint(ids_in(message)):
                     raise GRPCError(Status.ABORTED, _MEANS_SOMETHING_ELSE)
-                is_a_delete = update.type == p4r.Update.DELETE
                 translator.to_numbers(message, Status.NOT_FOUND if is_a_delete else Status.RESOURCE_EXHAUSTED)
                 match_words += _match_words(pipeline, message)
                 plan = batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)

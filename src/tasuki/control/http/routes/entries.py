@@ -12,7 +12,7 @@ import msgspec
 from fastapi import APIRouter, Query, Request, Response
 from fastapi.responses import StreamingResponse
 
-from tasuki import api
+from tasuki import api, p4
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
@@ -104,9 +104,8 @@ async def list_entries(
         tables = view.schema.tables
         if table is not None and table not in tables:
             raise NotFoundError(f"In {name} {unknown('table', table, tables)}")
-        used = tables.keys() - view.schema.unused
-        spaces, shown_with_their_rows = [], {each.rates_table for each in tables.values()}
-        for each in sorted(used - shown_with_their_rows) if table is None else [table]:
+        spaces = []
+        for each in sorted(itertools.filterfalse(p4.is_added, tables)) if table is None else [table]:
             spaces.append(Space(Kind.DEFAULT, each))
             if not tables[each].has_const_entries:
                 spaces.append(Space(Kind.ROW, each))
