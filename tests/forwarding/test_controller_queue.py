@@ -168,3 +168,22 @@ def test_each_packet_in_reaches_each_role_once_and_in_order_or_else_is_counted(s
     missed = {mark for role in roles.values() for mark in set(range(1, sent + 1)) - set(role.heard)}
     assert all(role.heard == sorted(set(role.heard)) for role in roles.values()) and not queue
     assert len(missed) <= counted[UNREAD] <= sent if seed % 2 else len(missed) == counted[UNREAD]
+
+
+def test_a_saved_queue_goes_on_for_each_role_where_that_role_was():
+    queue = listened_to_by("a", "away")
+    queue.put(messages(1, 2, 3), now_s=0)
+    assert read(queue) == [1, 2, 3]
+    queue.put(messages(4), now_s=0)
+    queue = ControllerQueue.load(queue.save(), now_s=0)
+    assert read(queue, confirmed={PACKET_IN: 2}) == [3, 4]
+    assert (read(queue, "away"), queue.take_losses()) == ([1, 2, 3, 4], {})
+
+
+def test_a_saved_queue_counts_no_message_a_second_time():
+    queue = listened_to_by("a", "b")
+    queue.put(messages(1), now_s=0)
+    assert read(queue, "a") == read(queue, "b") == [1]
+    assert (read(queue, "a", "next stream"), queue.take_losses()) == ([], {UNREAD: 1})
+    queue = ControllerQueue.load(queue.save(), now_s=0)
+    assert (read(queue, "b", "next stream"), queue.take_losses()) == ([], {})

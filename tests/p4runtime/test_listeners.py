@@ -3,12 +3,15 @@
 import itertools
 import signal
 import socket
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
 
+from tasuki import api
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S
 from tasuki.forwarding.controller_queue import ROOM_BYTES
 from tasuki.forwarding.cpu_port import UNREAD
@@ -318,3 +321,42 @@ def test_a_role_that_never_returns_costs_another_nothing_and_is_counted_only_onc
             lambda: (status_of(switch).delivered, status_of(switch).queued_packet_ins) == (count + 1, 0)
         )
     assert status_of(switch).drops == lost and ROOM_BYTES // 2000 < lost[UNREAD] < count
+
+
+def test_digests_that_are_being_gathered_outlast_a_drain_and_a_change_of_leader(own_cluster, tmp_path):
+    config = {"max_timeout_ns": 1000 * SECOND_NS, "max_list_size": 4}
+    switch = own_cluster(
+        entries={"digest_entries": [{"digest": "stranger_t", "config": config}]}, copies=1, **externs.KEYS
+    )
+    (controller, _), client, hosts = relayed(switch, tmp_path, ""), switch.rig.client, status_of(switch).hosts
+    findings(switch, *map(externs.frame, (5, 6, 7)))
+    client.drain("work", api.MaintenanceRequest(switches=list(hosts)))
+    assert client.wait_until_drained("work").state == "ready"
+    switch.rig.cluster.signal(signal.SIGKILL, *hosts, client.cluster().leader)
+    findings(switch, externs.frame(8))
+    assert sorted(addresses_heard(controller, 8)) == [5, 6, 7, 8]
+    eventually(lambda: not status_of(switch).queued_digests)
+    assert (status_of(switch).lost_digests, status_of(switch).count_gaps) == ({}, 0)
+
+
+@pytest.mark.parametrize("operation", ["upgrade", "stop"])
+def test_megabytes_of_packet_ins_for_an_absent_role_outlast_their_rack(own_cluster, tmp_path, operation):
+    switch, marks = own_cluster(), range(3000, 7000)
+    controller, relay = relayed(switch, tmp_path, "")
+    controller.election_id.low = 1
+    controller.write((INSERT, TO_CONTROLLER))
+    relay.kill()
+    relay.wait()
+    time.sleep(1)  # The leader has seen its connection end by now.
+    send_steadily(switch, (frame(9, mark=mark) + bytes(1300) for mark in marks), 500)
+    eventually(lambda: status_of(switch).queued_packet_ins == len(marks))
+    if operation == "upgrade":
+        subprocess.run([sys.executable, "-m", "tasuki", "upgrade", "--state", tmp_path], check=True)
+    else:
+        switch.rig.client.stop_cluster()
+        switch.rig.cluster.stop(RACKS[0])
+        switch.rig.cluster.start(RACKS[0])
+        switch.rig.client.start_cluster()
+    assert marks_heard(switch.primary(), len(marks)) == list(marks)
+    eventually(lambda: not status_of(switch).queued_packet_ins)
+    assert not status_of(switch).drops

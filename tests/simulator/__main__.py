@@ -9,6 +9,7 @@ from functools import partial
 from tests.simulator.backbone import BackboneWorld
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.crowded import CrowdedWorld
+from tests.simulator.departures import DepartingWorld
 from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
@@ -34,6 +35,7 @@ WORLDS = {
     "silence": (SilentWorld, "a machine falls silent, may be given up, and returns"),
     "refits": (RefittingWorld, "the fabric changes, and machines are upgraded"),
     "moves": (MovingWorld, "switches also move between machines"),
+    "departures": (DepartingWorld, "racks move too, and digests and packet-ins wait for a controller"),
     "stops": (StoppingWorld, "the cluster is stopped, started and restored"),
     "liveness": (PatientWorld, "one operation at a time, with rest between"),
     "interruptions": (InterruptedWorld, "a few at a time, with rest between"),

@@ -109,6 +109,7 @@ class RefittingLeader(Leader):
 
 class RefittingWorld(World):
     leader_type = RefittingLeader
+    process_type = Process
 
     def __init__(self, *args, **options) -> None:
         super().__init__(*args, **options)
@@ -244,8 +245,8 @@ class RefittingWorld(World):
     def _start(self, name: str) -> None:
         if name in self.wiring.fabric.neighbours:
             boot = f"{self.rng.getrandbits(48):x}"
-            process = self.wiring.processes[name] = Process(name, boot, self.wiring.fabric, self.promises)
-            self.recable(process)
+            self.wiring.processes[name] = self.process_type(name, boot, self.wiring.fabric, self.promises)
+            self.recable(self.wiring.processes[name])
 
     def recable(self, process: Process) -> None:
         """It keeps the model that it was started with."""

@@ -96,6 +96,7 @@ async def serving(
 async def leave(device: Device) -> None:
     """Returns once the process may end. A controller that is late would lose a report with its connection."""
     await device.node.leave()
+    device.bequeath_queues()
     device.reporter.state_changed()
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(device.reporter.last_was_read.wait(), _LAST_REPORT_S)

@@ -15,6 +15,8 @@ Time alone never moves a listener's cursor. A message is lost to a listener if
   repeat.
 
 While no role listens, one cursor stands for whichever role comes first.
+
+A queue outlasts the planned end of its node's process as a `SavedQueue`, with its name and its cursors.
 """
 
 import itertools
@@ -24,9 +26,11 @@ from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from typing import NamedTuple
 
+import msgspec
+
 from tasuki.digests import digest
-from tasuki.forwarding.cpu_port import UNREAD, Origin
-from tasuki.forwarding.node import DIGEST_CHANGED, DIGEST_UNREAD
+from tasuki.forwarding.cpu_port import UNREAD, WAIT_FOR_A_LISTENER_S, Origin
+from tasuki.forwarding.node import DIGEST_CHANGED, DIGEST_UNREAD, QueueSummary
 
 ROOM_BYTES = 16 << 20
 MOST_UNCONFIRMED_BYTES = 1 << 20
@@ -94,6 +98,39 @@ class Batch:
     overrun: frozenset[str] = frozenset()
 
 
+class SavedCursor(NamedTuple):
+    role: str | None
+    next: int
+    taken: tuple[int, ...]
+    stream: str | None
+    is_overrun: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Cursors:
+    """All of a queue that reading it changes. The `counted` messages have been lost to some listener."""
+
+    end: int
+    listeners: tuple[SavedCursor, ...]
+    counted: frozenset[int]
+
+
+@dataclass(frozen=True, slots=True)
+class SavedQueue:
+    name: str
+    messages: bytes
+    cursors: Cursors
+
+
+@dataclass(frozen=True, slots=True)
+class HandOver:
+    """Has a node `seal` the queues of some deployments. `fetch` and `release` name sealed queues."""
+
+    seal: tuple[str, ...] = ()
+    fetch: str | None = None
+    release: tuple[str, ...] = ()
+
+
 @dataclass(slots=True)
 class _Item:
     number: int
@@ -133,6 +170,46 @@ class ControllerQueue:
         """Say how many messages wait for the listener that is furthest behind."""
         return max(len(cursor.taken) + self._end - cursor.next for cursor in self._cursors.values())
 
+    @classmethod
+    def load(cls, saved: SavedQueue, now_s: float) -> "ControllerQueue":
+        queue, cursors = cls(saved.name), saved.cursors
+        messages = msgspec.msgpack.decode(saved.messages, type=dict[int, Message])
+        items = {n: _Item(n, message, now_s, n in cursors.counted) for n, message in messages.items()}
+        queue._end = cursors.end
+        queue._cursors = {
+            each.role: _Cursor(
+                each.next, [items[n] for n in each.taken], each.stream, is_overrun=each.is_overrun
+            )
+            for each in cursors.listeners
+        }
+        for number in range(min(each.next for each in cursors.listeners), cursors.end):
+            queue._append(items[number])
+        return queue
+
+    def save(self) -> SavedQueue:
+        messages = {item.number: item.message for item in self._needed()}
+        return SavedQueue(self.name, msgspec.msgpack.encode(messages), self.cursors())
+
+    def cursors(self) -> Cursors:
+        listeners = tuple(
+            SavedCursor(
+                role, each.next, tuple(item.number for item in each.taken), each.stream, each.is_overrun
+            )
+            for role, each in self._cursors.items()
+        )
+        return Cursors(
+            self._end, listeners, frozenset(item.number for item in self._needed() if item.is_counted)
+        )
+
+    def summary(self, deployment: str) -> QueueSummary:
+        messages = {item.number: item.message for item in self._needed()}.values()
+        has_packet_ins = any(message.kind == PACKET_IN for message in messages)
+        return QueueSummary(deployment, len(self), sum(each.size_bytes for each in messages), has_packet_ins)
+
+    def _needed(self) -> Iterable[_Item]:
+        """Return the messages that some listener has not confirmed. Some may come more than once."""
+        return itertools.chain(self._items, *(cursor.taken for cursor in self._cursors.values()))
+
     def take_losses(self) -> Counter[str]:
         """Return, by reason, the messages that any listener has lost since the last call, each once."""
         losses, self._losses = self._losses, Counter()
@@ -142,15 +219,23 @@ class ControllerQueue:
         """A digest is left out if an equal one waits that no listener has taken."""
         untaken = max(cursor.next for cursor in self._cursors.values())
         for message in messages:
-            if message.kind != PACKET_IN:
-                if self._latest_digests.get(message, 0) >= untaken:
-                    continue
-                self._latest_digests[message] = self._end
-            self._items.append(_Item(self._end, message, now_s))
-            self._end += 1
-            self._size_bytes += message.size_bytes
+            if message.kind == PACKET_IN or self._latest_digests.get(message, 0) < untaken:
+                self._append(_Item(self._end, message, now_s))
+                self._end += 1
         while self._size_bytes > ROOM_BYTES:
             self._lose_oldest()
+
+    def _append(self, item: _Item) -> None:
+        self._items.append(item)
+        self._size_bytes += item.message.size_bytes
+        if item.message.kind != PACKET_IN:
+            self._latest_digests[item.message] = item.number
+
+    def serve(self, listeners: frozenset[str], reading: Reading | None, stamp: Stamp, now_s: float) -> Batch:
+        """Take in which roles listen, and give one of them its next messages."""
+        self.set_listeners(listeners, stamp)
+        self.expire_packet_ins(now_s - WAIT_FOR_A_LISTENER_S)
+        return self.read(reading, stamp) if reading else Batch(self.name)
 
     def set_listeners(self, roles: frozenset[str], stamp: Stamp) -> None:
         """Set the listeners.

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from tasuki.fabric import Demand, Layout, Port, StageUse
+from tasuki.forwarding.cpu_port import UNREAD
 from tasuki.forwarding.entries import Entry, Forward, Register, Run
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.terms import Holding, ReplicaSet
@@ -266,6 +267,20 @@ class BufferNote(msgspec.Struct, frozen=True):
         return self.buffered, self.no_path, self.strays
 
 
+@dataclass(frozen=True, slots=True)
+class QueueSummary:
+    """What waits for a deployment's controllers in a queue that is sealed or stored."""
+
+    deployment: str
+    waiting: int
+    size_bytes: int
+    has_packet_ins: bool
+
+    @property
+    def unread_reason(self) -> str:
+        return UNREAD if self.has_packet_ins else DIGEST_UNREAD
+
+
 class NodeReport(msgspec.Struct, frozen=True):
     """`boot` is drawn at random when the process starts, and `sequence` rises within a boot.
 
@@ -311,3 +326,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     """
     inherited_notes: tuple[BufferNote, ...] = ()
     """The last notes of a rack's earlier boots."""
+    sealed_queues: Mapping[str, QueueSummary] = {}
+    """By name, the queues that the node keeps only until the store has them. They do not count as queued."""
+    inherited_queues_of: str = ""
+    """The boot of this rack that left its queues to this one."""

@@ -12,7 +12,7 @@ from tasuki.rollout.background.wanted_moves import forget_what_is_unstuck
 from tasuki.rollout.counts import accounts, counters, losses, settlement
 from tasuki.rollout.draining import switches
 from tasuki.rollout.draining.claims import Claims, claim, is_a_drain_overdue
-from tasuki.rollout.hardware import changes, machines, moves, outages, restarts
+from tasuki.rollout.hardware import changes, machines, moves, outages, restarts, stored_queues
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.indexed import differences, mapped
@@ -121,6 +121,7 @@ def _take_in_reports(situation: Situation, before: State) -> None:
     accounts.date_silences(situation, before, reporters)
     counters.book_deaths(situation)
     accounts.book_dead_queues(situation)
+    stored_queues.forget_finished(situation.state)
     losses.date_reports(situation, before, reporters)
     situation.memory.taken_in = situation.state.tallies.stamp, observed.arrivals
     if restarted:

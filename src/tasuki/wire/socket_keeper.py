@@ -44,7 +44,7 @@ class _Parcel:
     """What has come over one connection."""
 
     first_message: bytes = b""
-    sockets: list[socket.socket] = field(default_factory=list)
+    descriptors: list[int] = field(default_factory=list)
 
     def receive(self, connection: socket.socket) -> None:
         """Read to the connection's end. A non-blocking connection raises BlockingIOError until then."""
@@ -54,27 +54,38 @@ class _Parcel:
             )
             for descriptor in descriptors:
                 os.set_inheritable(descriptor, False)
-                self.sockets.append(socket.socket(fileno=descriptor))
+                self.descriptors.append(descriptor)
             if not message:
                 return
             self.first_message = self.first_message or message
 
     def send(self, connection: socket.socket) -> None:
         connection.send(self.first_message)
-        for start in range(0, len(self.sockets), _SOCKETS_IN_A_MESSAGE):
-            some = self.sockets[start : start + _SOCKETS_IN_A_MESSAGE]
-            socket.send_fds(connection, [b"."], [sock.fileno() for sock in some])
+        for start in range(0, len(self.descriptors), _SOCKETS_IN_A_MESSAGE):
+            socket.send_fds(connection, [b"."], self.descriptors[start : start + _SOCKETS_IN_A_MESSAGE])
         connection.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
-        for sock in self.sockets:
-            sock.close()
+        while self.descriptors:
+            os.close(self.descriptors.pop())
 
 
 def leave_sockets(machine: Address, endpoint: str, note: bytes, sockets: Sequence[socket.socket]) -> None:
     """Give the keeper an endpoint's sockets. Raises OSError if there is no keeper."""
+    _leave(machine, _Opening(endpoint, note), [sock.fileno() for sock in sockets])
+
+
+def leave_content(machine: Address, name: str, content: bytes) -> None:
+    """Give the keeper more than a note can hold, as a file in memory. Raises OSError with no keeper."""
+    with os.fdopen(os.memfd_create("tasuki-bequest"), "wb") as file:
+        file.write(content)
+        file.seek(0)
+        _leave(machine, _Opening(name, b"content"), [file.fileno()])
+
+
+def _leave(machine: Address, opening: _Opening, descriptors: list[int]) -> None:
     with _connect(machine) as connection:
-        _Parcel(msgspec.msgpack.encode(_Opening(endpoint, note)), list(sockets)).send(connection)
+        _Parcel(msgspec.msgpack.encode(opening), descriptors).send(connection)
 
 
 def post_note(machine: Address, endpoint: str, note: bytes, *, may_wait: bool = True) -> None:
@@ -88,11 +99,24 @@ def post_note(machine: Address, endpoint: str, note: bytes, *, may_wait: bool = 
 
 def take_sockets(machine: Address, endpoint: str) -> tuple[bytes, list[socket.socket]]:
     """Return the note and the sockets that an endpoint's last process left. Most often there are none."""
+    answer = _take(machine, endpoint)
+    return answer.first_message, [socket.socket(fileno=each) for each in answer.descriptors]
+
+
+def take_content(machine: Address, name: str) -> bytes | None:
+    """Return what was left by `leave_content`. Only one process gets it."""
+    if not (descriptors := _take(machine, name).descriptors):
+        return None
+    with os.fdopen(descriptors[0], "rb") as file:
+        return file.read()
+
+
+def _take(machine: Address, endpoint: str) -> _Parcel:
     answer = _Parcel()
     with contextlib.suppress(ConnectionError, PermissionError), _connect(machine) as connection:
         _Parcel(msgspec.msgpack.encode(_Opening(endpoint))).send(connection)
         answer.receive(connection)
-    return answer.first_message, answer.sockets
+    return answer
 
 
 class SocketKeeper:
@@ -153,7 +177,7 @@ class SocketKeeper:
             self._forget(opening.endpoint)
         if opening.note:
             expiry = self._loop.call_later(KEPT_FOR_S, self._forget, opening.endpoint)
-            self._kept[opening.endpoint] = _Parcel(opening.note, parcel.sockets), expiry
+            self._kept[opening.endpoint] = _Parcel(opening.note, parcel.descriptors), expiry
 
     def _forget(self, endpoint: str) -> None:
         if endpoint in self._kept:

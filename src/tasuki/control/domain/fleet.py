@@ -25,7 +25,7 @@ from tasuki.control.domain.messages import FromController, FromLeader
 from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
-from tasuki.forwarding.controller_queue import Batch, Reading
+from tasuki.forwarding.controller_queue import Batch, HandOver, Reading, SavedQueue
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, decode_report
@@ -290,6 +290,10 @@ class Fleet:
         """Tell a node which roles listen now, and fetch the next packet-ins or digests of one of them."""
         order = externs.QueueOrder(deployment, (self._epoch, time.monotonic_ns()), listeners, reading, wait_s)
         return msgspec.msgpack.decode(await self._ask(node, order, wait_s), type=Batch)
+
+    async def hand_over_queues(self, node: str, steps: HandOver) -> SavedQueue | None:
+        answer = await self._ask(node, externs.HandOverOrder(steps))
+        return msgspec.msgpack.decode(answer, type=SavedQueue | None)
 
     async def capture(
         self, node: str, neighbour: str, *, seconds: float, most_packets: int

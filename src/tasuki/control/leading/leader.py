@@ -34,6 +34,7 @@ from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.tenants.entries import Entries
 from tasuki.control.tenants.saving import Checkpoints, read_cells
+from tasuki.control.tenants.stored_queues import StoredQueues
 from tasuki.entries import View
 from tasuki.entries.large_files import Stored
 from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
@@ -154,6 +155,7 @@ class Leader:
         )
         self.began_s = time.monotonic()
         self.checkpoints = Checkpoints(self.fleet, self.situation, self.change)
+        self.stored_queues = StoredQueues(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
         self.timings = EditTimings()
         self.churn = Churn()
@@ -329,6 +331,7 @@ class Leader:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
+                self._tasks.create_task(self.stored_queues.take_over())
                 self._tasks.create_task(self._refresh_mirrors())
                 self._tasks.create_task(self.checkpoints.keep_up())
                 self._tasks.create_task(self.checkpoints.stand_in_for_standbys())

@@ -41,6 +41,7 @@ class Fetched:
     through: int = 0
     unusable: set[int] = field(default_factory=set)
     kinds: set[str] = field(default_factory=set)
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 @dataclass(slots=True)
@@ -73,7 +74,7 @@ class Gatherer:
                 gathering.lists.acknowledge(list_id)
 
     def forget(self, fetched: Fetched) -> None:
-        """Note that a queue has gone with its node's restart."""
+        """Note that a queue is no longer on its node. If it is in the store, the next `take` says so."""
         self._queues.discard(fetched)
 
     async def take(self, fetched: Fetched, batch: Batch) -> None:

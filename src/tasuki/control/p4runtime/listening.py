@@ -13,7 +13,7 @@ from collections.abc import Callable
 
 from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime.outbox import Outbox
-from tasuki.control.p4runtime.reading import Reader
+from tasuki.control.p4runtime.reading import Reader, Source, sources_with_messages
 from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
 from tasuki.errors import NotFoundError
 from tasuki.wire.p4runtime import calls
@@ -102,23 +102,25 @@ def set_listener(switch: Switch, role: str, *, listens: bool) -> None:
 
 
 async def expire_unheard_packet_ins(leader: Leader) -> None:
-    """Tell each endpoint at which packet-ins wait if no role listens to them. Run until cancelled.
+    """Tell each queue in which packet-ins wait if no role listens to them. Run until cancelled.
 
     An endpoint never expires packet-ins by itself: it cannot tell a missing listener from an absent leader or
     controller.
     """
 
-    async def tell(endpoint: str, deployment: str) -> None:
+    async def tell(source: Source, deployment: str) -> None:
         with contextlib.suppress(*PASSING_ERRORS):
             if not leader.entries.listeners(deployment):
-                await leader.fleet.read_queue(endpoint, deployment, listeners=frozenset())
+                await source.read(leader, deployment, None)
 
-    telling: dict[tuple[str, str], asyncio.Task[None]] = {}
+    telling: dict[tuple[Source, str], asyncio.Task[None]] = {}
     async with asyncio.TaskGroup() as tasks:
         while True:
             await asyncio.sleep(_EXPIRE_EVERY_S)
             telling = {key: task for key, task in telling.items() if not task.done()}
-            for deployment, tallies in leader.state.tallies.queues.items():
-                for node, tally in tallies.items():
-                    if tally.queued_packet_ins and (node, deployment) not in telling:
-                        telling[node, deployment] = tasks.create_task(tell(node, deployment))
+            state = leader.state
+            stored_for = (queue.summary.deployment for queue in state.stored_queues.values())
+            for deployment in {*state.tallies.queues, *stored_for}:
+                for source in sources_with_messages(state, deployment):
+                    if source.has_packet_ins and (source, deployment) not in telling:
+                        telling[source, deployment] = tasks.create_task(tell(source, deployment))

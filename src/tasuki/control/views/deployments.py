@@ -29,6 +29,7 @@ from tasuki.rollout import (
     version_key,
     waiting_for,
 )
+from tasuki.rollout.counts.accounts import queued_messages
 from tasuki.rollout.view.situation import Counted
 from tasuki.rollout.wishes import tenancy
 
@@ -86,7 +87,7 @@ class PacketCounts:
 def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: str | None) -> api.Deployment:
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
-    queues = state.tallies.queues.get(shown.id, {}).values()
+    queued_packet_ins, queued_digests = queued_messages(state, shown.id)
     packets, totals = counts[shown.id], state.totals.get(shown.id, Totals())
     is_serving = shown.serving is not None and not shown.is_interrupted
     is_live = shown.live_version == shown.version and is_serving
@@ -119,8 +120,8 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         delivered=packets["delivered"],
         drops=_dropped(packets),
         lost_digests={reason: packets[reason] for reason in LOST_DIGESTS if packets[reason]},
-        queued_packet_ins=sum(tally.queued_packet_ins.get(shown.id, 0) for tally in queues),
-        queued_digests=sum(tally.queued_digests.get(shown.id, 0) for tally in queues),
+        queued_packet_ins=queued_packet_ins,
+        queued_digests=queued_digests,
         **counts.ages(situation, shown.id),
         count_gaps=totals.count_gaps,
         register_losses=totals.register_losses,

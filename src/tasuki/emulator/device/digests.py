@@ -5,7 +5,7 @@ The rings are polled, so that a packet which makes a digest never has to wake Py
 
 import asyncio
 import time
-from collections.abc import Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import NamedTuple
 
 from tasuki.emulator.device.tables import Tables
@@ -35,7 +35,7 @@ class DigestCollector:
 
     def follow(self, routes: Mapping[int, NodeRoutes], tables: Tables) -> None:
         """Call this once the node runs exactly these routes. It first empties the rings of the old routes."""
-        self._collect()
+        self._collect(self._sources)
         self._sources = {
             binding.segment: _Source(each.deployment, Origin(version=each.version), rings)
             for _, each in sorted(routes.items(), reverse=True)  # A segment's oldest routes name its version.
@@ -46,9 +46,13 @@ class DigestCollector:
         if self._sources:
             self._poll()
 
-    def deployments(self) -> set[str]:
-        """Return the deployments that can make a digest on this switch."""
-        return {source.deployment for source in self._sources.values()}
+    def collect_the_last(self, running: Container[str]) -> None:
+        """Empty the rings of the segments that no longer run. A report then shows all their digests."""
+        self._collect([segment for segment in self._sources if segment not in running])
+
+    def deployments(self, running: Container[str]) -> set[str]:
+        """Return the deployments that can make a digest in these segments."""
+        return {source.deployment for segment, source in self._sources.items() if segment in running}
 
     def close(self) -> None:
         if self._next_poll:
@@ -56,12 +60,13 @@ class DigestCollector:
 
     def _poll(self) -> None:
         started_s = time.thread_time()
-        self._collect()
+        self._collect(self._sources)
         rest_s = max(_POLL_S, (time.thread_time() - started_s) / _SHARE_OF_A_CORE)
         self._next_poll = asyncio.get_running_loop().call_later(rest_s, self._poll)
 
-    def _collect(self) -> None:
-        for segment, (deployment, origin, rings) in self._sources.items():
+    def _collect(self, segments: Iterable[str]) -> None:
+        for segment in segments:
+            deployment, origin, rings = self._sources[segment]
             if not any(ring.has_news for ring in rings.values()):
                 continue
             with self._node.reading_digests():

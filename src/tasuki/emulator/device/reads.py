@@ -80,8 +80,16 @@ async def answer(device: Device, query: Query) -> bytes:
             return msgspec.json.encode(device.node.counts_of(deployment))
         case externs.SampleOrder(deployment, goes_on):
             return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
-        case externs.QueueOrder():
-            return externs.pack(await device.node.cpu_ports.carry_out(query))
+        case externs.QueueOrder() | externs.HandOverOrder():
+            return await _queues(device, query)
+
+
+async def _queues(device: Device, order: externs.QueueOrder | externs.HandOverOrder) -> bytes:
+    if isinstance(order, externs.QueueOrder):
+        return externs.pack(await device.node.cpu_ports.carry_out(order))
+    saved = device.node.cpu_ports.hand_over(order.steps)
+    device.reporter.state_changed()
+    return externs.pack(saved)
 
 
 async def _counters(

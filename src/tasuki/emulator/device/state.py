@@ -12,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 
+import msgspec
 import structlog
 
 from tasuki.emulator import engine
@@ -26,6 +27,7 @@ from tasuki.emulator.device.routes import apply_routes, check_room, require_curr
 from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
+from tasuki.emulator.node.cpu_ports import Bequest
 from tasuki.errors import InputError, TasukiError
 from tasuki.fabric import Cabling, Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
@@ -33,6 +35,7 @@ from tasuki.forwarding.epochs import of_epoch
 from tasuki.forwarding.reports import ReportPatch, is_awaited
 from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
+from tasuki.wire.socket_keeper import leave_content, take_content
 
 # How long after an outage the loader waits for the banks. In a drain they come seconds later.
 _LINGER_S = 6.0
@@ -84,6 +87,8 @@ class Device:
         self._sequence = 0
         machine = directory.nodes[name].process_probe
         self._notes = BufferNotes(machine, name) if machine and not self._model else None
+        self._keeper = None if self._model else machine
+        self._inherited_queues_of = self._inherit_queues()
         self._revision = 0
         self._rejected: str | None = None
         self._rejected_revision = 0
@@ -95,6 +100,21 @@ class Device:
         self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
+
+    def _inherit_queues(self) -> str:
+        """Take over the queues that this rack's last process has left, and return that process's boot."""
+        if not (self._keeper and (content := take_content(self._keeper, f"{self.name}'s queues"))):
+            return ""
+        boot, bequests = msgspec.msgpack.decode(content, type=tuple[str, list[Bequest]])
+        self.node.cpu_ports.inherit(bequests)
+        return boot
+
+    def bequeath_queues(self) -> None:
+        """Leave a rack's queues to its next process. If that fails, the leader counts them as lost."""
+        if self._keeper:
+            content = msgspec.msgpack.encode((self._boot, self.node.cpu_ports.bequeath()))
+            with contextlib.suppress(OSError):
+                leave_content(self._keeper, f"{self.name}'s queues", content)
 
     def _is_a_source(self) -> bool:
         has_entrance = any(routes.ports or self.name in routes.copiers for routes in self.routes.values())
@@ -138,6 +158,7 @@ class Device:
 
     def _report(self) -> NodeReport:
         running = self.node.open_segments()
+        self._digests.collect_the_last(running)
         self._idle_counters = {
             name: self._idle_counters[name] if name in self._idle_counters else held.engine.counters()
             for name, held in self.tables.segments.items()
@@ -167,12 +188,14 @@ class Device:
             strays=self.node.strays(),
             former_users=self.node.former_users(),
             registers=self.node.holdings(),
-            queued_packet_ins={} if self._model else self._queued(),
-            queued_digests=self._queued() if self._model else {},
+            queued_packet_ins={} if self._model else self._queued(running),
+            queued_digests=self._queued(running) if self._model else {},
             inherited_notes=self._notes.inherited if self._notes else (),
+            sealed_queues=self.node.cpu_ports.sealed(),
+            inherited_queues_of=self._inherited_queues_of,
         )
 
-    def _queued(self) -> dict[str, int]:
+    def _queued(self, running: set[str]) -> dict[str, int]:
         """List each queue that may fill before the next report, even if it is empty now."""
         with_a_cpu_port = {
             routes.deployment
@@ -180,7 +203,7 @@ class Device:
             for port in routes.ports
             if port.is_cpu and port.endpoint == self.name
         }
-        fed = () if self.node.has_left else with_a_cpu_port | self._digests.deployments()
+        fed = () if self.node.has_left else with_a_cpu_port | self._digests.deployments(running)
         return dict.fromkeys(fed, 0) | self.node.cpu_ports.queued()
 
     def _progress(self) -> dict[int, Progress]:

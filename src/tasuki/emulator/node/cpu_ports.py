@@ -12,15 +12,33 @@ import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
+from typing import NamedTuple
 
 from cachetools import LRUCache
 
-from tasuki.forwarding.controller_queue import PACKET_IN, Batch, ControllerQueue, Message
-from tasuki.forwarding.cpu_port import OVER_RATE, WAIT_FOR_A_LISTENER_S, PacketsIn, RateLimit
+from tasuki.errors import UnavailableError
+from tasuki.forwarding.controller_queue import (
+    PACKET_IN,
+    Batch,
+    ControllerQueue,
+    HandOver,
+    Message,
+    SavedQueue,
+)
+from tasuki.forwarding.cpu_port import OVER_RATE, PacketsIn, RateLimit
+from tasuki.forwarding.node import QueueSummary
 from tasuki.forwarding.packets import split_records
 from tasuki.wire.p4runtime.externs import QueueOrder
 
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
+
+
+class Bequest(NamedTuple):
+    """A queue that an endpoint leaves to its next process."""
+
+    deployment: str
+    queue: SavedQueue
+    is_sealed: bool
 
 
 class CpuPorts:
@@ -29,6 +47,8 @@ class CpuPorts:
     def __init__(self, count: Callable[[str, str, int], None], on_change: Callable[[], None]) -> None:
         self._count, self._on_change = count, on_change
         self._queues = defaultdict[str, ControllerQueue](lambda: ControllerQueue(secrets.token_hex(8)))
+        self._sealed: dict[str, tuple[QueueSummary, SavedQueue]] = {}  # by the queue's name
+        self._has_left = False
         self._rates = defaultdict[str, RateLimit](RateLimit)
         self._arrivals: weakref.WeakValueDictionary[str, asyncio.Event] = weakref.WeakValueDictionary()
         self._next_numbers: LRUCache[str, LRUCache[str, int]] = LRUCache(_MOST_DEPLOYMENTS)
@@ -36,7 +56,41 @@ class CpuPorts:
     def queued(self) -> dict[str, int]:
         return {deployment: len(queue) for deployment, queue in self._queues.items() if queue}
 
+    def sealed(self) -> dict[str, QueueSummary]:
+        return {name: summary for name, (summary, _) in self._sealed.items()}
+
+    def hand_over(self, order: HandOver) -> SavedQueue | None:
+        """Do this node's part in moving its queues to the store: see `rollout/hardware/stored_queues.py`."""
+        self._require_queues()
+        for deployment in order.seal:
+            if queue := self._queues.pop(deployment, None):
+                self._sealed[queue.name] = queue.summary(deployment), queue.save()
+        for name in order.release:
+            self._sealed.pop(name, None)
+        return self._sealed[order.fetch][1] if order.fetch in self._sealed else None
+
+    def bequeath(self) -> list[Bequest]:
+        """Give up all queues, once no more messages can come."""
+        self._has_left = True
+        sealed = [Bequest(each.deployment, saved, is_sealed=True) for each, saved in self._sealed.values()]
+        return sealed + [
+            Bequest(name, each.save(), is_sealed=False) for name, each in self._queues.items() if each
+        ]
+
+    def inherit(self, bequests: Iterable[Bequest]) -> None:
+        for deployment, saved, is_sealed in bequests:
+            queue = ControllerQueue.load(saved, time.monotonic())
+            if is_sealed:
+                self._sealed[saved.name] = queue.summary(deployment), saved
+            else:
+                self._queues[deployment] = queue
+
+    def _require_queues(self) -> None:
+        if self._has_left:
+            raise UnavailableError("This process has left its queues to its successor.")
+
     def forget(self, deployment: str) -> None:
+        self._sealed = {name: each for name, each in self._sealed.items() if each[0].deployment != deployment}
         self._queues.pop(deployment, None)
         self._rates.pop(deployment, None)
 
@@ -55,19 +109,22 @@ class CpuPorts:
         if arrival := self._arrivals.pop(deployment, None):
             arrival.set()
 
+    def serve(self, order: QueueOrder) -> Batch:
+        self._require_queues()
+        queue = self._queues[order.deployment]
+        waiting_before = len(queue)
+        batch = queue.serve(order.listeners, order.reading, order.stamp, time.monotonic())
+        self._book(order.deployment, queue.take_losses())
+        if len(queue) != waiting_before:
+            self._on_change()
+        return batch
+
     async def carry_out(self, order: QueueOrder) -> Batch:
         """With nothing to give, it answers as soon as a message comes, or once the order's wait is over.
 
         An order that has waited takes nothing, since the stream that it was for may have ended meanwhile.
         """
-        queue = self._queues[order.deployment]
-        waiting_before = len(queue)
-        queue.set_listeners(order.listeners, order.stamp)
-        queue.expire_packet_ins(time.monotonic() - WAIT_FOR_A_LISTENER_S)
-        batch = queue.read(order.reading, order.stamp) if order.reading else Batch(queue.name)
-        self._book(order.deployment, queue.take_losses())
-        if len(queue) != waiting_before:
-            self._on_change()
+        batch = self.serve(order)
         if batch.messages or not order.wait_s:
             return batch
         arrival = self._arrivals.setdefault(order.deployment, asyncio.Event())

@@ -46,7 +46,8 @@ def absorb(
         for deployment, counts in tally.counts.items():
             add_to_totals(state, deployment, counts=counts)
         _count_lost_strays(state, node, tally.strays)
-        _count_lost_queues(state, node, tally, now_s)
+        if report.inherited_queues_of != tally.boot:
+            _count_lost_queues(state, node, tally, now_s)
         for note in report.inherited_notes:
             if note.boot not in tally.noted_boots:
                 _count_unreported_buffers(state, node, note, tally if note.boot == tally.boot else Tally())
@@ -76,7 +77,7 @@ def absorb(
         balances=balances,
         counters={**tally.counters, **report.idle_counters},
         admitted=admitted,
-        deleted=tuple(name for name in report.counts if name not in kept),
+        deleted=tuple(name for name in _deployments_in(report) if not is_kept(state, name)),
         elsewhere={number: each for number, each in tally.elsewhere.items() if number in state.generations},
         copier_exits=copier_exits,
         closed=tuple(sorted(closed)),
@@ -87,9 +88,16 @@ def absorb(
         former_users=report.former_users,
         heard_s=now_s,
         queued_packet_ins=report.queued_packet_ins,
-        queued_digests=report.queued_digests,
+        queued_digests=_queued_digests(state, node, report),
         stand_ins=stand_ins,
+        sealed_queues=report.sealed_queues,
     )
+
+
+def _deployments_in(report: NodeReport) -> Iterable[str]:
+    """Name the deployments of which a node has counts or messages."""
+    queued = (name for name, count in (report.queued_packet_ins or report.queued_digests).items() if count)
+    return dict.fromkeys((*report.counts, *queued))
 
 
 def date_silences(situation: Situation, before: State, reporters: Iterable[str]) -> None:
@@ -160,12 +168,33 @@ def _count_unreported_buffers(state: State, rack: str, note: BufferNote, reporte
 
 
 def book_dead_queues(situation: Situation) -> None:
-    """Count what waited for controllers on the nodes that have died. Those nodes may never restart."""
+    """Count what waited for controllers on the nodes that have died. Those nodes may never restart.
+
+    A rack that restarts by order leaves its queues to its successor, which says whether it got them.
+    """
     state = situation.state
-    for node in sorted(situation.observed.dead):
-        if (tally := state.tallies.get(node)) and (tally.queued_packet_ins or tally.queued_digests):
+    for node in sorted(situation.observed.dead & state.tallies.keys()):
+        tally = state.tallies[node]
+        has_a_successor = node in situation.fabric.endpoints and state.node(node).is_restarting
+        if (tally.queued or tally.sealed_queues) and not has_a_successor:
             _count_lost_queues(state, node, tally, situation.now_s)
-            state.tallies[node] = structs.replace(tally, queued_packet_ins={}, queued_digests={})
+            state.tallies[node] = structs.replace(
+                tally, queued_packet_ins={}, queued_digests={}, sealed_queues={}
+            )
+
+
+def queued_messages(state: State, deployment: str) -> tuple[int, int]:
+    """Count the packet-ins and the digests that wait for a deployment's controllers, wherever they are."""
+    tallies = state.tallies.queues.get(deployment, {}).values()
+    sealed = (each for node in state.tallies.with_queues for each in state.unstored_queues(node).values())
+    others = [each for each in sealed if each.deployment == deployment]
+    others += (each.summary for each in state.stored_queues_of(deployment).values())
+    packet_ins = sum(tally.queued_packet_ins.get(deployment, 0) for tally in tallies)
+    digests = sum(tally.queued_digests.get(deployment, 0) for tally in tallies)
+    return (
+        packet_ins + sum(each.waiting for each in others if each.has_packet_ins),
+        digests + sum(each.waiting for each in others if not each.has_packet_ins),
+    )
 
 
 def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> None:
@@ -178,6 +207,9 @@ def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> N
     for reason, queued in ((UNREAD, tally.queued_packet_ins), (DIGEST_SWITCH_FAILURE, tally.queued_digests)):
         for deployment, waiting in queued.items():
             add_to_totals(state, deployment, counts={reason: waiting})
+    for sealed in state.unstored_queues(node).values():
+        reason = UNREAD if sealed.has_packet_ins else DIGEST_SWITCH_FAILURE
+        add_to_totals(state, sealed.deployment, counts={reason: sealed.waiting})
     for deployment in tally.queued_digests:
         if is_kept(state, deployment):
             add_to_totals(state, deployment, count_gaps=1)
@@ -198,6 +230,14 @@ def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tu
     return report.counting
 
 
+def _queued_digests(state: State, switch: str, report: NodeReport) -> Mapping[str, int]:
+    """Leave out the empty queues of a switch that has been let go. As in `_counting`, none can fill."""
+    node = state.node(switch)
+    if node.admin_state is AdminState.DRAINED or node.is_restarting:
+        return {name: count for name, count in report.queued_digests.items() if count}
+    return report.queued_digests
+
+
 def with_latest_counts(given: State, observed: Observed) -> State:
     """Bring the tallies' packet counts up to date. `absorb` takes the same reports later."""
     state = replace(given, tallies=given.tallies.copy())
@@ -212,7 +252,8 @@ def with_latest_counts(given: State, observed: Observed) -> State:
                     balances=balances,
                     strays=report.strays,
                     queued_packet_ins=report.queued_packet_ins,
-                    queued_digests=report.queued_digests,
+                    queued_digests=_queued_digests(state, node, report),
+                    sealed_queues=report.sealed_queues,
                 )
     return state
 
@@ -246,9 +287,9 @@ def retire_node(state: State, node: str, now_s: float) -> None:
     """Move the last counts of a node that has left the fabric to the totals."""
     tally = state.tallies[node]
     retire_pipeline(state, node, now_s)
-    del state.tallies[node]
     _count_lost_strays(state, node, tally.strays)
     _count_lost_queues(state, node, tally, now_s)
+    del state.tallies[node]
     for deployment, counts in tally.counts.items():
         add_to_totals(state, deployment, counts=counts)
 

@@ -3,6 +3,8 @@
 The invariant: a node goes only once nothing that it alone has would go with it, and nothing more can come to
 it. That covers ports, packets, register cells, counters, and the messages that wait for tenants' controllers.
 
+A planned stop lets all nodes go, one deployment at a time, and so asks `with_unsaved_messages` directly.
+
 The answer stays true until the node has gone. A switch that `is_going` is not taken back into service, and
 `misfits.py` keeps edits from giving a port to a rack that is being moved or retired.
 """
@@ -12,6 +14,7 @@ from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
+from tasuki.rollout.hardware import outages
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import custody, generations
@@ -35,8 +38,11 @@ class Wait:
 
 def waiting_for(situation: Situation, node: str, departure: Departure) -> Wait | None:
     """Say what must happen before a node may go in this way, and None if it may go now."""
-    held_by = _held_by_switch if node in situation.fabric.switches else _held_by_rack
-    return held_by(situation, node, departure) or _held_unheard(situation, node, departure)
+    return (
+        held_by_traffic(situation, node, departure)
+        or _held_unheard(situation, node, departure)
+        or _held_by_queues(situation, node, departure)
+    )
 
 
 def may_go(situation: Situation, node: str, departure: Departure) -> bool:
@@ -45,7 +51,7 @@ def may_go(situation: Situation, node: str, departure: Departure) -> bool:
 
 def blocks(situation: Situation, node: str, departure: Departure) -> tuple[Reason, ...]:
     """Say why a node that is out of reach cannot go, however long the operation waits."""
-    wait = _held_unheard(situation, node, departure)
+    wait = _held_unheard(situation, node, departure) or _held_by_queues(situation, node, departure)
     return wait.reasons if wait else ()
 
 
@@ -58,6 +64,11 @@ def allows_drops(state: State, node: str) -> bool:
     """Say whether the operator wants a node gone even if its traffic is lost."""
     move = state.move
     return node in state.may_drop() or (move is not None and move.allow_drops and node in move.targets)
+
+
+def held_by_traffic(situation: Situation, node: str, departure: Departure) -> Wait | None:
+    held_by = _held_by_switch if node in situation.fabric.switches else _held_by_rack
+    return held_by(situation, node, departure)
 
 
 def _held_by_switch(situation: Situation, switch: str, departure: Departure) -> Wait | None:
@@ -132,3 +143,48 @@ def _held_unheard(situation: Situation, node: str, departure: Departure) -> Wait
     elif allows_drops(situation.state, node):
         return None
     return Wait(f"{node} to answer", reasons) if reasons else None
+
+
+def _held_by_queues(situation: Situation, node: str, departure: Departure) -> Wait | None:
+    """Say whether messages for controllers would end with a node's process: see `stored_queues.py`.
+
+    A rack that restarts leaves them to its successor. A rack that moves with its ports may never run out of
+    them, so it hands over those that were waiting, and no more.
+    """
+    state, is_rack = situation.state, node in situation.fabric.endpoints
+    if departure is Departure.REPROGRAMMING or (departure is Departure.RESTART and is_rack):
+        return None
+    if not (deployments := with_unsaved_messages(situation, node)):
+        return None
+    names = sorted(state.deployments[each].name for each in deployments)
+    what = f"{'packet-ins' if is_rack else 'digests'} of {', '.join(names)}"
+    if situation.up(node):
+        has_had_its_turn = state.move and node in state.move.handed_over and not state.unstored_queues(node)
+        return (
+            None if has_had_its_turn and ports_that_keep(state, node) else Wait(f"{node} to hand over {what}")
+        )
+    if allows_drops(state, node) or outages.has_ended(situation, node):
+        return None
+    remedy = "Wait until it answers again. Or allow drops, or say that its machine is off."
+    reason = Reason(
+        "out_of_reach",
+        f"{node} may hold {what}, and does not answer.",
+        subjects=(node, *names),
+        remedy=remedy,
+    )
+    return Wait(f"{node} to answer", (reason,))
+
+
+def with_unsaved_messages(situation: Situation, node: str) -> set[str]:
+    """Return the deployments whose controllers could lose packet-ins or digests with a node's process.
+
+    A queue that was empty at the last report may have filled since. A switch reports such a queue while a
+    segment can feed it. For a rack in reach, its routes tell whether more can come.
+    """
+    state = situation.state
+    if (tally := state.tallies.get(node)) is None:
+        return set()
+    may_have_filled = node in situation.fabric.switches or not situation.up(node)
+    found = {name for name, count in tally.queued.items() if count or may_have_filled}
+    found.update(each.deployment for each in state.unstored_queues(node).values())
+    return {name for name in found & state.deployments.keys() if state.deployments[name].target is not None}

@@ -20,7 +20,6 @@ from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import MOVE, Home, NodeMove, Topology
 from tasuki.rollout.model.state import Maintenance, State
-from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import intent
 
@@ -116,16 +115,12 @@ def _awaited_by(situation: Situation, node: str) -> Wait | None:
 
 def _may_run_unheard(situation: Situation, node: str) -> tuple[Reason, ...]:
     """Say why a node cannot start elsewhere, if its old process may still be running."""
-    if situation.up(node) or _has_ended(situation, node):
+    if situation.up(node) or outages.has_ended(situation, node):
         return ()
     machine = situation.fabric.machines[node]
     message = f"{node} does not answer, and may still be running on machine {machine}."
     remedy = f"Wait for it, or run `tasuki machines off {machine}`."
     return (Reason("out_of_reach", message, subjects=(node, machine), remedy=remedy),)
-
-
-def _has_ended(situation: Situation, node: str) -> bool:
-    return is_gone(situation, node) or outages.is_off(situation, situation.fabric.machines[node])
 
 
 def _begin_wave(situation: Situation, topology: Topology, move: NodeMove, nodes: list[str]) -> None:
@@ -141,7 +136,9 @@ def _awaited_by_the_wave(situation: Situation, topology: Topology, move: NodeMov
     if choosing := {topology.homes[node].machine for node in move.wave if not topology.homes[node].addresses}:
         return choosing
     running_on = situation.fabric.machines
-    leaving = (n for n in move.wave if running_on[n] != move.targets[n] and not _has_ended(situation, n))
+    leaving = (
+        n for n in move.wave if running_on[n] != move.targets[n] and not outages.has_ended(situation, n)
+    )
     following = {name for name, each in situation.state.machines.items() if each.edition == topology.edition}
     return {running_on[node] for node in leaving} - following
 

@@ -52,6 +52,11 @@ def is_off(situation: Situation, machine: str) -> bool:
     return seconds_until_off(situation, machine) == 0
 
 
+def has_ended(situation: Situation, node: str) -> bool:
+    """Say whether a node's process is gone, by the word of its supervisor or of the operator."""
+    return giving_up.is_gone(situation, node) or is_off(situation, situation.fabric.machines.get(node, ""))
+
+
 def end_for_those_back(situation: Situation) -> None:
     """End the word for each machine of which a node answers, before routes are laid without its switches."""
     for machine in sorted(set(situation.fabric.machines.values())) if situation.state.may_drop() else ():

@@ -6,6 +6,8 @@ from functools import cached_property
 
 import msgspec
 
+from tasuki.forwarding.controller_queue import Cursors
+from tasuki.forwarding.node import QueueSummary
 from tasuki.rollout.model.indexed import IndexedTable, mapped
 
 Cells = Mapping[int, tuple[int, int]]
@@ -60,25 +62,45 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     """For a node that is out of reach, when it was last in reach. A new leader could not know this."""
     queued_packet_ins: Mapping[str, int] = {}
     queued_digests: Mapping[str, int] = {}
-    """What waits here for a controller, by each deployment that can queue any. A restart loses it."""
+    """What waits here for a controller, by each deployment that can queue any. A crash loses it."""
     stand_ins: Mapping[int, int] = {}
     """By each of its generations that a restore has ended, the empty generation that stands for it."""
+    sealed_queues: Mapping[str, QueueSummary] = {}
+
+    @property
+    def queued(self) -> Mapping[str, int]:
+        return self.queued_packet_ins or self.queued_digests
+
+
+@dataclass(frozen=True, slots=True)
+class StoredQueue:
+    """A queue of packet-ins or digests that `node` handed over at `serial`. Its messages are kept apart."""
+
+    node: str
+    serial: int
+    summary: QueueSummary
+    cursors: Cursors
 
 
 @mapped
 def _tallies_with_queues(tally: Tally) -> Tally | None:
-    return tally if tally.queued_packet_ins or tally.queued_digests else None
+    return tally if any(tally.queued.values()) or tally.sealed_queues else None
 
 
 class Tallies(IndexedTable[str, Tally]):
     """By node."""
 
     @cached_property
+    def with_queues(self) -> Mapping[str, Tally]:
+        """The nodes on which anything waits for a controller, in an open or a sealed queue."""
+        return _tallies_with_queues(self)
+
+    @cached_property
     def queues(self) -> Mapping[str, Mapping[str, Tally]]:
         """By deployment, the nodes on which packet-ins or digests wait for its controllers."""
         found: dict[str, dict[str, Tally]] = {}
-        for node, tally in _tallies_with_queues(self).items():
-            for deployment, waiting in (tally.queued_packet_ins or tally.queued_digests).items():
+        for node, tally in self.with_queues.items():
+            for deployment, waiting in tally.queued.items():
                 if waiting:
                     found.setdefault(deployment, {})[node] = tally
         return found

@@ -58,6 +58,8 @@ class NodeMove:
     author: str
     wave: Mapping[str, Home | None] = field(default_factory=dict)
     """The nodes that have just been given new homes, each with any that it had before."""
+    handed_over: frozenset[str] = frozenset()
+    """The nodes from which the store has taken a queue during this move."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -7,7 +7,8 @@ from functools import cached_property
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
 from tasuki.forwarding import Page, Pipeline
-from tasuki.rollout.model.count_records import Checkpoint, Tallies, Totals
+from tasuki.forwarding.node import QueueSummary
+from tasuki.rollout.model.count_records import Checkpoint, StoredQueue, Tallies, Totals
 from tasuki.rollout.model.deployment_records import (
     CarriedOut,
     Deployment,
@@ -224,6 +225,8 @@ class State:
     topologies: dict[str, Topology] = field(default_factory=dict)
     machines: dict[str, Machine] = field(default_factory=dict)
     stops: dict[str, PlannedStop] = field(default_factory=dict)
+    stored_queues: dict[str, StoredQueue] = field(default_factory=dict)
+    stored_messages: dict[str, bytes] = field(default_factory=dict)
 
     @property
     def topology(self) -> Topology | None:
@@ -344,6 +347,19 @@ class State:
             if generation.stage is Stage.PENDING:
                 return generation
         return None
+
+    def stored_queues_of(self, deployment: str) -> dict[str, StoredQueue]:
+        """Return the stored queues in which anything waits for a deployment's controllers, oldest first."""
+        queues = self.stored_queues.items()
+        own = [
+            (n, each) for n, each in queues if each.summary.deployment == deployment and each.summary.waiting
+        ]
+        return dict(sorted(own, key=lambda named: named[1].serial))
+
+    def unstored_queues(self, node: str) -> dict[str, QueueSummary]:
+        """Return the sealed queues of which a node has the only copy."""
+        sealed = self.tallies[node].sealed_queues if node in self.tallies else {}
+        return {name: summary for name, summary in sealed.items() if name not in self.stored_queues}
 
     def requested(self) -> frozenset[str]:
         """Return the switches that any request for maintenance names."""

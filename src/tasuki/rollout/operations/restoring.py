@@ -72,6 +72,7 @@ def restored(
         is_from_the_backup = name in state.deployments and not (latest and name in latest.deployments)
         if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
             add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
+    _keep_queues(state, latest)
     _fit_maintenance(state, saved, fabric)
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:
@@ -161,6 +162,17 @@ def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
         situation.record("packets_lost", message, deployment=deployment)
 
 
+def _keep_queues(state: State, latest: State | None) -> None:
+    """Let stored queues go on, as the nodes' do. A backup's packet-ins may have been sent since, and end."""
+    if latest:
+        state.stored_queues, state.stored_messages = dict(latest.stored_queues), dict(latest.stored_messages)
+        return
+    for name, queue in state.stored_queues.items():
+        if (summary := queue.summary).has_packet_ins:
+            add_to_totals(state, summary.deployment, counts={summary.unread_reason: summary.waiting})
+            state.stored_queues[name] = replace(queue, summary=replace(summary, waiting=0))
+
+
 def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
     for name, request in saved.maintenance.items():
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
@@ -216,6 +228,7 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
             stand_ins={n: stand_in_of[g.deployment] for n, g in ended.items() if g.deployment in stand_in_of},
             queued_packet_ins=tally.queued_packet_ins,
             queued_digests=tally.queued_digests,
+            sealed_queues=tally.sealed_queues,
         )
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         in_backup_totals, so_far = state.totals.get(name, Totals()), latest.totals.get(name, Totals())

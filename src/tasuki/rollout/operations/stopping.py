@@ -1,4 +1,4 @@
-"""A planned stop of the whole cluster, which loses no packet, no counter and no register.
+"""A planned stop of the whole cluster, which loses no packet, counter, register, packet-in or digest.
 
 Every deployment gets a generation with no routes, as if it were deleted, and goes through the states of
 `run_states.py`. Its last routes close in order, so each packet in flight is delivered and counted, and each
@@ -20,6 +20,7 @@ from tasuki.batching import in_batches
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Phase
 from tasuki.rollout.counts import accounts, losses
+from tasuki.rollout.hardware.departures import with_unsaved_messages
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.generation_records import Generation
@@ -214,7 +215,15 @@ def _is_empty(situation: Situation, deployment: Deployment) -> bool:
         in_reach = filter(situation.up, generation.routing.entries)
         if not all(situation.reached(node, generation, Phase.CLOSED) for node in in_reach):
             return False
-    return not any(map(situation.up, _still_counting(state, deployment)))
+    return not any(
+        map(situation.up, _still_counting(state, deployment) | _with_messages(situation, deployment))
+    )
+
+
+def _with_messages(situation: Situation, deployment: Deployment) -> set[str]:
+    """Name the nodes that have reported packet-ins or digests of a deployment which the store lacks."""
+    nodes = situation.state.tallies.with_queues
+    return {node for node in nodes if deployment.id in with_unsaved_messages(situation, node)}
 
 
 @inverted
@@ -234,6 +243,9 @@ def _unsaved(situation: Situation, deployment: Deployment) -> list[str]:
         for register in sorted(empty.keepers):
             switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
             unsaved.append(f"the register {register} on {switches}")
+    unsaved += (
+        f"the messages for controllers on {node}" for node in sorted(_with_messages(situation, deployment))
+    )
     silent = _still_counting(state, deployment)
     for generation in state.generations_of(deployment.id):
         silent.update(_silent_racks(situation, generation))

@@ -246,6 +246,12 @@ class QueueOrder(_Query, frozen=True):
     wait_s: float = 0.0
 
 
+class HandOverOrder(_Query, frozen=True):
+    """Moves a leaving node's queues to the store. The answer is the `SavedQueue` that it fetches, if any."""
+
+    steps: controller_queue.HandOver
+
+
 class RecableOrder(_Query, frozen=True):
     """Tells a node its part of a fabric that has changed, and where the added nodes are that it needs."""
 
@@ -274,6 +280,7 @@ Order = (
     | SampleOrder
     | PacketOutOrder
     | QueueOrder
+    | HandOverOrder
 )
 """Orders change a node's state, but nothing that is stored.
 
