@@ -72,9 +72,16 @@ def test_a_start_that_had_nothing_to_do_does_not_end_a_later_stop(rig):
     start = sender(rig, "POST", "/v1/cluster/start")
     assert start()[0] == 204
     rig.client.stop_cluster()
-    before = rig.client.events()[-1].serial
-    assert start()[0] == 204
-    assert "started" not in [event.kind for event in rig.client.events() if event.serial > before]
+    assert start()[0] == 204 and rig.client.cluster().stopped
+
+
+def test_a_late_copy_of_a_rotation_does_not_end_the_token_that_was_answered(rig):
+    rig.add_tenant("acme", rig.vni())
+    rotate = sender(rig, "PUT", "/v1/tenants/acme", json={})
+    first = rotate()
+    assert rotate() == first
+    with rig.http(first[1]["token"]) as http:
+        assert http.get("/v1/caller").json()["name"] == "acme"
 
 
 def test_a_refusal_uses_its_key_up_and_bad_input_does_not(rig):

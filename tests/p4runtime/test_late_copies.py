@@ -1,10 +1,11 @@
 """A copy of a call that comes late gets the first outcome, and changes nothing."""
 
+import grpc
 import pytest
 from finsy.proto import p4r
 
 from tests.p4runtime.test_truthfulness import HOST, hits, with_key
-from tests.support.p4runtime import DELETE, INSERT, MODIFY, action, exact
+from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set, action, exact
 
 
 @pytest.mark.parametrize(
@@ -41,3 +42,12 @@ def test_a_write_that_was_denied_is_made_only_if_it_is_sent_with_another_electio
     assert denied.write((INSERT, HOST)) == ["PERMISSION_DENIED"]
     controller.bid(11)
     assert with_key(controller, "denied").write((INSERT, HOST)) == ["OK"]
+
+
+def test_a_commit_that_found_no_saved_config_does_not_commit_a_later_one(switch):
+    controller = switch.primary()
+    keyed = with_key(controller, "commit")
+    for _ in range(2):
+        with pytest.raises(grpc.RpcError, match="No config is saved"):
+            keyed.set_pipeline(Set.COMMIT)
+        controller.set_pipeline(Set.VERIFY_AND_SAVE)

@@ -18,7 +18,7 @@ HOST = exact("hosts", 1, action("forward", 2))
 
 def own_key(key: str) -> str:
     """Each test has keys of its own, since they outlast a deployment and the next has the same name."""
-    return key + digest(os.environ["PYTEST_CURRENT_TEST"].encode())
+    return key + digest(os.environ.get("PYTEST_CURRENT_TEST", "").encode())
 
 
 def with_key(controller, key: str):

@@ -1,6 +1,8 @@
 """A value set is filled from the entries file, on a running cluster too, and is kept as entries are."""
 
 import json
+import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from random import Random
 
@@ -12,7 +14,7 @@ from tasuki.errors import InputError
 from tasuki.p4 import Assign, Const, op, valid
 from tasuki.split import ALL_PASSES
 from tests.support.chains import differences, split_at_random
-from tests.support.p4runtime import Set
+from tests.support.p4runtime import MODIFY, Set
 from tests.support.programs import samples
 from tests.support.programs.samples import OUT, A, B, frame
 
@@ -85,3 +87,22 @@ def test_a_masked_set_matches_the_same_wherever_the_program_is_cut(seed):
 def test_wrong_members_are_an_error(entries, complaint):
     with pytest.raises(InputError, match=complaint):
         p4.load_program(program(), entries)
+
+
+def test_a_write_to_a_value_set_and_a_new_pipeline_take_their_turns_beside_other_edits(new_switch):
+    keys = {"program": program(), "p4info": None, "cpu_port": None, "entries": filled([1, 2])}
+    switch = new_switch(**keys)
+    controller = switch.primary()
+    (value_set,) = controller.read(p4r.ValueSetEntry())
+    with ThreadPoolExecutor() as pool:
+        for turn in range(1, 9):
+            edit = pool.submit(switch.deploy, cookie=turn, **keys)
+            time.sleep(turn // 2 * 0.005)
+            if turn % 2:
+                value_set.members[0].match[0].exact.value = bytes([turn + 1])
+                assert controller.write((MODIFY, value_set)) == ["OK"]
+            else:
+                config = {"p4info": None, "p4_device_config": json.dumps(program()).encode()}
+                controller.set_pipeline(Set.RECONCILE_AND_COMMIT, **config)
+            edit.result()
+            assert controller.read(p4r.ValueSetEntry()) == [value_set]

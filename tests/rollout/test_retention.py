@@ -1,7 +1,7 @@
 """The stored events are shared by all tenants, and none can push out another's."""
 
 from tasuki.rollout import KEPT_EVENTS, State
-from tasuki.rollout.model.state import Event
+from tasuki.rollout.model.state import KEPT_WRITE_EVENTS, WRITE_EVENT, Event
 
 
 def test_a_flood_of_events_pushes_out_only_its_own_oldest():
@@ -22,3 +22,13 @@ def test_a_flood_of_events_pushes_out_only_its_own_oldest():
     assert len(kept) <= KEPT_EVENTS
     assert kept[3].at_s > 1
     assert kept[-1].at_s == KEPT_EVENTS - 1
+
+
+def test_events_of_writes_are_bounded_and_displace_no_other_event():
+    state = State()
+    for _ in range(KEPT_EVENTS):
+        state.record(Event(0.0, "acknowledged", "", author="acme"))
+    others = set(state.events)
+    for _ in range(KEPT_WRITE_EVENTS + 100):
+        state.record(Event(0.0, WRITE_EVENT, "", author="acme"))
+    assert others < set(state.events) and len(state.events) <= KEPT_EVENTS + KEPT_WRITE_EVENTS

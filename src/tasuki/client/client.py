@@ -105,7 +105,8 @@ class Client:
                 shorter = with_chunks_named(whole.body, self.row_chunks(name, latest).chunks)
                 if shorter is not whole.body:
                     query = {**(whole.query or {}), "rows_of": latest}
-                    return self._ask(kind, replace(whole, body=shorter, query=query))
+                    # It gets a key of its own, which a 404 uses up.
+                    return self._ask(kind, replace(whole, body=shorter, query=query, idempotency_key=None))
         return self._ask(kind, whole)
 
     def row_chunks(self, name: str, version: int) -> api.RowChunks:

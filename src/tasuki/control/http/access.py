@@ -1,9 +1,9 @@
 """Authenticates the caller and checks that this orchestrator may answer, before the body is read."""
 
 import asyncio
+import base64
 import hmac
 import re
-import secrets
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
@@ -133,8 +133,9 @@ async def _context(request: Request) -> RequestContext:
 Context = Annotated[RequestContext, Depends(_context)]
 
 
-def new_tenant_token() -> str:
-    return _TENANT_TOKEN_PREFIX + secrets.token_urlsafe(32)
+def tenant_token(operators_token: str, salt: str) -> str:
+    secret = hmac.digest(operators_token.encode(), salt.encode(), "sha256")
+    return _TENANT_TOKEN_PREFIX + base64.urlsafe_b64encode(secret).decode().rstrip("=")
 
 
 async def admit(request: Request, *, confirm: bool = True) -> RequestContext:

@@ -23,7 +23,7 @@ from tasuki.control.compiling.builds import blobs_needed, compile_version
 from tasuki.control.compiling.request import Request, read_request, read_sent_request
 from tasuki.control.domain import Fleet
 from tasuki.control.leading.churn import Churn
-from tasuki.control.leading.repeats import Compilations, KeptCompilations, SharedAnswers
+from tasuki.control.leading.repeats import Compilations, KeptCompilations
 from tasuki.control.leading.timings import EditTimings
 from tasuki.control.leading.watches import Watches
 from tasuki.control.persistence import ledger
@@ -32,6 +32,7 @@ from tasuki.control.persistence.store_room import require_room_for_version
 from tasuki.control.pool.worker import send_interim
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
+from tasuki.control.tenants.auditing import WriteAudit
 from tasuki.control.tenants.entries import Entries
 from tasuki.control.tenants.saving import Checkpoints, read_cells
 from tasuki.control.tenants.stored_queues import StoredQueues
@@ -79,6 +80,7 @@ REFRESH_EVERY_S = 0.5
 Decision = TypeVar("Decision", bound=State | Refusal)
 Outcome = TypeVar("Outcome")
 log = structlog.get_logger()
+_edited_name = contextvars.ContextVar("edited name", default="")
 
 
 class FabricChangedError(Exception):
@@ -182,7 +184,7 @@ class Leader:
         self._key_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._edits: set[asyncio.Task[Any]] = set()
         self._abandoned_edits: dict[str, asyncio.Task[Any]] = {}
-        self.repeats = SharedAnswers()
+        self.write_audit = WriteAudit(self.change)
         self._for_repeats = KeptCompilations(self._reconciler.policy.repeat_within_s)
         self.entries: Entries = Entries(
             term, stored, self.situation(), blobs=self.blobs, workers=workers, send=self.fleet.feed
@@ -266,7 +268,12 @@ class Leader:
         return await answer
 
     async def in_edit_turn(self, name: str, edit: Callable[[], Coroutine[Any, Any, Outcome]]) -> Outcome:
-        """Run an edit after the deployment's earlier ones. Once begun, it outlasts a caller who gives up."""
+        """Run an edit after the deployment's earlier ones. Once begun, it outlasts a caller who gives up.
+
+        An edit that has the turn already runs at once.
+        """
+        if _edited_name.get() == name:
+            return await edit()
         turn = self._edit_turns.setdefault(name, asyncio.Lock())
         await turn.acquire()
 
@@ -279,6 +286,7 @@ class Leader:
 
         context = contextvars.copy_context()
         context.run(pacing.is_an_edit.set, True)
+        context.run(_edited_name.set, name)
         task = asyncio.create_task(edit(), context=context)
         self._edits.add(task)
         task.add_done_callback(end)

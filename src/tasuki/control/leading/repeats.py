@@ -1,38 +1,13 @@
-"""Answers a retried request with the original's answer, or reuses the work done for the original.
-
-A refusal is not stored. Without this module, a client that times out before a slow refusal and retries would
-queue behind its own request, and never get an answer.
-"""
+"""Keeps the work that was done for an edit whose time ran out, for its repeat."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, TypeVar
 
 Outcome = TypeVar("Outcome")
 Drafted = TypeVar("Drafted")
 
 _MOST_KEPT = 32
-
-
-class SharedAnswers:
-    def __init__(self) -> None:
-        self._under_way: dict[Hashable, asyncio.Future[Any]] = {}
-
-    async def answer(self, request: Hashable, work: Callable[[], Awaitable[Outcome]]) -> Outcome:
-        """Do the work, unless the same is under way. An error is not shared: it may be its caller's own."""
-        while first := self._under_way.get(request):
-            await asyncio.wait([first])
-            if not first.cancelled():
-                shared: Outcome = first.result()
-                return shared
-        own = self._under_way[request] = asyncio.get_running_loop().create_future()
-        try:
-            outcome = await work()
-            own.set_result(outcome)
-            return outcome
-        finally:
-            own.cancel()
-            del self._under_way[request]
 
 
 class Compilations:

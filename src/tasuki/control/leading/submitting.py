@@ -56,12 +56,7 @@ class Submitted:
 
 async def submit(leader: Leader, submission: Submission, document: Document, *, of: str | None) -> Submitted:
     """Return a `Receipt` or a `Refusal`. With `of`, only the deployment that has that id may be edited."""
-    edit = partial(_submit, leader, submission, document, of)
-    in_turn = partial(leader.in_edit_turn, submission.name, edit)
-    if submission.idempotency_key is None:
-        return await in_turn()
-    sent = submission.name, of, submission.sent, submission.restores, submission.base_version
-    return await leader.repeats.answer((submission.caller.name, submission.idempotency_key, sent), in_turn)
+    return await leader.in_edit_turn(submission.name, partial(_submit, leader, submission, document, of))
 
 
 async def dry_run(leader: Leader, submission: Submission, document: Document) -> Submitted:

@@ -97,13 +97,16 @@ async def _outcome(planner: Planner, repeatable: Repeatable | None, age_s: float
     if not (earlier and batch.follow(earlier)):
         switch.require_own(earlier)
         await switch.require_primary(planner.request)
-        with switch.controllers.changing():
+        audit, author = switch.leader.write_audit, switch.context.caller.name
+        with switch.controllers.changing(), audit.noting_doubt(switch.found, author):
             async with numbering.numbered(switch, planner.updates):
                 claim = secrets.token_hex(8)
                 try:
                     batch = await _write_once(planner, Write((), repeatable=repeatable, claim=claim), earlier)
                 finally:
                     switch.leader.entries.give_up_claim(switch.found.id, claim)
+        if not batch.has_failed and len(batch.errors) < len(planner.updates):
+            await audit.note(switch.found, author)
     if batch.awaited_version and not (earlier and earlier.is_a_predecessors):
         await configs.until_live(switch, batch.awaited_version)
     return batch
@@ -278,7 +281,7 @@ async def _edit_program(planner: Planner, batch: Batch, how: Write) -> _Edited:
         await pace.step()
     failure, awaited_version = None, 0
     try:
-        await configs.add_settings(switch, needed, how.repeatable)
+        await configs.add_settings(switch, needed, how.repeatable, planner.confirm_latest)
     except configs.HeldSettingsError as error:
         failure = GRPCError(Status.FAILED_PRECONDITION, f"This needs an edit of the program. {error}")
         awaited_version = switch.deployment.version

@@ -5,6 +5,7 @@ other version.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from finsy.proto import p4r
@@ -41,11 +42,22 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
     request, config = await framing.take_apart(_Set, await calls.receive_request(call), "config")
     switch.require_device(request.device_id)
     repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request, config)
+    async with switch.binding(repeatable, request.election_id):
+        await _set_once(switch, call, request, config, repeatable)
+    await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
+
+
+async def _set_once(
+    switch: Switch,
+    call: Call,
+    request: p4r.SetForwardingPipelineConfigRequest,
+    config: list[bytes],
+    repeatable: Repeatable | None,
+) -> None:
     name, age_s = switch.deployment.name, calls.age_s(call)
     earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
     # A repeat of a finished request succeeds, whichever controller is the primary by now.
     if earlier and earlier.progress == _DONE:
-        await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
         return
     switch.require_own(earlier)
     await switch.require_primary(request)
@@ -53,14 +65,10 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
         raise invalid("The request has no action.")
     if bool(config) != (request.action in _TAKE_A_CONFIG):
         raise invalid("COMMIT takes no config, and every other action needs one.")
-    async with switch.controllers.turn_of(repeatable):
-        earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable)
-        if repeatable:
-            switch.leader.entries.require_unused(switch.deployment, repeatable)
-        if earlier is None or earlier.progress != _DONE:
-            key = calls.header(call, calls.IDEMPOTENCY_KEY)
-            await _set(switch, request, b"".join(config), key, repeatable, has_begun=earlier is not None)
-    await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
+    if repeatable:
+        switch.leader.entries.require_unused(switch.deployment, repeatable)
+    key = calls.header(call, calls.IDEMPOTENCY_KEY)
+    await _set(switch, request, b"".join(config), key, repeatable, has_begun=earlier is not None)
 
 
 async def _set(
@@ -84,8 +92,13 @@ async def _set(
     commits = request.action not in (_Set.VERIFY, _Set.VERIFY_AND_SAVE)
     with switch.controllers.changing():
         if request.action in _TAKE_A_CONFIG:
-            try:
-                await _submit(switch, request, config, key, repeatable)
+            submit = partial(_submit, switch, request, config, key, repeatable)
+            try:  # The latest document is amended in the edit's own turn, so that it stays the latest.
+                await (
+                    submit()
+                    if request.action == _Set.VERIFY
+                    else switch.leader.in_edit_turn(switch.found.name, submit)
+                )
             except api.RefusedError as refusal:
                 if losses := [each.message for each in refusal.reasons if each.code == DATA_LOSS]:
                     raise invalid(calls.shortened(" ".join([_CANNOT_RECONCILE, *losses]))) from None
@@ -139,19 +152,27 @@ class HeldSettingsError(ConflictError):
     """The version with the settings is acknowledged, and a pause holds it back."""
 
 
-async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeatable | None) -> None:
+async def add_settings(
+    switch: Switch,
+    settings: p4.Settings,
+    repeatable: Repeatable | None,
+    confirm: Callable[[], Awaitable[None]],
+) -> None:
     """Submit the same program with more settings, and its entries kept. Return once only that version serves.
 
     A write must fit every version that serves, and the earlier ones lack the tables that settings add.
     A repeat makes no second version, which could undo what others have set since.
+
+    A value set's members go by position, so `confirm` must raise unless they suit the latest version.
     """
     context, leader = switch.context, switch.leader
-    async with switch.controllers.settings_turn:
+
+    async def submit_unless_flipping() -> bool:
         # To overtake a version would take back its presets if it is an undo, and the losses that it accepted.
-        while leader.state.awaits_flip(switch.deployment):
-            await asyncio.sleep(_POLL_S)
-            switch.require_access()
-        before = switch.deployment
+        if leader.state.awaits_flip(before := switch.deployment):
+            return False
+        if settings.value_sets:
+            await confirm()
         amend = partial(with_settings, await leader.blobs.get(switch.document(before.version)), settings)
         body = await leader.workers.run(amend, context.tenant)
         if body is not None:
@@ -168,8 +189,16 @@ async def add_settings(switch: Switch, settings: p4.Settings, repeatable: Repeat
                 sent=sent,
                 has_a_file=False,
             )
+        return True
+
+    async with switch.controllers.settings_turn:
+        while leader.state.awaits_flip(switch.deployment) or not await leader.in_edit_turn(
+            switch.found.name, submit_unless_flipping
+        ):
+            await asyncio.sleep(_POLL_S)
+            switch.require_access()
         version = switch.deployment.version
-        while leader.entries.oldest_version(before.id) < version:
+        while leader.entries.oldest_version(switch.found.id) < version:
             _require_unpaused(switch, HeldSettingsError if _has_settings_to_come(switch) else ConflictError)
             await asyncio.sleep(_POLL_S)
             switch.require_access()

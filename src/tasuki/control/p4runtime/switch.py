@@ -5,7 +5,6 @@ import contextlib
 import contextvars
 import copy
 import time
-import weakref
 from collections.abc import Callable, Coroutine, Hashable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -87,9 +86,6 @@ class Controllers:
     inherited_until_s: float = 0.0
     awaited_until_s: float = 0.0
     _changes: set[asyncio.Event] = field(default_factory=set)
-    _turns: weakref.WeakValueDictionary[str, asyncio.Lock] = field(
-        default_factory=weakref.WeakValueDictionary
-    )
     _awake_s: float | None = None
     _stalled_s: float | None = None
     _shared: asyncio.Task[None] | None = None
@@ -110,10 +106,6 @@ class Controllers:
             if not self._sharers:
                 self._shared.cancel()
                 self._shared = None
-
-    def turn_of(self, repeatable: Repeatable | None) -> asyncio.Lock:
-        """Return what makes a repeat wait while the call that it repeats is under way."""
-        return self._turns.setdefault(repeatable.key, asyncio.Lock()) if repeatable else asyncio.Lock()
 
     def note_awake(self, now_s: float) -> None:
         """Each stream calls this twice a second, so a longer gap shows that the leader has stood still."""

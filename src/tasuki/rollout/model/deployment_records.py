@@ -108,12 +108,14 @@ class CarriedOut:
     """A request that made no version, kept by its idempotency key so that a repeat changes nothing.
 
     `request` is its digest. `token_sha256` is that of the token that it gave a tenant, if it did.
+    That token can be made again from `token_salt` and the operator's token, which the store does not have.
     """
 
     author: str
     request: str
     serial: int
     token_sha256: str = ""
+    token_salt: str = ""
 
 
 @dataclass(frozen=True, slots=True)

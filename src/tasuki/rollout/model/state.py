@@ -26,6 +26,9 @@ from tasuki.rollout.model.refusal_records import TurnedDown
 from tasuki.rollout.model.retention import name_prefix, to_forget
 
 KEPT_EVENTS = 4096
+WRITE_EVENT = "written"
+KEPT_WRITE_EVENTS = 4096
+"""Events of writes are kept besides the others, so that they displace none."""
 
 
 @dataclass(frozen=True)
@@ -191,6 +194,11 @@ class Versions(IndexedTable[str, Version]):
         return _versions_by_deployment(self).get(deployment, {})
 
 
+@mapped
+def _write_events(event: Event) -> Event | None:
+    return event if event.kind == WRITE_EVENT else None
+
+
 @dataclass
 class State:
     """Tables of immutable records. A published state never changes: a decision edits a `draft`.
@@ -264,8 +272,14 @@ class State:
 
     def record(self, event: Event) -> None:
         self.events[self.next_serial()] = event
-        if len(self.events) > KEPT_EVENTS:
-            for serial in to_forget((serial, kept.owner) for serial, kept in self.events.items()):
+        of_writes, is_of_a_write = _write_events(self.events), event.kind == WRITE_EVENT
+        if (
+            len(of_writes) > KEPT_WRITE_EVENTS
+            if is_of_a_write
+            else len(self.events) - len(of_writes) > KEPT_EVENTS
+        ):
+            alike = ((n, kept.owner) for n, kept in self.events.items() if (n in of_writes) == is_of_a_write)
+            for serial in to_forget(alike):
                 del self.events[serial]
 
     def node(self, name: str) -> Node:

@@ -46,13 +46,15 @@ def earlier(state: State, keyed: Keyed | None) -> CarriedOut | None:
     return found
 
 
-def remember(given: State, keyed: Keyed | None, *, token_sha256: str = "") -> State:
+def remember(given: State, keyed: Keyed | None, *, token_sha256: str = "", token_salt: str = "") -> State:
     """Return the state with a record that this request has been carried out."""
     if keyed is None:
         return given
     state = given.draft()
     records = state.carried_out
-    records[keyed.key] = CarriedOut(keyed.author, keyed.request, state.next_serial(), token_sha256)
+    records[keyed.key] = CarriedOut(
+        keyed.author, keyed.request, state.next_serial(), token_sha256, token_salt
+    )
     if len(records) > KEPT_KEYS:
         oldest_first = sorted(records, key=lambda key: records[key].serial)
         for key in to_forget((key, records[key].author) for key in oldest_first):

@@ -21,6 +21,7 @@ from tasuki.control.http.routes.machines import list_machines
 from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.rollout import KEPT_EVENTS, reconciler
+from tasuki.rollout.model.state import KEPT_WRITE_EVENTS
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.wishes import repeats, tenancy
 
@@ -105,7 +106,9 @@ async def list_events(
     context: Context,
     deployment: str | None = None,
     after: Annotated[int, Query(ge=0, description="Only those with a higher `serial`.")] = 0,
-    limit: Annotated[int, Query(ge=1, le=KEPT_EVENTS, description="Only the latest so many.")] = 200,
+    limit: Annotated[
+        int, Query(ge=1, le=KEPT_EVENTS + KEPT_WRITE_EVENTS, description="Only the latest so many.")
+    ] = 200,
     audited: Annotated[bool, Query(description="Only what someone asked for.")] = False,
 ) -> list[api.Event]:
     """The timeline, oldest first."""

@@ -31,6 +31,7 @@ from tasuki.entries.contents import Columns
 from tasuki.entries.documents import dump_rows
 from tasuki.errors import InputError, NotFoundError
 from tasuki.p4.faults import unknown
+from tasuki.rollout.wishes import intent
 from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE
 
 router = APIRouter(prefix="/v1/deployments", tags=["entries"], route_class=SubmissionRoute)
@@ -73,9 +74,11 @@ async def write(
 ) -> api.Written:
     leader = context.leader
     try:
-        written = await leader.entries.write_document(
-            context.full_name(name), body, tenant=context.tenant, idempotency_key=key, age_s=age_s
-        )
+        deployment = intent.find(leader.state, context.full_name(name))
+        with leader.write_audit.noting_doubt(deployment, context.caller.name):
+            written = await leader.entries.write_document(
+                deployment.name, body, tenant=context.tenant, idempotency_key=key, age_s=age_s
+            )
     except (InputError, NotFoundError):
         await leader.term.confirm()  # A deposed leader may not know the latest version.
         raise
@@ -83,6 +86,8 @@ async def write(
         message = f"{name_update(body, index)}: {rejection.message}."
         reason = api.Reason(code=_REASONS[rejection.code], message=message, proven=True)
         raise RejectedWriteError(f"The write is refused. {message}", [reason])
+    if not written.is_a_predecessors:
+        await leader.write_audit.note(deployment, context.caller.name)
     return api.Written(
         version=written.version, revision=written.revision, unreachable_ports=written.unreachable_ports
     )

@@ -1,5 +1,6 @@
 """Tenants and their tokens."""
 
+import secrets
 from dataclasses import replace
 from typing import Annotated, Any
 
@@ -7,7 +8,7 @@ from fastapi import APIRouter, Path
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.http.access import Context, OperatorRoute, new_tenant_token
+from tasuki.control.http.access import Context, OperatorRoute, tenant_token
 from tasuki.digests import digest
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.rollout import Situation, State, Tenant
@@ -27,18 +28,21 @@ async def list_tenants(context: Context) -> list[api.Tenant]:
 @router.put("/{name}")
 async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) -> api.NewTenant:
     """Add a tenant, or give one a new token and end its old one. Rights left out stay as they are."""
-    token = new_tenant_token()
+    # A copy of this request gets the same token, so a late one does not end the token that is in use.
+    earlier = repeats.earlier(context.leader.state, context.keyed)
+    salt = earlier.token_salt if earlier and earlier.token_salt else secrets.token_hex(32)
+    token = tenant_token(context.token, salt)
     hashed = digest(token.encode())
 
     def decide(now: Situation) -> State:
         known = now.state.tenants.get(name)
-        if earlier := repeats.earlier(now.state, context.keyed):
-            # The first token was lost with its answer, and only its hash is kept. So a new token takes its
-            # place.
+        if earlier:  # Its token differs from the first one only if the operator's has been rotated.
             if known is None or known.token_sha256 != earlier.token_sha256:
                 raise ConflictError(
                     f"This took effect, but {name} has since got another token, or is removed."
                 )
+            if hashed == known.token_sha256:
+                return now.state
             tenant = replace(known, token_sha256=hashed)
         elif known:
             tenant = replace(known, token_sha256=hashed, **_rights_named(wanted))
@@ -47,7 +51,7 @@ async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) ->
         else:
             raise InputError(f"There is no tenant named {name}, and a new one needs `vnis`.")
         state = tenancy.put_tenant(now, name, tenant, context.caller.name)
-        return repeats.remember(state, context.keyed, token_sha256=hashed)
+        return repeats.remember(state, context.keyed, token_sha256=hashed, token_salt=salt)
 
     state = await context.leader.change(decide)
     context.server.open_calls.end_those_of_ended_tokens()
