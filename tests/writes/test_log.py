@@ -1,6 +1,7 @@
 """The store grows with a deployment's entries and not with its writes, and no tenant can write too fast."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -83,3 +84,22 @@ def test_a_load_is_not_compacted_until_its_rows_are_written_again():
     assert not loaded.is_worth_compacting(1)
     loaded.append(record(2, is_new=False))
     assert loaded.is_worth_compacting(2)
+
+
+@pytest.mark.parametrize("lasting_rows", [0, 20_000])
+@pytest.mark.parametrize(("batch", "row_bytes"), [(4000, 60), (20, 8000), (3, 60_000), (50, 40)])
+def test_the_log_stays_level_while_rows_come_and_go_in_separate_writes(lasting_rows, batch, row_bytes):
+    written, revisions, sizes = log.Log(), itertools.count(1), []
+
+    def write(numbers: range, value: bytes | None) -> None:
+        changes = [Change(b"key %d" % number, value, is_new=value is not None) for number in numbers]
+        written.append(log.record_of(revision := next(revisions), {Space(Kind.ROW, "flows"): changes}))
+        if written.is_worth_compacting(revision):
+            written.replace(revision, log.compact(written.through(revision)))
+        sizes.append(sum(record.size_bytes for record in written.records))
+
+    write(range(-lasting_rows, 0), b"small")
+    for first in range(0, 40 * batch, batch):
+        write(range(first, first + batch), bytes(row_bytes))
+        write(range(first, first + batch), None)
+    assert max(sizes) <= 2.5 * sizes[1]

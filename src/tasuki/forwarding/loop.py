@@ -42,6 +42,7 @@ from tasuki.forwarding.packets import (
     Records,
     Rule,
     Runner,
+    drop_after_segment,
     fingerprint,
     origin,
     record,
@@ -394,15 +395,11 @@ class PacketLoop:
     ) -> None:
         self._counts[tag, Event.RAN] += 1
         self._sample(tag, SAMPLE_DROP if port is None else port, packet.frame)
-        if port is None:
-            self._counts[tag, Event.PROGRAM] += 1
-        elif port == PASS_PORT and not packet.frame:
-            self._counts[tag, Event.CLONE_LOST] += 1
-        elif port not in rule.exits:
-            self._counts[tag, Event.TOO_MANY_PASSES if port == PASS_PORT else Event.NO_SUCH_PORT] += 1
+        if drop := drop_after_segment(port, packet.frame, rule.exits):
+            self._counts[tag, drop] += 1
         elif carried_bytes > self._most_carried_bytes:
             self._counts[tag, Event.OVER_BUDGET] += 1
-        else:
+        elif port is not None:
             if port == rule.ordering.group:
                 packet = packet._replace(mark=self._renumberings[tag].give())
             self._leave(tag, port, exit_ := rule.exits[port], packet)

@@ -12,13 +12,13 @@ packet's tag, and a marker is sent only where they would not. So packets carry n
 
 import enum
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.marks import NO_MARK, Lanes, Mark, Ordering
-from tasuki.p4 import Queue
+from tasuki.p4 import PASS_PORT, Queue
 
 RECORD_HEADER = struct.Struct("<HH")
 LARGEST_PACKET_BYTES = 0xFFFF
@@ -137,11 +137,29 @@ class Event(enum.IntEnum):
     TOO_LATE = 11
     TOO_MANY_PASSES = 12
     CLONE_LOST = 13
-    OVERTAKEN = 14
-    REPLICATED = 15
-    RUN_US = 16
-    ARRIVED = 17
+    ENGINE_FAULT = 14
+    OVERTAKEN = 15
+    REPLICATED = 16
+    RUN_US = 17
+    ARRIVED = 18
     DEPARTED = ARRIVED + EXCESS
+
+
+FAULT_PORT = TAGS - 2
+"""The port that the engine gives a packet which it could not run. No program can name it."""
+
+
+def drop_after_segment(port: int | None, frame: bytes, exits: Container[int]) -> Event | None:
+    """Say why a segment's output is dropped, or None if it leaves by one of the `exits`."""
+    if port is None:
+        return Event.PROGRAM
+    if port == FAULT_PORT:
+        return Event.ENGINE_FAULT
+    if port == PASS_PORT and not frame:
+        return Event.CLONE_LOST
+    if port not in exits:
+        return Event.TOO_MANY_PASSES if port == PASS_PORT else Event.NO_SUCH_PORT
+    return None
 
 
 class Exit(NamedTuple):

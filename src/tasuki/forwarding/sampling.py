@@ -11,8 +11,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from tasuki.forwarding.entries import Entry, Run
-from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP
-from tasuki.p4 import PASS_PORT
+from tasuki.forwarding.packets import SAMPLE_ARRIVAL, SAMPLE_DROP, drop_after_segment
 
 FIRST_SEGMENT_BYTES = 1 << 20
 """A switch stops sampling once it has seen this much, in and out."""
@@ -65,12 +64,8 @@ class Sampler:
         if kind == SAMPLE_ARRIVAL:
             whole = None if any(step) else frame
             self.runs.append(SegmentRun(generation, step, action.in_port, _digest(frame), whole))
-        elif kind == SAMPLE_DROP:
-            self.runs[-1].drop = "program"
-        elif kind == PASS_PORT and not frame:
-            self.runs[-1].drop = "clone_lost"
-        elif kind not in entry.groups:
-            self.runs[-1].drop = "too_many_passes" if kind == PASS_PORT else "no_such_port"
+        elif drop := drop_after_segment(None if kind == SAMPLE_DROP else kind, frame, entry.groups):
+            self.runs[-1].drop = drop.name.lower()
         else:
             self.runs[-1].outputs.append(_digest(frame))
 

@@ -10,7 +10,7 @@ log (see `entries/merging.py`) gets a *branch*, which is a lineage with a number
 
 import zlib
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter
@@ -18,7 +18,7 @@ from operator import attrgetter
 import msgspec
 
 from tasuki.entries import Change, Changes, Code, Kind, Rejection, Space
-from tasuki.entries.items import are_surely_all_new, decode_changes, encode
+from tasuki.entries.items import are_surely_all_new, count_and_start, decode_changes, encode
 from tasuki.forwarding.feeds import Record
 from tasuki.forwarding.packets import REVISIONS
 
@@ -66,8 +66,8 @@ class Log:
     """For each table, the revision of the last record that changes it."""
     unlogged_bytes: int = 0
     """The room on a switch of the groups and the padding that were written since it was last compacted."""
-    _loads: set[int] = field(default_factory=set)
-    """The revisions of the large records that only insert rows, and so are as compact as can be."""
+    _only_inserting: set[int] = field(default_factory=set)
+    """The revisions of the records that supersede no earlier change."""
 
     @property
     def is_empty(self) -> bool:
@@ -75,8 +75,8 @@ class Log:
 
     def append(self, record: Record) -> None:
         self.records.append(record)
-        if record.size_bytes >= _LEAST_LOAD_BYTES and all(map(are_surely_all_new, record.changes.values())):
-            self._loads.add(record.revision)
+        if all(map(are_surely_all_new, record.changes.values())):
+            self._only_inserting.add(record.revision)
         self.last_changed.update(dict.fromkeys(tables_in(record), record.revision))
 
     def after(self, revision: int) -> Iterator[Record]:
@@ -90,18 +90,26 @@ class Log:
         return bisect_right(self.records, revision, key=_revision_of)
 
     def is_worth_compacting(self, floor: int) -> bool:
-        """Say whether enough is new below `floor`. So compacting costs a fixed share of what writing does."""
-        old_bytes = new_bytes = 0
+        """Say whether compacting up to `floor` may free half as many bytes as the compact records have.
+
+        Records are compact if they were compacted, or are large and only insert. What can be freed is the
+        other records, and the changes that those supersede. Counting both keeps the log within a fixed
+        multiple of its net effect, whatever the shape of the writes.
+        """
+        compact_records, loose_bytes, rewrites = [], 0, Counter[Space]()
         for record in self.through(floor):
-            if record.revision <= self.floor or record.revision in self._loads:
-                old_bytes += record.size_bytes
-            else:
-                new_bytes += record.size_bytes + RECORD_OVERHEAD_BYTES
-        if new_bytes and self.unlogged_bytes > _MOST_UNLOGGED_BYTES:
-            return (
-                True  # Switches keep earlier lists and rows until then, which may far outweigh the records.
-            )
-        return new_bytes >= max(_LEAST_COMPACTED_BYTES, old_bytes // 2)
+            only_inserts = record.revision in self._only_inserting
+            if record.revision <= self.floor or (only_inserts and record.size_bytes >= _LEAST_LOAD_BYTES):
+                compact_records.append(record)
+                continue
+            loose_bytes += record.size_bytes + RECORD_OVERHEAD_BYTES
+            for space, encoded in () if only_inserts else record.changes.items():
+                rewrites[space] += count_and_start(encoded)[0]
+        if loose_bytes and self.unlogged_bytes > _MOST_UNLOGGED_BYTES:
+            return True  # Switches keep superseded lists of calls, which may far outweigh the records.
+        garbage_bytes = loose_bytes + _superseded_bytes(compact_records, rewrites)
+        compact_bytes = sum(record.size_bytes for record in compact_records)
+        return garbage_bytes >= max(_LEAST_COMPACTED_BYTES, compact_bytes // 2)
 
     def replace(self, floor: int, compacted: list[Record]) -> dict[int, Record | None]:
         """Replace the records up to `floor` with compacted ones. Return the differences, by revision."""
@@ -109,8 +117,27 @@ class Log:
         new = {record.revision: record for record in compacted}
         self.records, self.floor = compacted + self.records[len(old) :], floor
         self.unlogged_bytes = 0
-        self._loads -= old.keys()
+        self._only_inserting -= old.keys()
         return {revision: new.get(revision) for revision in old if new.get(revision) != old[revision]}
+
+
+def _superseded_bytes(records: Sequence[Record], rewrites: Mapping[Space, int]) -> int:
+    """Estimate the most bytes of some records that a number of later changes to each space can supersede.
+
+    Nothing is decoded: a change is taken to have the mean size of its record, and the largest go first.
+    """
+    sizes: dict[Space, list[tuple[int, int]]] = defaultdict(list)
+    for record in records:
+        for space in record.changes.keys() & rewrites.keys():
+            count, _ = count_and_start(record.changes[space])
+            sizes[space].append((len(record.changes[space]) // max(1, count), count))
+    superseded_bytes = 0
+    for space, found in sizes.items():
+        left = rewrites[space]
+        for change_bytes, count in sorted(found, reverse=True):
+            superseded_bytes += change_bytes * min(count, left)
+            left -= min(count, left)
+    return superseded_bytes
 
 
 def compact(records: Sequence[Record]) -> list[Record]:

@@ -11,6 +11,7 @@ GONE, KEPT = 1 << 40, 1 << 41
 
 def count(rows: RowCounters, cell: int) -> None:
     slot = rows.take(cell)
+    rows.grow()
     memoryview(rows.values).cast("Q")[2 * slot] += 1
 
 

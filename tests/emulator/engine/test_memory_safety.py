@@ -11,13 +11,14 @@ import pytest
 
 from tasuki.emulator.engine import NativeLoop, Runner, _native
 from tasuki.emulator.engine._native import LANES, MAX_OUTPUT_BYTES, WORKSPACE_BYTES
-from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NO_PORT, NOW, SLOT_COUNT, Opcode
+from tasuki.emulator.engine.bytecode import FIRST_CONSTANT, NOW, SLOT_COUNT, Opcode
 from tasuki.emulator.engine.codegen.program import Compiled
 from tasuki.emulator.engine.jit.translate import translate
 from tasuki.emulator.engine.memory import zeroed
 from tasuki.emulator.engine.row_format import Shape
 from tasuki.errors import UnsupportedError
-from tasuki.forwarding.packets import Exit, Rule, record
+from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.packets import FAULT_PORT, Event, Exit, Rule, record
 
 EFFORT = int(os.environ.get("TASUKI_FUZZ", "1"))
 SLOTS_USED = 12
@@ -134,13 +135,22 @@ def test_no_bytecode_makes_machine_code_leave_its_memory(batch):
 
 @pytest.mark.parametrize("opcode", [Opcode.JUMP_EQUAL, 200])
 def test_code_that_loops_for_ever_or_means_nothing_drops_the_packet(opcode):
-    assert machine([opcode]).process(1, b"frame", 0)[0] == NO_PORT
+    assert machine([opcode]).process(1, b"frame", 0)[0] == FAULT_PORT
+
+
+@pytest.mark.parametrize("make_loop", [NativeLoop, PacketLoop])
+def test_a_fault_of_the_engine_is_not_counted_as_the_programs_drop(make_loop):
+    loop, runner = make_loop(48), Runner(machine([Opcode.COUNT, Opcode.END]), replica=None, registers={})
+    loop.set_rule(0, Rule(frozenset({0}), {0: Exit(1, 0)}, runner))
+    loop.process(0, record(0, b"frame"))
+    counts = {event: count for _, event, count in loop.take_counts() if event < Event.REPLICATED}
+    assert counts == {Event.RAN: 1, Event.ENGINE_FAULT: 1}
 
 
 @pytest.mark.parametrize("body", [[], [Opcode.PUT_SLICE | NOW << 32]])
 def test_machine_code_that_loops_or_writes_for_ever_drops_the_packet(body):
     code = [*body, Opcode.JUMP_EQUAL]
-    assert machine(code, machine_code=translated(code)).process(1, b"frame", 0)[0] == NO_PORT
+    assert machine(code, machine_code=translated(code)).process(1, b"frame", 0)[0] == FAULT_PORT
 
 
 @pytest.mark.parametrize(

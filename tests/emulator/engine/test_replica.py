@@ -1,5 +1,6 @@
 """At each revision, a replica does what the interpreter does with the entries as they were then."""
 
+from collections import deque
 from dataclasses import replace
 from random import Random
 
@@ -221,3 +222,23 @@ def test_the_row_of_an_empty_group_counts_a_hit():
     assert segment.counters() == {
         "hits": {p4.row_id((p4.Masked(1, 0xFF),), 0): (2, 2 * len(samples.frame()))}
     }
+
+
+def test_a_row_counts_and_runs_however_many_slots_other_rows_have_taken():
+    key = p4.Key("a", samples.A, "exact")
+    program = samples.program(
+        [p4.Table("flows", (key,), (p4.Action("go"),), None, None, direct_counter="hits")]
+    )
+    schema, segment, contents = Schema.of(program), Segment(program), Contents()
+    replica = segment.replica(segment.load_bank(p4.Entries()))
+    runners = [segment.bind(replica), segment.bind(replica)]
+    for revision in (1, 2):
+        row = TableEntry("flows", (p4.Masked(revision, 0xFF),), calls=(p4.Call("go"),))
+        transaction = Transaction(contents)
+        transaction.apply(schema.check(Update(Verb.INSERT, row)), schema, revision)
+        feed(runners[0], [record_of(revision, transaction.changes())], after=revision - 1)
+        for runner in runners:
+            runner.meet(revision)
+            assert runner.process(1, samples.frame(a=revision)).frame == samples.frame(a=revision)
+        deque(map(replica.counters["flows"].slots.take, range(1 << 22)), maxlen=0)
+    assert [packets for packets, _ in segment.counters()["hits"].values()] == [2, 2]

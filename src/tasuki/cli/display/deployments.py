@@ -33,6 +33,7 @@ _MEANINGS = {
     "no_path": "no path with all the program's segments was left",
     "link_overload": "a link was full",
     "switch_failure": "lost with a node that failed; an upper bound",
+    "engine_fault": "a switch could not run it, which is a bug of Tasuki's",
     "overtaken": "held up by a failure until a later packet had met its register",
     "unknown_vni": "no port at that endpoint has the VNI",
     "unknown_tag": "its routes were gone",

@@ -21,6 +21,7 @@ from tasuki.entries import View
 from tasuki.errors import ConflictError, InputError, UnsupportedError
 from tasuki.fabric import Refusal
 from tasuki.forwarding import Shape
+from tasuki.forwarding.packets import drop_after_segment
 from tasuki.forwarding.pages import RegisterCopy, presets_of
 from tasuki.inputs import read_tests
 from tasuki.json_text import parse_json
@@ -120,11 +121,8 @@ def _trace(
 
 def _drop_reason(copies: Sequence[trial.Passes]) -> str:
     sent = next((passes[-1] for passes in copies if not passes[-1].dropped), None)
-    if sent is None:
-        return "program"
-    if sent.port == p4.PASS_PORT:
-        return "too_many_passes" if sent.frame else "clone_lost"
-    return "no_such_port"
+    drop = drop_after_segment(sent.port, sent.frame, ()) if sent else None
+    return drop.name.lower() if drop else "program"
 
 
 def _load_live(live: Snapshot, *, with_presets: bool = False) -> trial.Unsplit:

@@ -32,6 +32,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableE
 from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
 from tasuki.forwarding.flows import flow_hash, share_bounds
+from tasuki.forwarding.packets import drop_after_segment
 from tasuki.rollout import Deployment, Generation, Release, Situation
 from tasuki.rollout.model.heritage import Heritage
 from tasuki.shards import shard_name, sharded_entries
@@ -367,15 +368,9 @@ class _Walker:
         self, at: Hop, group: int | None, frame: bytes, hops: tuple[api.Hop, ...]
     ) -> Iterator[api.Trace]:
         entry = self._snapshot.generation.routing.entries[at.node][at.entry]
-        if group is None:
-            yield self._ending(hops, "program")
-        elif group == p4.PASS_PORT and not frame:
-            yield self._ending(hops, "clone_lost")
-        elif group == p4.PASS_PORT and group not in entry.groups:
-            yield self._ending(hops, "too_many_passes")
-        elif group not in entry.groups:
-            yield self._ending(hops, "no_such_port" if isinstance(entry.action, Run) else "no_path")
-        else:
+        if drop := drop_after_segment(group, frame, entry.groups):
+            yield self._ending(hops, drop.name.lower() if isinstance(entry.action, Run) else "no_path")
+        elif group is not None:
             alive = (each for each in entry.groups[group] if each.node not in self._snapshot.down)
             yield from self._walk(next(alive, None), frame, hops)
 

@@ -63,6 +63,9 @@ class Machine:
         """See `tasuki.forwarding.packets.Runner`."""
 
     def set_revisions(self, floor: int, through: int, stamp: int, /) -> None: ...
+    def replace_region(self, old: mmap, new: mmap, /) -> None:
+        """Count in another buffer from now on. `old` must not be the region of the copies or the queues."""
+
     def use_rows(self, table: int, rows: Rows, /) -> None:
         """Look a table up in these from now on, as well as in the bank."""
 

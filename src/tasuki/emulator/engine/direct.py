@@ -9,9 +9,6 @@ from itertools import compress, count
 from tasuki.emulator.engine._packing import Slots
 from tasuki.emulator.engine.memory import WORD_BITS, Counts, zeroed
 
-_SLOTS_FOR_WRITES = 1 << 22
-"""Slots for written rows' counters. A slot takes no memory until it counts."""
-
 
 class RowCounters:
     """One table's counts in one replica. A row counts in a *slot*, and is known outside by its cell.
@@ -22,10 +19,10 @@ class RowCounters:
 
     NO_SLOT = (1 << 64) - 1
 
-    def __init__(self, cells: Iterable[int], *, remembers: bool = True, takes_writes: bool = True) -> None:
+    def __init__(self, cells: Iterable[int], *, remembers: bool = True) -> None:
         self.remembers = remembers
         self.slots = Slots(array("Q", cells), random.getrandbits(WORD_BITS))
-        self.values = zeroed(2 * (len(self.slots) + (_SLOTS_FOR_WRITES if takes_writes else 1)))
+        self.values = zeroed(2 * (len(self.slots) + 1))
         self._words = memoryview(self.values).cast("Q")
         self._bank_rows = len(self.slots)
         self._of_freed_slots: Counts = {}
@@ -34,12 +31,24 @@ class RowCounters:
         """Return a row's slot, which stays its own until each `take` has had its `release`."""
         return self.slots.take(cell)
 
+    def grow(self) -> None:
+        """Replace `values` by a larger copy if a slot lies beyond it. No packet may run meanwhile."""
+        if len(self._words) < 2 * len(self.slots):
+            grown = zeroed(4 * len(self.slots))
+            grown.write(self.values)
+            self.values, self._words = grown, memoryview(grown).cast("Q")
+
+    def _counts_in(self, slot: int) -> tuple[int, int]:
+        """Return a slot's packets and bytes. A slot that was taken since the last `grow` has counted none."""
+        packets, octets = self._words[2 * slot : 2 * slot + 2] or (0, 0)
+        return packets, octets
+
     def release(self, slot: int) -> bool:
         """Say whether the slot is still taken."""
         takes_left = self.slots.release(slot)
-        if takes_left == 0 and self._words[2 * slot]:
+        if takes_left == 0 and any(self._counts_in(slot)):
             if self.remembers:
-                _add(self._of_freed_slots, self.slots[slot], *self._words[2 * slot : 2 * slot + 2])
+                _add(self._of_freed_slots, self.slots[slot], *self._counts_in(slot))
             self._words[2 * slot] = self._words[2 * slot + 1] = 0
         return bool(takes_left)
 
@@ -52,16 +61,16 @@ class RowCounters:
         for cell, (packets, octets) in self._of_freed_slots.items():
             _add(counts, cell, packets, octets)
         for slot in compress(count(), self._words[: 2 * len(self.slots) : 2]):
-            _add(counts, self.slots[slot], *self._words[2 * slot : 2 * slot + 2])
+            _add(counts, self.slots[slot], *self._counts_in(slot))
 
     def add_cell_to(self, counts: Counts, cell: int) -> None:
         _add(counts, cell, *self._of_freed_slots.get(cell, (0, 0)))
         if (slot := self.slots.find(cell)) is not None:
-            _add(counts, cell, *self._words[2 * slot : 2 * slot + 2])
+            _add(counts, cell, *self._counts_in(slot))
 
     def forget(self, cell: int) -> None:
         self._of_freed_slots.pop(cell, None)
-        if (slot := self.slots.find(cell)) is not None:
+        if (slot := self.slots.find(cell)) is not None and any(self._counts_in(slot)):
             self._words[2 * slot] = self._words[2 * slot + 1] = 0
 
 

@@ -76,13 +76,12 @@ class Replica:
         *,
         takes_writes: bool = True,
     ) -> None:
-        """A replica that `takes_writes` reserves address space for them: gigabytes, with many tables."""
+        """A replica that `takes_writes` reserves gigabytes of address space for its selectors' calls."""
         self.bank = bank
         self.through = self.floor = 0
         forgetful = {each.name for each in formats if each.counts_only_hits}
         self.counters = {
-            name: RowCounters(cells, remembers=name not in forgetful, takes_writes=takes_writes)
-            for name, cells in bank.cells.items()
+            name: RowCounters(cells, remembers=name not in forgetful) for name, cells in bank.cells.items()
         }
         self._formats = {each.name: (number, each) for number, each in enumerate(formats)}
         self._exclusive = exclusive
@@ -154,7 +153,16 @@ class Replica:
 
     def _write(self, form: RowFormat, revision: int, words: bytearray) -> None:
         with self._exclusive():
+            if form.has_counter:
+                self._cover_slots(self.counters[form.name])
             self._written[form.name].apply(revision, bytes(words))
+
+    def _cover_slots(self, counters: RowCounters) -> None:
+        """Give every slot room to count in, before any packet can hit its row."""
+        before = counters.values
+        counters.grow()
+        for runner in self._runners if counters.values is not before else ():
+            runner.machine.replace_region(before, counters.values)
 
     def _has_made_a_long_list(self) -> bool:
         """Say whether the lists made since the last yes come to a step's work. Padding can outweigh a row."""

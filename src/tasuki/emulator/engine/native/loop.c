@@ -95,6 +95,8 @@ static inline void leave_segment(Loop *self, Rule *rule, Packet packet, Frame ca
         sample(self, rule, packet.port == NO_PORT ? SAMPLE_DROP : packet.port, packet.frame);
     if (packet.port == NO_PORT)
         count(self, rule, PROGRAM);
+    else if (packet.port == FAULT_PORT)
+        count(self, rule, ENGINE_FAULT);
     else if (packet.port == PASS_PORT && !packet.frame.length)
         count(self, rule, CLONE_LOST);
     else if (!exit)

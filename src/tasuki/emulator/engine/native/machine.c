@@ -38,7 +38,8 @@ static void run_packets(Machine *self, Packet *packets, size_t count, u64 now_us
     u32 faults = (entry ?: engine->interpret)(run, slots, (1u << count) - 1) ? run->faults : -1u;
     for (size_t lane = 0; lane < count; lane++) {
         Frame frame = {workspace->outputs[lane], Py_MIN(run->output_bits[lane] / 8, slots[SLOT_LIMIT][lane])};
-        packets[lane] = (Packet){faults >> lane & 1 ? NO_PORT : slots[SLOT_PORT][lane], slots[SLOT_CARRIED][lane], frame};
+        packets[lane] = faults >> lane & 1 ? (Packet){FAULT_PORT, 0, {frame.bytes, 0}}
+                                           : (Packet){slots[SLOT_PORT][lane], slots[SLOT_CARRIED][lane], frame};
     }
     ticks_without_progress = 0;
 }

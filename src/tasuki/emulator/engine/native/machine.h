@@ -5,7 +5,7 @@
  * memory whatever they hold:
  *   - a slot number has 16 bits, and there are 65,536 slots;
  *   - the bank has a power of two of words, addresses wrap round, and tables are checked as they are opened;
- *   - the code, regions, frames and outputs are checked on each access, and a miss drops the packet.
+ *   - the code, regions, frames and outputs are checked on each access, and a miss is a fault: the packet goes to FAULT_PORT.
  *
  * Once the same code has been translated to machine code (../jit), that takes the place of the interpreter
  * in lanes/. It does only the arithmetic and the jumps itself, and calls the same `Operations` for the rest.
@@ -22,6 +22,7 @@ typedef uint32_t u32;
 typedef uint64_t u64;
 
 enum { LANES = 16, SLOT_COUNT = 1 << 16, MAX_OUTPUT_BYTES = 1 << 17, NO_PORT = 0xFFFF };
+enum { FAULT_PORT = 0x7FFD }; /* as in tasuki.forwarding.packets */
 enum { MOST_KEY_WORDS = 4096 };
 
 /* The slots through which a packet's circumstances go in, and its verdict comes out. */
@@ -80,7 +81,7 @@ struct Run {
     Operations operations;
     Machine *machine;
     Slot *slots;
-    u64 faults, padding; /* a bit for each lane whose packet is to be dropped */
+    u64 faults, padding; /* a bit for each lane whose packet could not be run */
     Slot frames, frame_bytes, outputs, output_bits;
 };
 

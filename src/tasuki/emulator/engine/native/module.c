@@ -204,6 +204,25 @@ static PyObject *machine_use_rows(Machine *self, PyObject *arguments) {
     return use_rows(&self->tables[number], rows, &self->revision) ? Py_NewRef(Py_None) : NULL;
 }
 
+static PyObject *machine_replace_region(Machine *self, PyObject *arguments) {
+    PyObject *old, *new;
+    if (!PyArg_ParseTuple(arguments, "OO", &old, &new))
+        return NULL;
+    for (size_t i = 0; i < self->region_count; i++) {
+        Py_buffer view = {0};
+        if (self->region_buffers[i].obj != old)
+            continue;
+        if (!hold_words(new, &view, PyBUF_WRITABLE)) {
+            PyBuffer_Release(&view);
+            return NULL;
+        }
+        self->regions[i] = (Region){view.buf, view.len};
+        PyBuffer_Release(&self->region_buffers[i]);
+        self->region_buffers[i] = view;
+    }
+    Py_RETURN_NONE;
+}
+
 PyTypeObject MachineType = {
     PyVarObject_HEAD_INIT(NULL, 0)
     .tp_name = "tasuki.emulator.engine._native.Machine",
@@ -218,6 +237,7 @@ PyTypeObject MachineType = {
         {"set_allowance", (PyCFunction)machine_set_allowance, METH_VARARGS, NULL},
         {"meet", (PyCFunction)machine_meet, METH_VARARGS, NULL},
         {"process", (PyCFunction)machine_process, METH_VARARGS, NULL},
+        {"replace_region", (PyCFunction)machine_replace_region, METH_VARARGS, NULL},
         {"set_revisions", (PyCFunction)machine_set_revisions, METH_VARARGS, NULL},
         {"use_rows", (PyCFunction)machine_use_rows, METH_VARARGS, NULL},
         {0},

@@ -28,6 +28,7 @@ const MEANINGS = new Map(
     no_path: "No path with all the program's segments was left.",
     link_overload: "A link was full.",
     switch_failure: "Lost with a node that failed. An upper bound.",
+    engine_fault: "A switch could not run it. This is a bug of Tasuki's, and not the program's verdict.",
     overtaken: "Held up by a failure until a later packet had met its register.",
     hold_overflow: "Too many packets waited for a register to change hands.",
     over_budget: "It would have carried more than the budget.",
