@@ -155,16 +155,20 @@ class Feeding:
         self._shut: set[int] = set()
         self._cut_off: dict[int, set[int]] = {}
         """The superseded generations that only cut-off racks can still enter, and those racks' ports."""
+        self._ended: set[int] = set()
+        """The generations that stand for routes from before a restore, if packets may still enter those."""
         self._numbers = itertools.count()
 
     @property
     def live(self) -> int:
         joined = (each.live() for each in self._audiences.values() if each.joined_at is not None)
-        return int(min([self.revision, *joined]))
+        return 0 if self._ended else int(min([self.revision, *joined]))
 
     @property
     def reachable(self) -> int:
         """The revision that a packet meets, at the least, unless it enters at `unreachable_ports`."""
+        if self._ended.difference(self._cut_off):
+            return 0
         in_reach = (each for number, each in self._audiences.items() if number not in self._cut_off)
         return int(min([self.revision, *(each.live() for each in in_reach if each.joined_at is not None)]))
 
@@ -212,6 +216,7 @@ class Feeding:
                 self._shut.add(old.number)
             elif situation.observed.is_complete and all(is_cut_off(situation, r, committed) for r in racks):
                 self._cut_off[old.number] = ports_at(situation.state, racks, committed)
+        self._ended = {each.number for each in committed if each.stands_for_ended_routes} - self._shut
         known, self._audiences = self._audiences, {}
         for generation in generations:
             release = situation.state.release(generation.release)
@@ -399,6 +404,6 @@ def _can_carry_new_packets(situation: Situation, old: Generation) -> bool:
     nodes in reach, those packets meet no entries unless the first segment also has a copy behind the cut. If
     it has, the packets are stamped there, and are delivered at once or when the rack is joined again.
     """
-    if old.stage is not Stage.CLOSED:
+    if old.stage is not Stage.CLOSED or old.stands_for_ended_routes:
         return True
     return not still_carrying(situation, old).isdisjoint(old.hosts[0])

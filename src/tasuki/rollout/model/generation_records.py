@@ -78,6 +78,14 @@ class Generation:
     """The nodes that no sweep has reached for long. They drop their stale packets as the generation wakes."""
     retired_balance: int = 0
     """What the nodes that have been retired since it closed add to its balance."""
+    ended_on: frozenset[str] = frozenset()
+    ended_ports: frozenset[tuple[str, int]] = frozenset()
+    """If it `stands_for_ended_routes`: the switches of those routes, and their ports by rack."""
+
+    @property
+    def stands_for_ended_routes(self) -> bool:
+        """Whether a restore has ended routes that its `unheard` racks may use: see `ended_routes.py`."""
+        return self.release is None and bool(self.unheard)
 
     @property
     def is_usual(self) -> bool:

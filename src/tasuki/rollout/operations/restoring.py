@@ -93,12 +93,23 @@ def _take_back(situation: Situation, deployment: Deployment, latest: State | Non
         add_to_totals(state, deployment.id, counter_losses=1)
     elif replaced.run_state is not RunState.STOPPED and (racks := _racks(situation, latest, replaced)):
         ended = replace(empty_generation(situation, deployment.id), stage=Stage.CLOSED, unheard=racks)
-        state.generations[ended.number] = ended
+        state.generations[ended.number] = _with_routes_of(ended, latest, situation.fabric)
     if saved_current:
         empty = empty_successor(situation, saved_current)
         state.generations[empty.number] = empty
     situation.change_run_state(deployment, RunCause.RESTORE)
     situation.update_deployment(deployment, stuck=())
+
+
+def _with_routes_of(ended: Generation, latest: State, fabric: Fabric) -> Generation:
+    """Note the switches and the ports of all routes that a deployment has in the state that is replaced."""
+    nodes, ports = set[str](), set[tuple[str, int]]()
+    for generation in latest.generations_of(ended.deployment):
+        nodes.update(generation.routing.entries, generation.ended_on)
+        ports.update(generation.ended_ports)
+        if release := latest.release(generation.release):
+            ports.update((port.endpoint, port.port) for port in release.chain.service.ports)
+    return replace(ended, ended_on=frozenset(nodes & fabric.switches.keys()), ended_ports=frozenset(ports))
 
 
 def _racks(situation: Situation, state: State, deployment: Deployment) -> frozenset[str]:
@@ -114,7 +125,7 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
     `before` is the state that had not yet taken in this step's reports.
     """
     for ended in situation.state.generations_of(deployment.id):
-        if ended.release is not None or not ended.unheard:
+        if not ended.stands_for_ended_routes:
             continue
         gone = {rack for rack in ended.unheard if _has_lost_its_counts(situation, rack, before)}
         final = {rack for rack in ended.unheard if _has_dropped_routes_before(situation, rack, ended)}

@@ -20,7 +20,7 @@ from tasuki.rollout.model.room import charge_for
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
-from tasuki.rollout.routing import buffering, custody, early_routes, rest
+from tasuki.rollout.routing import buffering, custody, early_routes, ended_routes, rest
 from tasuki.rollout.routing.flips import can_wait_for_an_outage, is_a_repair, would_abandon_packets
 from tasuki.rollout.routing.harms import NO_ROUTES
 from tasuki.rollout.routing.phases import note_moments
@@ -233,7 +233,11 @@ def is_cut_off(situation: Situation, rack: str, committed: list[Generation]) -> 
 
 def ports_at(state: State, racks: Collection[str], generations: Iterable[Generation]) -> set[int]:
     """Return the numbers of the ports that any of these generations has at any of these racks."""
-    return {port.port for each in generations for port in _ports_of(state, each) if port.endpoint in racks}
+    ports: set[int] = set()
+    for each in generations:
+        ports.update(port.port for port in _ports_of(state, each) if port.endpoint in racks)
+        ports.update(port for rack, port in each.ended_ports if rack in racks)
+    return ports
 
 
 def _has_reached_its_racks(situation: Situation, current: Generation) -> bool:
@@ -293,6 +297,8 @@ def _can_learn_of(situation: Situation, current: Generation, endpoint: str) -> b
 
 def admitting_racks(situation: Situation, old: Generation) -> list[str]:
     """List the racks where packets may still enter a generation, although a later one is committed."""
+    if old.stands_for_ended_routes:
+        return ended_routes.admitting_racks(situation, old)
     return [rack for rack in situation.endpoints_of(old) if not _admits_nothing(situation, rack, old)]
 
 
@@ -321,6 +327,8 @@ def still_carrying(situation: Situation, old: Generation) -> set[str]:
     A generation is closed once it has closed on the nodes in reach. A rack that is cut off along with some
     switches has not heard of that, and goes on sending through them.
     """
+    if old.stands_for_ended_routes:
+        return ended_routes.still_carrying(situation, old)
     ahead = admitting_racks(situation, old)
     carrying = set(ahead)
     while ahead:
@@ -334,7 +342,7 @@ def still_carrying(situation: Situation, old: Generation) -> set[str]:
 def _unheard_traffic(situation: Situation, nodes: Collection[str]) -> Generation | None:
     """Find a closed generation whose packets may still be crossing all of these nodes."""
     for old in situation.state.generations.unusual:
-        is_suspect = old.stage is Stage.CLOSED and old.unheard.issuperset(nodes)
+        is_suspect = old.stage is Stage.CLOSED and (old.unheard | old.ended_on).issuperset(nodes)
         if is_suspect and still_carrying(situation, old).issuperset(nodes):
             return old
     return None
@@ -373,8 +381,8 @@ def kept_open_unheard(situation: Situation, switch: str) -> tuple[Reason, ...]:
 
 def _retire(situation: Situation, old: Generation) -> None:
     """Close a superseded generation, which takes it off the switches. Forget it once its counts are final."""
-    if old.release is None and old.unheard:
-        return  # The generation stands for routes that a restore has ended: see `restoring.py`.
+    if old.stands_for_ended_routes:
+        return  # See `restoring.count_lost_packets`.
     if old.stage is Stage.COMMITTED and _has_closed(situation, old):
         unseen = losses.unseen_entries(situation, old)
         unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
