@@ -294,6 +294,7 @@ class Writer:
 
     def advance(self, now_s: float) -> list[Output]:
         """Return what is to be done now."""
+        now_s = max(now_s, self._situation.now_s)  # Waiters are dated by a clock that is never set back.
         to_feed, self._to_feed = self._to_feed, {}
         for name in to_feed:
             if writes := self._deployments.get(name):
