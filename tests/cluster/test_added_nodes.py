@@ -6,6 +6,7 @@ import os
 import socket
 from types import SimpleNamespace
 
+import httpx
 import pytest
 
 from tasuki import api
@@ -71,3 +72,24 @@ async def test_a_machine_does_not_report_an_added_node_as_started_until_it_works
     else:
         fault = None
     assert await edition_after_two_looks() == 5
+
+
+async def test_with_no_leader_an_orchestrator_of_an_old_layout_is_restarted_unasked():
+    async def restart(name: str) -> None:
+        restarted.append(name)
+
+    blueprint = draft_cluster(FABRIC, dict.fromkeys("abc", "127.0.0.2"), control_hosts={}, first_port=7400)
+    supervisor = SimpleNamespace(
+        blueprint=blueprint,
+        outdated=dict,
+        is_upgrading=False,
+        secret_labels=tuple,
+        boot_of={"orchestrator-0": "boot"}.get,
+        has_old_layout=lambda _: True,
+        restart=restart,
+    )
+    machine, restarted = agent.Agent("a", None, supervisor, None, None), []
+    async with httpx.AsyncClient(transport=httpx.MockTransport(lambda _: httpx.Response(503))) as client:
+        machine._answered_s -= 60
+        await machine._exchange(client)
+    assert restarted == ["orchestrator-0"]

@@ -18,7 +18,7 @@ from tasuki.cluster import running_machine
 from tasuki.cluster.etcd.admission import Standing, may_vote
 from tasuki.cluster.etcd.audit import failing_keys, should_give_way
 from tasuki.cluster.etcd.damage import _fnv, database_file, is_damaged
-from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
+from tasuki.cluster.etcd.wal import LogPosition, committed_position, log_files, log_position
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import DamagedError, UnavailableError
 from tasuki.store import Timing, campaign, open_store, read_ledger, read_store
@@ -435,3 +435,13 @@ def test_members_that_keep_crashing_let_no_pair_run_without_a_longest_log():
         assert len(running) >= 2
         for pair in itertools.combinations(running, 2):
             assert max(standings[name].position for name in pair) == max(s.position for s in chosen)
+
+
+def test_a_log_that_its_disk_cannot_read_counts_as_empty(tmp_path):
+    """To read a process's memory at address 0 fails as a disk does."""
+    log = tmp_path / "member" / "wal" / "0.wal"
+    log.parent.mkdir(parents=True)
+    log.symlink_to("/proc/self/mem")
+    with pytest.raises(OSError, match="Input/output error"):
+        committed_position(tmp_path)
+    assert log_position(tmp_path) == LogPosition()

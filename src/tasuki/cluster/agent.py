@@ -6,6 +6,7 @@ machine that was away, or has started from an old cluster file, catches up with 
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import asdict, replace
@@ -28,6 +29,7 @@ from tasuki.software import NO_COMMON_PROTOCOL, THIS_SOFTWARE
 
 _IDLE_S, _BUSY_S = 1.0, 0.1
 _ANSWER_WITHIN_S = 3.0
+_LEADERLESS_AFTER_S = 5.0
 _BY_A_PLANNED_STOP = (
     "If there is none, make a planned stop: run the old version's `tasuki cluster stop`, end `tasuki up` on "
     "every machine, and start this version on the same state folders."
@@ -51,22 +53,26 @@ async def ask_leader(
     """Try each orchestrator once, and return the answer of the one that leads.
 
     A machine that returns from before a rotation still shows the old token, and must then try the new one.
+    One with an old cluster file learns from the others of a leader that has moved.
     """
+    known = tuple(f"{url}/" for url in blueprint.api_urls())
 
-    async def ask(url: str) -> httpx.Response | None:
+    async def ask(url: str, *, may_follow: bool = True) -> httpx.Response | None:
         with suppress(httpx.HTTPError):
             for token in blueprint.keys().operator_tokens:
                 content, headers = body.model_dump_json(), {"Authorization": f"Bearer {token}"}
                 answer = await client.request(
-                    method, url + path, content=content, headers=headers, timeout=_ANSWER_WITHIN_S
+                    method, url, content=content, headers=headers, timeout=_ANSWER_WITHIN_S
                 )
                 if answer.is_success or answer.status_code == httpx.codes.PRECONDITION_FAILED:
                     return answer
+                if answer.next_request and may_follow and not str(answer.next_request.url).startswith(known):
+                    return await ask(str(answer.next_request.url), may_follow=False)
                 if answer.status_code != httpx.codes.UNAUTHORIZED:
                     break
         return None
 
-    asking = [asyncio.create_task(ask(url)) for url in blueprint.api_urls()]
+    asking = [asyncio.create_task(ask(url + path)) for url in blueprint.api_urls()]
     try:
         for first in asyncio.as_completed(asking):
             if answer := await first:
@@ -104,6 +110,7 @@ class Agent:
         self._new_client = new_client
         self._take_port = take_port
         self._edition = 0
+        self._answered_s = time.monotonic()
         self._added, self._replacements = Starting(supervisor), Starting(supervisor)
         self._replaced_boots: dict[str, str] = {}
         self._chosen: dict[int, dict[str, str]] = {}
@@ -146,6 +153,10 @@ class Agent:
         )
         if answer is not None and not answer.is_success and api.REMOVED_MACHINE in answer.text:
             raise RemovedError(api.Problem.model_validate_json(answer.content).detail)
+        if answer is not None:
+            self._answered_s = time.monotonic()
+        elif time.monotonic() > self._answered_s + _LEADERLESS_AFTER_S:
+            await self._restart_orchestrators_of_an_old_layout()
         if answer is None or not answer.is_success:
             return True
         orders = api.MachineOrders.model_validate_json(answer.content)
@@ -218,6 +229,13 @@ class Agent:
             ):
                 await self._replace({name: boots[name]}, must_last_s=SURVIVES_FOR_S)
                 return
+
+    async def _restart_orchestrators_of_an_old_layout(self) -> None:
+        """Wait for no order: the leader may be missing just because they know a member's old address."""
+        supervisor = self._supervisor
+        for name in supervisor.blueprint.names(Role.ORCHESTRATOR):
+            if supervisor.boot_of(name) and supervisor.has_old_layout(name):
+                await supervisor.restart(name)
 
     async def _replace(self, boots: Mapping[str, str], *, must_last_s: float) -> None:
         self._replaced_boots.update(boots)

@@ -219,6 +219,7 @@ class Service:
             await supervisor.adopt(change, self._follow_members)
         else:
             log.info("this machine has been removed from the cluster, and stops")
+            replace_file(self._state.removal_file, from_file.layout.encode())
             self._told_to_stop.set()
 
     def _listen_for_stop(self, *, is_to_save: bool) -> None:

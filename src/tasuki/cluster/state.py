@@ -66,6 +66,8 @@ class StateFolder:
         self.blueprint_file = self.path / "blueprint.json"
         self.keys_file = self.path / "keys.json"
         self.inheritance_file = self.path / "inheritance.json"
+        self.removal_file = self.path / "removed"
+        """It exists once this machine has been removed, and names the layout that did so."""
         self.sqlite_file = self.path / "store.db"
         self.tls_folder = self.path / "tls"
         self.lock: int | None = None

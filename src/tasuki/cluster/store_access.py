@@ -14,6 +14,7 @@ from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from dataclasses import replace
 
 from tasuki.cluster.layout.blueprint import Blueprint, install_certificate
+from tasuki.cluster.layout.machines import certified_machine
 from tasuki.cluster.layout.ports import PortClaims
 from tasuki.cluster.processes.children import open_fork_servers
 from tasuki.cluster.processes.supervisor import Supervisor
@@ -52,17 +53,17 @@ async def reach_store(blueprint: Blueprint, state: StateFolder) -> AsyncIterator
 
 async def serve_members(blueprint: Blueprint, state: StateFolder, on_start: Callable[[], object]) -> None:
     """Run this machine's members of a stopped cluster's store, and nothing else, until a signal comes."""
-    if blueprint.store != "etcd" or len(blueprint.machines) == 1:
+    if blueprint.store != "etcd" or len(blueprint.machines) == 1 or not (tls := blueprint.tls(state)):
         raise ConflictError("The other commands reach this cluster's store by themselves.")
-    names = [name for name in blueprint.names(Role.STORE) if state.disk(name).exists()]
-    if not names:
+    machine = certified_machine(tls.certificate.read_bytes())
+    members = {name: blueprint.processes[name] for name in blueprint.names(Role.STORE)}
+    if not any(each.machine == machine and state.disk(name).exists() for name, each in members.items()):
         raise NotFoundError(f"No store member has a disk in {state.path}. If that was lost, run `tasuki up`.")
     told_to_stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, told_to_stop.set)
-    members = {name: blueprint.processes[name] for name in blueprint.names(Role.STORE)}
     with state.held():
-        async with _running_members(replace(blueprint, processes=members), members[names[0]].machine, state):
+        async with _running_members(replace(blueprint, processes=members), machine, state):
             on_start()
             await told_to_stop.wait()
 

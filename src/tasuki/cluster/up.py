@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 import structlog
 
+from tasuki import api
 from tasuki.cluster.layout import drafting, membership
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, PLAIN_PEER_PORT, Blueprint, Machine
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims, is_free, take_first
@@ -64,6 +65,8 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
             if last.id != blueprint.id:
                 raise ConflictError(f"{state.path} holds the state of another cluster.")
             blueprint = membership.resumed(blueprint, last)
+        if state.removal_file.exists() and state.removal_file.read_text() not in blueprint.layouts:
+            raise ConflictError(f"Machine {machine} {api.REMOVED_MACHINE}")
         Service(machine, state, conduct, _later_ports(blueprint, machine)).run(blueprint)
 
 

@@ -81,7 +81,21 @@ class Member:
         self.command = (etcd, "--config-file", str(self._settings_file))
 
     async def admit(self, release: Callable[[], None]) -> None:
-        """Call `release`, which lets `command` run, once that is safe (see `admission`)."""
+        """Call `release`, which lets `command` run, once that is safe (see `admission`).
+
+        A disk that fails keeps only its own member waiting.
+        """
+        while True:
+            try:
+                await self._prepare_to_run()
+            except OSError as error:
+                log.error("a store member's disk cannot be read", name=self._name, error=str(error))
+                await asyncio.sleep(_COMPLAIN_EVERY_S)
+            else:
+                release()
+                return
+
+    async def _prepare_to_run(self) -> None:
         if await asyncio.to_thread(restore_length, self._disk):
             log.warning("a store member's database had been cut short", name=self._name)
         if not self._in_doubt():
@@ -96,7 +110,6 @@ class Member:
         except OSError as error:
             log.error("a store member's disk cannot be written", name=self._name, error=str(error))
         self.note_running()
-        release()
 
     async def audit(self, kill: Callable[[], None]) -> None:
         """Call `kill` if this member's keys turn out to be damaged. It will then start afresh."""

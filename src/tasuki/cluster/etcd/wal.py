@@ -6,7 +6,6 @@ with a running CRC.
 """
 
 import errno
-import mmap
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -107,15 +106,13 @@ def _whole_records(frames: list[bytes]) -> Iterator[tuple[int, bytes]]:
 
 
 def _frames(path: Path, *, last: int | None = None) -> list[bytes]:
-    if path.stat().st_size == 0:
-        return []
-    spans: deque[tuple[int, int]] = deque(maxlen=last)
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-        at = 0
-        while length := int.from_bytes(content[at : at + 7], "little"):
-            spans.append((at + 8, at + 8 + length))
-            at += 8 + length + -length % 8
-        return [content[start:end] for start, end in spans]
+    """The file is not mapped into memory, since a disk's failure would then kill this process with SIGBUS."""
+    frames: deque[bytes] = deque(maxlen=last)
+    size_bytes = path.stat().st_size
+    with path.open("rb") as file:
+        while length := int.from_bytes(file.read(8)[:7], "little"):
+            frames.append(file.read(min(length + -length % 8, size_bytes))[:length])
+    return list(frames)
 
 
 def _numbers(message: bytes) -> dict[int, int]:

@@ -161,13 +161,15 @@ class Supervisor:
         for name, child in self._latest.items():
             is_inherited = self._fork_servers[-1].running.get(name) is not child
             has_old_model = self._lives[name].limits != self._limits.get(name, ())
-            knows_its_peers = self._share[name].role in (Role.STORE, Role.ORCHESTRATOR)
-            has_old_layout = knows_its_peers and self._lives[name].layout != self.blueprint.layout
             if child.running and (
-                is_inherited or has_old_model or has_old_layout or self._has_old_certificates(name)
+                is_inherited or has_old_model or self.has_old_layout(name) or self._has_old_certificates(name)
             ):
                 boots[name] = self._lives[name].boot
         return boots
+
+    def has_old_layout(self, name: str) -> bool:
+        knows_its_peers = self._share[name].role in (Role.STORE, Role.ORCHESTRATOR)
+        return knows_its_peers and self._lives[name].layout != self.blueprint.layout
 
     def secret_labels(self) -> tuple[str, ...]:
         """Return the labels of the secrets in use here, by the process that is furthest behind."""
