@@ -1,6 +1,7 @@
 """Files that hold secrets."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -12,3 +13,13 @@ def create_private(path: Path) -> BinaryIO:
     """
     path.unlink(missing_ok=True)
     return os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb")
+
+
+def create_for_folders_owner(path: Path) -> None:
+    """Create a private file, unless it exists. Root gives it to its folder's owner, who runs the cluster."""
+    with (
+        suppress(FileExistsError),
+        os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file,
+    ):
+        if os.geteuid() == 0 and (folder := path.parent.stat()).st_uid != 0:
+            os.fchown(file.fileno(), folder.st_uid, folder.st_gid)

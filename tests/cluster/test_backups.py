@@ -148,6 +148,31 @@ def test_a_store_continues_its_own_backups_from_many_leaders_ago_and_none_from_b
     assert recovery.is_behind(saved, unnamed)
 
 
+def test_a_store_that_went_back_many_leaders_ago_is_still_behind_a_later_backup():
+    def led(copy, *, terms):
+        for _ in range(terms):
+            copy = replace(copy, values=copy.values | lineage.new_stretch(copy.values, after_commit=0))
+        return copy
+
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    monday = led(Backup(1, schema.migration({}) | ledger.changes(State(), cluster.leader.state), []), terms=1)
+    assert recovery.is_behind(led(monday, terms=300), replace(monday, last_commit=9))
+
+
+def test_a_backup_replaces_no_other_kind_of_file_and_is_written_through_a_link(rig, tmp_path):
+    precious, link, target = tmp_path / "kestrel.cluster", tmp_path / "latest", tmp_path / "monday"
+    precious.write_text("secrets")
+    for file in (precious, tmp_path):
+        refused = store(rig, "backup", file)
+        assert (refused.returncode, "is not a backup" in refused.stderr) == (1, True)
+    assert precious.read_text() == "secrets"
+    target.touch()
+    link.symlink_to(target)
+    store(rig, "backup", link).check_returncode()
+    assert link.is_symlink() and recovery.state_of(read_backup(target)).named("app")
+
+
 def test_a_blank_store_is_behind_a_backup_however_far_it_has_counted(rig, tmp_path):
     assert store(rig, "backup", tmp_path / "file").returncode == 0
     earlier, blank = read_backup(tmp_path / "file"), State()
@@ -316,6 +341,8 @@ def test_a_cluster_that_died_between_a_new_certificate_and_its_key_is_verified(t
 def test_a_stopped_cluster_on_several_machines_is_backed_up(tmp_path):
     with running_machines(pods(2), tmp_path):  # Two members are enough for it to come up.
         eventually(lambda: all(any((tmp_path / name).glob("disks/*/**/*.wal")) for name in "abc"))
+    for name in "bc":  # As a member leaves it, when it moves to another machine.
+        (tmp_path / name / "disks" / "store-0").mkdir()
     here = ("--state", tmp_path / "a")
     with ExitStack() as stack:
         servers = []

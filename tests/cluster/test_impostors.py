@@ -26,7 +26,7 @@ from tasuki.cluster.layout.ports import LOOPBACK
 from tasuki.cluster.service import http_client
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import ConflictError, UnavailableError
-from tasuki.store.backup import Backup, write_backup
+from tasuki.store import Backup, open_store, restore, write_backup
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.keyring import Keyring, Keys
 from tasuki.wire.p4runtime import relay
@@ -243,3 +243,11 @@ def test_the_api_port_of_a_stopped_cluster_is_not_free(tmp_path):
         port = httpx.URL(cluster.api[0]).port
     with pytest.raises(OSError, match="in use"), as_stranger():
         socket.create_server((LOOPBACK, port)).close()
+
+
+async def test_root_leaves_a_store_to_the_owner_of_its_folder(tmp_path):
+    os.chown(tmp_path, NOBODY, NOBODY)
+    async with open_store(f"sqlite:{tmp_path / 'store.db'}") as store:
+        await restore(store, Backup(epoch=1, values={"key": b"value"}, blobs=[]))
+        owners = {each.name: each.stat().st_uid for each in tmp_path.iterdir()}
+    assert owners == dict.fromkeys(("store.db", "store.db-mark", "store.db-shm", "store.db-wal"), NOBODY)

@@ -494,3 +494,52 @@ async def test_a_backup_and_a_restore_outlast_calls_that_time_out(store):
         await term.commit({"key": b"later"})
     await restore(Hesitant(store), copy)
     assert await ledger_of(store) == {"key": b"saved"}
+
+
+class Outpaced:
+    """A real store whose leader makes two commits for each record that a reader gets."""
+
+    def __init__(self, store, term):
+        self.get, self._store, self._term, self.reads = store.get, store, term, 0
+
+    async def scan(self, keys, *, keys_only=False):
+        for _ in range(2):
+            await self._term.commit({"key": noise(20_000, self.reads)})
+            await self._term._ledger.checkpoint_if_due()
+        self.reads += 1
+        assert self.reads < 200
+        return await self._store.scan(keys, keys_only=keys_only)
+
+
+async def test_a_backup_ends_although_the_leader_commits_faster_than_it_reads(store):
+    async with leading(store) as term:
+        for number in range(20):
+            await term.commit({"key": noise(20_000, number)})
+        assert (await read_store(Outpaced(store, term))).values.keys() == {"key"}
+
+
+async def test_the_room_of_deleted_values_comes_back_with_no_further_commit(store):
+    async with leading(store) as term:
+        await term.commit({"large": noise(2 << 20), "small": b"value"})
+        while not any(".whole" in key for key in await store.scan(KeyRange.under("ledger/"), keys_only=True)):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        await until(lambda: term.checkpoint_bytes > 2 << 20)
+        await term.commit({"large": None})
+        while len(await store.scan(KeyRange.under("ledger/"), keys_only=True)) > 1:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+    assert await ledger_of(store) == {"small": b"value"}
+
+
+async def test_a_leader_is_not_deposed_by_a_namesake_at_another_address(store):
+    looks = []
+
+    async def is_gone(address):
+        looks.append(address)
+        return False
+
+    patient = Timing(poll_s=0.02, silence_s=3600, silence_when_gone_s=0)
+    async with leading(store) as first:
+        moved = asyncio.create_task(campaign(store, "a", "http://elsewhere", timing=patient, is_gone=is_gone))
+        await until(lambda: len(looks) > 2 or moved.done())
+        await first.confirm()
+        moved.cancel()

@@ -101,15 +101,17 @@ def _require_settled(state: Path, present: "Blueprint", changed: "Blueprint") ->
 
     with Client.from_state(state) as client:
         machines, failures = client.machines(), client.cluster().failures
+    moved = {name for name, process in present.processes.items() if changed.processes.get(name) != process}
+    # The other members' restarts wait for a member that is down, so its move cannot wait for them.
+    mends_the_store = any(each.role == "store" and each.name in moved for each in failures)
     for each in (each for each in machines if each.name in changed.machines):
         is_away = each.state in ("silent", "off")
-        if not is_away and (each.layout != present.layout or each.waiting_for):
+        if not is_away and (each.layout != present.layout or (each.waiting_for and not mends_the_store)):
             raise ConflictError(
                 f"Machine {each.name} has yet to finish the last change: see `tasuki machines`."
             )
     for failure in failures:
-        stays = changed.processes.get(failure.name) == present.processes.get(failure.name)
-        if failure.role == "store" and present.store == "etcd" and stays:
+        if failure.role == "store" and present.store == "etcd" and failure.name not in moved:
             raise ConflictError(
                 f"{failure.name} is down. First bring it back, move it, or remove its machine."
             )

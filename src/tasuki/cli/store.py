@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -77,13 +76,11 @@ def backup(
     if lost and (file.exists() or not salvage):
         remedy = f"{_REMEDY} With --salvage, the rest is saved to a file that does not exist yet."
         raise _damaged(f"The store is damaged, so {file} was not written.", lost, remedy)
-    # Then there is no good backup that could be overwritten.
-    with suppress(FileNotFoundError, InputError, DamagedError):
-        if recovery.is_behind(copy, store.read_backup(file)):
-            raise ConflictError(
-                f"{file} may hold changes that this store has not been through, so it was not replaced. "
-                "If the store was lost, restore that backup. Otherwise give another file."
-            )
+    if (earlier := _earlier_backup(file)) and recovery.is_behind(copy, earlier):
+        raise ConflictError(
+            f"{file} may hold changes that this store has not been through, so it was not replaced. "
+            "If the store was lost, restore that backup. Otherwise give another file."
+        )
     asyncio.run(store.write_backup(copy, file))
     _warn([loss.message for loss in lost])
     typer.echo(f"Saved {_summary(copy)} to {file}.")
@@ -153,6 +150,22 @@ def serve(state: State) -> None:
     configure_logging("supervisor")
     say = partial(typer.echo, "Started. The store answers once all three members run. Ctrl-C ends it here.")
     asyncio.run(serve_members(_blueprint(state), StateFolder(state), say))
+
+
+def _earlier_backup(file: Path) -> "Backup | None":
+    """Read the backup that is about to be replaced, if it is good. Raise if the file is something else."""
+    from tasuki import store
+
+    if not file.exists() or (file.is_file() and not file.stat().st_size):
+        return None
+    try:
+        if file.is_file():
+            return store.read_backup(file)
+    except DamagedError:
+        return None
+    except InputError:
+        pass
+    raise ConflictError(f"{file} is not a backup, so it was not replaced. Give another file.")
 
 
 def _blueprint(state: Path) -> "Blueprint":

@@ -96,7 +96,7 @@ async def _run(settings: OrchestratorSettings) -> None:
 
     try:
         async with (
-            open_store(settings.store_url, tls=settings.directory.tls) as store,
+            open_store(settings.store_url) as store,
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(die_if_hung())

@@ -6,6 +6,7 @@ missing one, and a caller that knows which blobs the ledger needs can tell wheth
 
 import asyncio
 import os
+import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Set
 from contextlib import asynccontextmanager, suppress
@@ -110,7 +111,8 @@ async def read_ledger(store: Store) -> dict[str, bytes]:
 
 async def write_backup(backup: Backup, path: Path) -> None:
     """Replace the file atomically, and only after the new content has been read back."""
-    draft = path.with_name(f"{path.name}.partial")
+    path = await asyncio.to_thread(path.resolve)  # A symbolic link stays, and its target is replaced.
+    draft = path.with_name(f"{path.name}.{secrets.token_hex(4)}.partial")  # Two backups may run at once.
     try:
         with create_private(draft) as file:
             file.write(_MAGIC + await records.compress(msgspec.msgpack.encode(backup)))
@@ -202,8 +204,8 @@ async def _records_at_one_instant(store: Store, prefix: str = "") -> dict[str, b
 
     One long scan would outlast the store's history. But a listing is quick, and a record never changes.
 
-    If a record is deleted before it has been read, the keys are listed again, and only the new records are
-    read.
+    As soon as a record turns out to be deleted, the keys are listed again, and only the new records are read.
+    So a reader that is slower than the writer starts afresh just after a checkpoint, when the log is short.
     """
     found: dict[str, bytes] = {}
     while True:
@@ -213,7 +215,9 @@ async def _records_at_one_instant(store: Store, prefix: str = "") -> dict[str, b
         for name, pieces in listed.items():
             if name not in found:
                 found |= await _read_record(store, pieces)
-        if all(name in found for name in listed):
+            if name not in found:
+                break
+        else:
             return {name: found[name] for name in listed}
 
 

@@ -74,14 +74,14 @@ async def campaign(
     can_relieve: CanRelieve | None = None,
     cluster: str = "",
 ) -> Term:
-    """Wait until this process leads. It does not wait for an earlier process with the same `name`.
+    """Wait until this process leads. It does not wait for an earlier process at its own `address`.
 
     Raises `IncompatibleError` if the store is another cluster's.
     """
     last_error = ""
     while True:
         try:
-            vacant = await _wait_for_vacancy(store, name, cluster, timing, is_gone, can_relieve)
+            vacant = await _wait_for_vacancy(store, address, cluster, timing, is_gone, can_relieve)
             if term := await bid(store, vacant, name, address, cluster=cluster, timing=timing):
                 return term
         except UnavailableError as error:
@@ -113,7 +113,7 @@ async def bid(
 
 async def _wait_for_vacancy(
     store: Store,
-    name: str,
+    address: str,
     cluster: str,
     timing: Timing,
     is_gone: IsGone | None,
@@ -132,7 +132,7 @@ async def _wait_for_vacancy(
                 "another etcd. If it is gone for good, move its deployments to this folder: "
                 "`tasuki store backup`, and then `tasuki store restore`."
             )
-        if head.address is None or head.name == name:
+        if head.address in (None, address):  # A process that has moved may have a living namesake.
             return value
         if value != seen:
             seen, silent_s = value, 0.0

@@ -9,6 +9,8 @@ committed a few at a time, under keys that no reader sees. One small commit then
 
 import asyncio
 import itertools
+import math
+import time
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
@@ -42,15 +44,26 @@ class Replay:
     number: int = 0
     whole_bytes: int = 0
     log_bytes: int = 0
+    recorded_bytes: int = 0
+    """The size before compression of all values in those records."""
+    replaced_bytes: int = 0
+    """The part of `recorded_bytes` that later commits have replaced or deleted."""
 
     def apply(self, changes: _Recorded) -> None:
         for key, value in changes.items():
+            self.replaced_bytes += len(self.values.get(key, b""))
             if value is None:
                 self.values.pop(key, None)
             elif isinstance(value, bool):
                 self.values[key] = self.values.pop(_STAGED + key)
             else:
                 self.values[key] = value
+                self.recorded_bytes += len(value)
+
+    @property
+    def garbage_bytes(self) -> int:
+        """Estimate the room that a checkpoint would free."""
+        return (self.whole_bytes + self.log_bytes) * self.replaced_bytes // max(self.recorded_bytes, 1)
 
     def committed(self) -> dict[str, bytes]:
         return {key: value for key, value in self.values.items() if not key.startswith(_STAGED)}
@@ -89,6 +102,8 @@ class Ledger:
     def __init__(self, fence: Fence, state: Replay) -> None:
         self._fence = fence
         self._state = state
+        self.checkpointed_s = -math.inf
+        """When the last checkpoint ended, by the monotonic clock. It is infinite during one."""
         self._turn, self._staging = asyncio.Lock(), asyncio.Lock()
 
     @classmethod
@@ -126,19 +141,29 @@ class Ledger:
             self._state.number += 1
             self._state.log_bytes += size + _RECORD_OVERHEAD_BYTES
 
-    async def checkpoint_if_due(self) -> None:
-        """Due once the log outweighs the map, so that at most half of all writing is checkpoints.
+    @property
+    def checkpoint_bytes(self) -> int:
+        """Estimate the room that the next checkpoint needs, beside the records that it replaces."""
+        return self._state.whole_bytes + self._state.log_bytes - self._state.garbage_bytes
 
-        Commits go on meanwhile.
+    async def checkpoint_if_due(self, *, most_garbage_bytes: float = math.inf) -> None:
+        """Due once the log or the garbage outweighs the map, so at most half of all writing is checkpoints.
+
+        A store that is small for its map gets more of them. Commits go on meanwhile.
         """
-        state = self._state
-        if state.log_bytes < max(_LEAST_LOG_BYTES, state.whole_bytes):
+        state, needed_bytes = self._state, self.checkpoint_bytes
+        is_log_long = state.log_bytes >= max(_LEAST_LOG_BYTES, state.whole_bytes)
+        is_wasteful = state.garbage_bytes >= max(_LEAST_LOG_BYTES, min(needed_bytes, most_garbage_bytes))
+        if not (is_log_long or is_wasteful):
             return
-        name, state.log_bytes = _name(state.number, "whole"), 0
+        self.checkpointed_s = math.inf
+        name, state.whole_bytes, state.log_bytes = _name(state.number, "whole"), needed_bytes, 0
+        state.recorded_bytes, state.replaced_bytes = state.recorded_bytes - state.replaced_bytes, 0
         state.whole_bytes = await self._save(
             name, await records.compress_pieces(_encoded(dict(state.values)))
         )
         await self._fence.write(Write(deletes=[KeyRange(PREFIX, name)]))
+        self.checkpointed_s = time.monotonic()
 
     async def _save(self, name: str, packed: bytes) -> int:
         for write in records.writes_for({name: packed}):

@@ -1,6 +1,8 @@
 """One leader's term, and the store operations that are available during it."""
 
 import asyncio
+import math
+import time
 from collections.abc import Callable, Coroutine, Iterable, Set
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -18,8 +20,10 @@ T = TypeVar("T")
 _SHORTEST_GATHER_S, _LONGEST_GATHER_S = 0.01, 0.03
 _GATHER_EACH_S = 0.002
 _CHECKPOINT_PERIOD_S = 0.5
+_GARBAGE_SHARE = 1 / 8
 COMPACT_PERIOD_S = 1.0
 """etcd's file never shrinks, so it stays as large as the longest wait for a compaction made it."""
+_COMPACTED_AND_MEASURED_WITHIN_S = 4 * COMPACT_PERIOD_S
 _RESIGN_TIMEOUT_S = 1.0
 
 log = structlog.get_logger()
@@ -56,7 +60,7 @@ class Term:
         except BaseException:
             self._fence.end("it could not read the store")
             raise
-        self._start(self._repeat(_CHECKPOINT_PERIOD_S, self._ledger.checkpoint_if_due))
+        self._start(self._repeat(_CHECKPOINT_PERIOD_S, self._checkpoint_if_due))
         self._start(self._repeat(COMPACT_PERIOD_S, self._compact))
         self._start(self._repeat(COMPACT_PERIOD_S, self._measure))
         self._start(self._measure())
@@ -104,6 +108,12 @@ class Term:
     def last_commit(self) -> int:
         """The number of the ledger's latest commit."""
         return self._ledger.last_commit
+
+    @property
+    def checkpoint_bytes(self) -> int:
+        """The room that a checkpoint needs beyond `usage`, which has the last one until a compaction."""
+        is_in_usage = time.monotonic() < self._ledger.checkpointed_s + _COMPACTED_AND_MEASURED_WITHIN_S
+        return 0 if is_in_usage else self._ledger.checkpoint_bytes
 
     async def commit(self, changes: Changes) -> None:
         """Set these keys, and delete the keys set to None: atomically, durably, and in the order of calls."""
@@ -162,6 +172,10 @@ class Term:
                 await asyncio.wait_for(self.lost(), every_s - self._fence.quiet_s)
             if self._fence.quiet_s >= every_s:
                 await self._fence.write(Write())
+
+    async def _checkpoint_if_due(self) -> None:
+        capacity_bytes = self.usage.capacity_bytes if self.usage else math.inf
+        await self._ledger.checkpoint_if_due(most_garbage_bytes=_GARBAGE_SHARE * capacity_bytes)
 
     async def _compact(self) -> None:
         try:

@@ -14,24 +14,23 @@ from dataclasses import dataclass, replace
 import msgspec
 
 _KEY = "lineage"
-_MOST_STRETCHES = 256
 
 
 @dataclass(frozen=True, slots=True)
 class Lineage:
-    """`ended` has the name and the last commit of each earlier stretch, but for the first `forgotten`."""
+    """`ended` has the name and the last commit of each earlier stretch.
+
+    None is ever dropped, since a backup of any age may have to be judged. Tasuki 0.5.0 kept the last 256.
+    """
 
     identity: str
     stretch: str
     ended: tuple[tuple[str, int], ...] = ()
-    forgotten: int = 0
 
     def continues(self, earlier: "Lineage", *, commit: int, earlier_commit: int) -> bool:
         """Say whether a store at `commit` has been through what an earlier copy holds."""
         if earlier.identity != self.identity:
             return False
-        if earlier.forgotten + len(earlier.ended) < self.forgotten:
-            return True
         ends = dict([*self.ended, (self.stretch, commit)])
         return earlier.stretch in ends and earlier_commit <= ends[earlier.stretch]
 
@@ -49,9 +48,7 @@ def new_stretch(stored: Mapping[str, bytes], *, after_commit: int) -> dict[str, 
     """Return the change with which a leader or a restore takes over this ledger."""
     name = secrets.token_hex(8)
     if past := of(stored):
-        ended = (*past.ended, (past.stretch, after_commit))
-        kept = ended[-_MOST_STRETCHES:]
-        lineage = replace(past, stretch=name, ended=kept, forgotten=past.forgotten + len(ended) - len(kept))
+        lineage = replace(past, stretch=name, ended=(*past.ended, (past.stretch, after_commit)))
     else:
         lineage = Lineage(identity=name, stretch=name)
     return {_KEY: msgspec.msgpack.encode(lineage)}

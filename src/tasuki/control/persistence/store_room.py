@@ -14,6 +14,8 @@ from tasuki.rollout import State
 from tasuki.store import Term
 
 _TENANTS_SHARE, _OPERATORS_SHARE = 1 / 2, 3 / 4
+_SHARE_WITH_A_CHECKPOINT = 7 / 8
+"""A checkpoint is a second copy of all written entries, so a store that holds mostly those fills sooner."""
 _ONE_TENANTS_SHARE = 1 / 8
 _SMALL_SHARE = 1 / 8192
 """A tenant that has its share may still make an edit that adds so little, such as an undo."""
@@ -22,7 +24,10 @@ _SMALL_SHARE = 1 / 8192
 def require_room(term: Term, tenant: str | None, added_bytes: int = 0) -> None:
     """Raise if the store is too full for this caller to add to it. None is the operator."""
     usage, share = term.usage, _TENANTS_SHARE if tenant else _OPERATORS_SHARE
-    if usage and usage.used_bytes + added_bytes > share * usage.capacity_bytes:
+    if usage is None:
+        return
+    beside_a_checkpoint = _SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes - term.checkpoint_bytes
+    if usage.used_bytes + added_bytes > min(share * usage.capacity_bytes, beside_a_checkpoint):
         remedy = "Ask the operator to make room." if tenant else "Delete deployments to make room."
         raise QuotaError(f"The store is too full for new versions or entries. {remedy}")
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from tasuki.errors import DamagedError, UnavailableError
+from tasuki.private_files import create_for_folders_owner
 from tasuki.store.backends.interface import KeyRange, Usage, Write
 from tasuki.store.backends.sqlite_mark import Mark
 
@@ -111,6 +112,8 @@ class SqliteStore:
         """Open the database. A database that has vanished is not created anew: only a restore may do that."""
         url = f"{self._path.absolute().as_uri()}?mode={'rw' if self._files else 'rwc'}"
         marked = self._mark.read_before_opening()
+        if not self._files:
+            create_for_folders_owner(self._path)
         self._connection = sqlite3.connect(url, _LOCK_TIMEOUT_S, isolation_level=None, uri=True)
         self._connection.executescript(_SET_UP)
         self._mark.require(marked=marked, found=_count_of_changes(self._connection))

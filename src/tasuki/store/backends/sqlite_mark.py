@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tasuki.errors import DamagedError
+from tasuki.private_files import create_for_folders_owner
 
 _CONTENT = struct.Struct("<QQ")  # the count, and when the database's own file was last written
 
@@ -27,7 +28,8 @@ class Mark:
         """The commit stands even if this fails."""
         with suppress(OSError):
             content = _CONTENT.pack(changes, self._database.stat().st_mtime_ns)
-            file = os.open(self._file, os.O_WRONLY | os.O_CREAT, 0o600)
+            create_for_folders_owner(self._file)
+            file = os.open(self._file, os.O_WRONLY | os.O_NOFOLLOW)
             try:
                 os.write(file, _checksum(content) + content)
                 os.fdatasync(file)
@@ -59,7 +61,7 @@ class Mark:
     def require(self, *, marked: int, found: int) -> None:
         """Raise if changes were lost, until the operator has seen it. Closing removes the damaged log."""
         if found < marked:
-            self._verdict.touch()
+            create_for_folders_owner(self._verdict)
             self._file.unlink(missing_ok=True)
         if self._verdict.exists():
             raise DamagedError(

@@ -12,19 +12,19 @@ from tasuki.store.backends.sqlite import SqliteStore
 
 
 @asynccontextmanager
-async def open_store(url: str, *, tls: TlsFiles | None = None) -> AsyncIterator[Store]:
+async def open_store(url: str) -> AsyncIterator[Store]:
     """Open `sqlite:PATH` or `etcd:HOST:PORT,HOST:PORT`. The store need not be reachable yet.
 
-    In place of `tls`, an etcd URL may end in `?authority=FILE&certificate=FILE&key=FILE`.
+    For TLS, an etcd URL ends in `?authority=FILE&certificate=FILE&key=FILE`.
     """
-    store = _store_at(url, tls)
+    store = _store_at(url)
     try:
         yield store
     finally:
         await store.close()
 
 
-def _store_at(url: str, tls: TlsFiles | None) -> Store:
+def _store_at(url: str) -> Store:
     scheme, _, place = url.partition(":")
     if scheme == "sqlite" and place:
         return SqliteStore(Path(place))
@@ -34,7 +34,7 @@ def _store_at(url: str, tls: TlsFiles | None) -> Store:
         )
 
         members, _, query = place.partition("?")
-        return EtcdStore(members.split(","), _named_files(query) if query else tls)
+        return EtcdStore(members.split(","), _named_files(query) if query else None)
     raise InputError(f"The store {url!r} is neither sqlite:PATH nor etcd:HOST:PORT,HOST:PORT.")
 
 
