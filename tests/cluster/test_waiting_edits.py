@@ -20,12 +20,14 @@ import shutil
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from tasuki import store
 from tasuki.client import Client
 from tasuki.control import recovery
 from tasuki.control.persistence import opening
+from tasuki.control.persistence.old_entries import SET_BY_A_CONTROLLER
 from tasuki.digests import digest
 from tasuki.store.records import compress_now
 from tests.cluster.test_up import tasuki
@@ -118,3 +120,14 @@ def test_a_fault_in_converting_one_deployment_holds_back_only_its_own_edit():
     assert recovery.state_of(found).named("rolling").paused
     others = [each for each in expected.values if each.startswith(("releases/", "versions/")) and each != key]
     assert [found.values[each] for each in others] == [expected.values[each] for each in others]
+
+
+def test_a_config_that_a_controller_left_waiting_under_0_3_0_clears_the_arrays():
+    old = store.read_backup(WRITTEN / "0.3.0" / "stopped.backup")
+    key = f"versions/{recovery.state_of(old).named('same').id}/2"
+    record = msgspec.msgpack.decode(old.values[key]) | {"message": SET_BY_A_CONTROLLER}
+    by_a_controller = replace(old, values=old.values | {key: msgspec.msgpack.encode(record)})
+    state = recovery.state_of(asyncio.run(recovery.converted(by_a_controller))[0])
+    serving, waiting = (each.build for each in state.releases_of(state.named("same")))
+    assert waiting.counter_epoch > serving.counter_epoch
+    assert waiting.registers[0].id != serving.registers[0].id

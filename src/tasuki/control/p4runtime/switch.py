@@ -167,8 +167,14 @@ class Switch:
         return self.leader.state.release(current.release) if current else None
 
     def document(self, version: int) -> str:
-        """Return the digest of a version's document."""
-        return self.leader.state.versions[version_key(self.found.id, version)].document
+        """Return the digest of a version's document, or else of the next version that is kept.
+
+        Tasuki 0.3.0 forgot even the serving version, once ten later ones waited.
+        """
+        versions, numbers = self.leader.state.versions, range(version, self.deployment.version + 1)
+        for kept in filter(None, (versions.get(version_key(self.found.id, each)) for each in numbers)):
+            return kept.document
+        raise NotFoundError(f"{self.found.name} has no version {version}.")
 
     async def config(self, version: int | None = None) -> Config:
         """Return a version's config. The latest is the one that reads and writes refer to."""

@@ -10,15 +10,18 @@ from msgspec import structs
 from tasuki import p4
 from tasuki.control.persistence import schema
 from tasuki.control.persistence.conversion import Conversion
+from tasuki.control.persistence.old_entries import SET_BY_A_CONTROLLER
 from tasuki.digests import digest
 from tasuki.forwarding import Register
 from tasuki.forwarding.pages import Page, Presets, Shape, cast_presets, presets_of
 from tasuki.p4.access import signed_registers
 from tasuki.p4.presets import write_presets
 from tasuki.p4.runtime import load_presets
+from tasuki.p4runtime.p4info import register_signs
 from tasuki.rollout import Build, Release
 from tasuki.rollout.model.deployment_records import Version
 
+_FIRST_COMPILER_THAT_CLEARS = 1
 _FIRST_COMPILER_THAT_CASTS = 2
 """That of 0.5.0. Earlier ones recorded no signs, and began a register afresh when its shape changed."""
 
@@ -56,6 +59,25 @@ async def hand_on_cells_of_forgotten_release(conversion: Conversion) -> None:
             cells = msgspec.msgpack.decode(conversion.stored[keys[name]])
             pages = (Page(*page, shape=shape) for page in schema.pages_of(cells, array.bits))
             state.saved_cells[register.id] = _having_had(pages, had)
+
+
+async def clear_for_waiting_config(conversion: Conversion) -> None:
+    """Have a waiting `VERIFY_AND_COMMIT` or `VERIFY_AND_SAVE` clear the arrays. 0.3.0 did not."""
+    if (edit := conversion.waiting_edit()) is None or edit[1].build.compiler >= _FIRST_COMPILER_THAT_CLEARS:
+        return
+    (serving, target), epoch = edit, 0
+    for version in (each for each in conversion.versions() if each.number > serving.version):
+        if version.message == SET_BY_A_CONTROLLER and not (await conversion.request_of(version)).keep_entries:
+            epoch = conversion.state.next_serial()
+        conversion.replace_version(replace(version, counter_epoch=epoch))
+    if epoch:
+        fresh = {
+            each.name: replace(each, id=f"{conversion.deployment.id}:{each.name}.{target.version}")
+            for each in target.build.registers
+        }
+        _replace_waiting_build(
+            conversion, target, replace(_with_registers(target.build, fresh), counter_epoch=epoch)
+        )
 
 
 async def note_signs(conversion: Conversion) -> None:
@@ -109,10 +131,14 @@ async def inherit_in_waiting_edit(conversion: Conversion) -> None:
         heirs[name] = replace(heirs[name], presets=_digest_of(cells))
     build = await _with_presets(conversion, _with_registers(new, heirs), inherited)
     if build != new:
-        conversion.replace_build(edit[1], build)
-        # Pending routes name the old ids and banks. No node holds them after an upgrade.
-        if pending := conversion.state.pending(conversion.deployment.id):
-            del conversion.state.generations[pending.number]
+        _replace_waiting_build(conversion, edit[1], build)
+
+
+def _replace_waiting_build(conversion: Conversion, release: Release, build: Build) -> None:
+    """Also drop any pending routes, which name the old ids and banks. No node holds them after an upgrade."""
+    conversion.replace_build(release, build)
+    if pending := conversion.state.pending(conversion.deployment.id):
+        del conversion.state.generations[pending.number]
 
 
 async def _program_and_presets(
@@ -136,18 +162,24 @@ def _saved_registers(conversion: Conversion) -> list[tuple[Register, Build]]:
 
 
 async def _unrecorded_signs(conversion: Conversion, release: Release) -> set[str]:
-    """Name a release's signed registers, by its segments or else by the last version that used them."""
+    """Name the registers that a release should call signed, and does not.
+
+    Its own version tells, or else its segments. An unused register has the sign that it had last.
+    """
     build, signs = release.build, dict[str, bool]()
-    for segment, name in zip(build.chain.segments, build.programs, strict=True):
-        if segment.registers and build.compiler < _FIRST_COMPILER_THAT_CASTS:
+    unsigned = {each.name for each in build.registers if not (each.is_signed or p4.is_added(each.name))}
+    if unsigned and not conversion.version(release.version):
+        for name in build.programs:
             text = await conversion.blobs.get_blob(name)
             signs |= signed_registers(await asyncio.to_thread(p4.load_segment, text))
-    unused = {each.name for each in build.unused_registers if not each.is_signed}
-    for version in reversed(conversion.versions()) if unused else ():
-        if version.number < release.version and (unknown := unused - signs.keys()):
-            program = await asyncio.to_thread((await conversion.request_of(version)).load_program)
-            signs |= {name: sign for name, sign in signed_registers(program).items() if name in unknown}
-    return {name for name, is_signed in signs.items() if is_signed and not p4.is_added(name)}
+    wanted = unsigned
+    for version in reversed(conversion.versions()):
+        if version.number <= release.version and set(map(build.sharding.whole_name, wanted)) - signs.keys():
+            request = await conversion.request_of(version)
+            program = await asyncio.to_thread(request.load_program)
+            signs = await asyncio.to_thread(register_signs, program, request.program, request.p4info) | signs
+            wanted = unsigned.intersection(each.name for each in build.unused_registers)
+    return {name for name in unsigned if signs.get(build.sharding.whole_name(name))}
 
 
 async def _presets(conversion: Conversion, build: Build, register: Register) -> Cells:

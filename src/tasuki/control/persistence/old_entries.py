@@ -1,4 +1,4 @@
-"""Steps of `opening.py` that convert the versions, catalogs and logs of releases before 0.5.0."""
+"""Steps of `opening.py` that convert the versions, catalogs and logs of earlier releases."""
 
 import asyncio
 import contextlib
@@ -16,13 +16,15 @@ from tasuki.entries.merging import writes_in
 from tasuki.entries.updates import Update, Verb
 from tasuki.errors import InputError, NotFoundError
 from tasuki.forwarding.feeds import Record
+from tasuki.p4 import signature_of
 from tasuki.rollout import Release, version_key
 from tasuki.rollout.model.deployment_records import Version
 from tasuki.writes import log
 from tasuki.writes.replaying import replay
 
+SET_BY_A_CONTROLLER = "Set by a controller, over P4Runtime."
 _CONTROLLERS_MESSAGES = (
-    "Set by a controller, over P4Runtime.",
+    SET_BY_A_CONTROLLER,
     "A controller has set a value set, or turned on a meter or a digest.",
 )
 _UNREADABLE = NotFoundError, InputError
@@ -77,6 +79,27 @@ async def _complete_catalog(conversion: Conversion, release: Release) -> None:
         catalog = replace(kept, schema=replace(kept.schema, direct_counters=catalog.schema.direct_counters))
     (name,) = await conversion.blobs.put_blobs([catalog.encode()])
     conversion.replace_build(release, replace(release.build, catalog=name))
+
+
+async def note_source_rows(conversion: Conversion) -> None:
+    """Have each catalog say which rows are the program's own, so that the next edit can follow them."""
+    for release in conversion.state.releases_of(conversion.deployment):
+        if (version := conversion.version(release.version)) is None:
+            continue
+        program = await asyncio.to_thread((await conversion.request_of(version)).load_program)
+        with_rows = [each for each in program.tables().values() if each.const_entries or each.initial_entries]
+        if not with_rows:
+            continue
+        catalog = await asyncio.to_thread(
+            Catalog.decode, await conversion.blobs.get_blob(release.build.catalog)
+        )
+        tables = dict(catalog.schema.tables)
+        for table in (each for each in with_rows if each.name in tables):
+            rows = signature_of(table, program).source_rows
+            tables[table.name] = msgspec.structs.replace(tables[table.name], source_rows=rows)
+        catalog = replace(catalog, schema=replace(catalog.schema, tables=tables))
+        (name,) = await conversion.blobs.put_blobs([await asyncio.to_thread(catalog.encode)])
+        conversion.replace_build(release, replace(release.build, catalog=name))
 
 
 async def set_replaced_entries_aside(conversion: Conversion) -> None:

@@ -31,6 +31,8 @@ _STEPS_TO_5: list[Step] = [
 """These are due if a version has no `file`. A restore by 0.5.0 raised the schema, and did not run them."""
 
 _STEPS_TO_6: list[Step] = [
+    old_entries.note_source_rows,
+    old_cells.clear_for_waiting_config,
     old_cells.note_signs,
     old_cells.inherit_in_waiting_edit,
 ]

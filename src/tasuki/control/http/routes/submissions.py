@@ -27,6 +27,7 @@ from tasuki.control.http.access import (
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
 from tasuki.control.leading.leader import Document
 from tasuki.control.leading.submitting import Submitted, dry_run, own_deployment, submit
+from tasuki.digests import digest, digest_of_file
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Proposal, Submission, reconciler, version_key
@@ -312,6 +313,19 @@ def _own_key(context: RequestContext, key: str | None) -> str | None:
     return f"{context.state.tenants[context.tenant].created_s}/{key}" if key and context.tenant else key
 
 
+async def _digest_for_receipt(
+    context: RequestContext, wanted: Submission, body: Body, key: str | None
+) -> str:
+    """Return that of the stored form. A receipt from before 0.5.0 has that of the body as it was sent."""
+    own_key = _own_key(context, key)
+    receipt = context.state.receipts.get(intent.receipt_key(wanted.name, own_key)) if own_key else None
+    if receipt is None or receipt.document == wanted.document:
+        return wanted.document
+    return await asyncio.to_thread(
+        lambda: digest_of_file(body) if isinstance(body, pathlib.Path) else digest(body)
+    )
+
+
 async def submit_version(
     context: RequestContext,
     name: str,
@@ -341,7 +355,7 @@ async def submit_version(
         base_version=base_version,
         restores=restores,
         message=message,
-        sent=sent or wanted.document,
+        sent=sent or await _digest_for_receipt(context, wanted, body, key),
         pauses=pauses,
         clears_arrays=clears_arrays,
         has_a_file=has_a_file,
