@@ -1,5 +1,6 @@
 """What a controller, and a writer, may rely on when another orchestrator takes over."""
 
+import json
 import signal
 import socket
 import sqlite3
@@ -25,7 +26,7 @@ from tests.p4runtime.test_externs import members_of
 from tests.support import externs
 from tests.support.cluster import FABRIC, RACKS, Rig, running_rig
 from tests.support.network import datagram
-from tests.support.p4runtime import CPU_PORT, INSERT, Controller, action, connected, exact, frame
+from tests.support.p4runtime import CPU_PORT, INSERT, Controller, action, connected, document, exact, frame
 from tests.support.programs.lab import Shape, route
 from tests.support.waiting import PATIENCE_S, eventually
 
@@ -113,6 +114,25 @@ def test_each_packet_out_enters_once_though_the_leader_dies_with_some(switch, tm
     switch.rig.cluster.signal(signal.SIGKILL, leader)
     send(range(30, 31))
     assert received(21) == list(range(10, 31))
+
+
+def test_packet_outs_that_a_relay_repeats_do_not_enter_again_where_the_cpu_port_has_moved(switch):
+    def as_a_relay(first: int, repeated: int, addresses: range) -> None:
+        controller = switch.controller()
+        numbering = (calls.FIRST_PACKET, f"relay {first}"), ("tasuki-repeated-packets", str(repeated))
+        controller.options["metadata"] += numbering
+        controller.bid(addresses.stop)
+        for each in addresses:
+            controller.send(packet={"payload": frame(each), "metadata": [{"metadata_id": 1, "value": b"\2"}]})
+
+    ports = json.loads(document(switch.vni, deliver_to="{}:{}".format(*switch.host.getsockname())))["ports"]
+    for first in (0, 2):  # The second time, the port returns to a rack that has known the relay.
+        as_a_relay(first, 0, range(first, first + 1))
+        assert switch.delivered() == frame(first)
+        ports.reverse()
+        switch.deploy(ports=ports)
+        as_a_relay(first, 1, range(first, first + 2))
+        assert switch.delivered() == frame(first + 1)
 
 
 async def test_a_stream_outlasts_any_number_of_leaders_that_each_answer_its_bid(monkeypatch):

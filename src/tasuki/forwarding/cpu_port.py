@@ -39,6 +39,23 @@ class Origin(NamedTuple):
     version: int = 0
 
 
+class Entrance(NamedTuple):
+    """Where packet-outs enter: by which routes, and against which record of those that have entered.
+
+    An endpoint begins a new `record` when it starts, and whenever the CPU port comes to it.
+    """
+
+    origin: Origin = Origin()
+    record: str = ""
+
+
+class Entered(NamedTuple):
+    """An endpoint's present entrance. Of a sender's packets before `known_from`, its record knows nothing."""
+
+    entrance: Entrance
+    known_from: int = 0
+
+
 @dataclass(frozen=True, slots=True)
 class PacketsIn:
     """Frames, as records, that have left a deployment by its CPU port."""

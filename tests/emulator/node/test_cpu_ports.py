@@ -2,11 +2,22 @@
 
 import asyncio
 
+import pytest
+from msgspec import structs
+
 from tasuki.emulator.node.cpu_ports import CpuPorts
 from tasuki.forwarding.controller_queue import Reading
-from tasuki.forwarding.cpu_port import MOST_IN_A_BURST, MOST_PPS, OVER_RATE, PacketsIn, RateLimit
+from tasuki.forwarding.cpu_port import (
+    MOST_IN_A_BURST,
+    MOST_PPS,
+    OVER_RATE,
+    Entrance,
+    Origin,
+    PacketsIn,
+    RateLimit,
+)
 from tasuki.forwarding.packets import record
-from tasuki.wire.p4runtime.externs import QueueOrder
+from tasuki.wire.p4runtime.externs import NumberedPacketsOrder, QueueOrder
 
 
 def fetch(stream: str, wait_s: float) -> QueueOrder:
@@ -34,9 +45,32 @@ def test_packet_ins_after_a_burst_are_admitted_at_the_rate():
     assert (rate.admit(MOST_IN_A_BURST, 0), rate.admit(30, 20.5 / MOST_PPS)) == (MOST_IN_A_BURST, 20)
 
 
+def offer(
+    ports: CpuPorts, entered: list, sender: str, frames: dict, fresh_from: int = 0
+) -> NumberedPacketsOrder:
+    """Offer frames as a leader does, which first has to learn the entrance."""
+    order = NumberedPacketsOrder("app", sender, frames, Entrance(), fresh_from)
+    order = structs.replace(order, made_for=ports.enter_once(order, Origin(), entered.extend).entrance)
+    ports.enter_once(order, Origin(), entered.extend)
+    return order
+
+
+@pytest.mark.parametrize("event", ["a restart", "the port was elsewhere"])
+def test_a_new_record_lets_in_only_the_packet_outs_that_were_never_offered(event):
+    ports, entered = CpuPorts(lambda *_: None, lambda: None), []
+    delayed = offer(ports, entered, "one", {0: b"a"})
+    if event == "a restart":
+        ports = CpuPorts(lambda *_: None, lambda: None)
+    else:
+        ports.forget_senders("app")
+    ports.enter_once(delayed, Origin(), entered.extend)
+    offer(ports, entered, "one", {0: b"a", 1: b"b", 2: b"c"}, fresh_from=2)
+    assert entered == [b"a", b"c"]
+
+
 def test_packet_outs_that_are_sent_again_are_ignored():
     ports, entered = CpuPorts(lambda *_: None, lambda: None), []
-    ports.enter_once("app", "one", {0: b"a", 1: b"b"}, entered.extend)
-    ports.enter_once("app", "one", {1: b"b", 3: b"c"}, entered.extend)
-    ports.enter_once("app", "other", {0: b"d"}, entered.extend)
+    offer(ports, entered, "one", {0: b"a", 1: b"b"})
+    offer(ports, entered, "one", {1: b"b", 3: b"c"}, fresh_from=4)
+    offer(ports, entered, "other", {0: b"d"})
     assert entered == [b"a", b"b", b"c", b"d"]

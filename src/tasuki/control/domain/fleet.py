@@ -26,7 +26,7 @@ from tasuki.errors import NotFoundError, TasukiError, UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeConfig, NodeReport, Pipeline
 from tasuki.forwarding.controller_queue import Batch, HandOver, Reading, SavedQueue
-from tasuki.forwarding.cpu_port import Origin
+from tasuki.forwarding.cpu_port import Entered
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, decode_report
 from tasuki.wire.channel import Channel, dial
@@ -257,18 +257,9 @@ class Fleet:
     ) -> None:
         await self._ask(endpoint, externs.PacketOutOrder(deployment, frames, vni))
 
-    async def send_numbered_packets(
-        self, endpoint: str, deployment: str, sender: str, frames: Mapping[int, bytes], made_for: Origin
-    ) -> Origin | None:
-        """Send frames in by a CPU port. It is safe to repeat, as long as one sender's numbers only rise.
-
-        If the port's routes differ from `made_for`, no frame enters, and the port's present routes are
-        returned.
-        """
-        order = externs.PacketOutOrder(
-            deployment, list(frames.values()), None, sender, list(frames), made_for
-        )
-        return msgspec.json.decode(await self._ask(endpoint, order), type=Origin | None)
+    async def send_numbered_packets(self, endpoint: str, order: externs.NumberedPacketsOrder) -> Entered:
+        """Raises ConflictError, and no frame has entered, if the CPU port is not there at present."""
+        return msgspec.json.decode(await self._ask(endpoint, order), type=Entered)
 
     async def packet_counts(self, node: str, deployment: str) -> dict[str, int]:
         """Return what a node has counted of a deployment's packets since it booted, by their fate."""

@@ -1,7 +1,8 @@
 """A controller's stream: arbitration and packet-out. For what it is sent, see `listening` and `notifying`.
 
 Packet-outs are numbered. A relay is told which ones have been handled, and resends the rest to the next
-leader. The endpoint skips a number that it has already seen, so each packet enters once.
+leader. The endpoint skips a number that it has already seen. If its record is newer than a packet's first
+offer, it cannot know, and skips that packet too. So no packet enters twice.
 
 To take a new kind of request, name its handler in `_REQUESTS`. To send a new kind of message, add a task to
 `_FEEDS` that calls `Outbox.offer`.
@@ -23,20 +24,22 @@ from grpclib.exceptions import GRPCError
 from tasuki.control.p4runtime import notifying
 from tasuki.control.p4runtime.listening import Listening, set_listener
 from tasuki.control.p4runtime.outbox import Outbox
-from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Switch
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, RETURN_WITHIN_S, Switch
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
-from tasuki.forwarding.cpu_port import MOST_PPS, Origin
+from tasuki.forwarding.cpu_port import MOST_PPS, Entered, Entrance
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Release
 from tasuki.wire.p4runtime import calls, parcels
 from tasuki.wire.p4runtime.calls import Call
+from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
 
 _MOST_PACKETS_OUT = 256
 """The most packet-outs that may be queued for one stream."""
 _RETRY_AFTER_S = 0.05
 _SEND_WITHIN_S = 2.0
+_INTRODUCE_WITHIN_S = 0.5
 _TIME_TO_LEAVE_S = 2.0
 """A controller that reconnects can overtake the end of its last stream, which holds its election id."""
 
@@ -54,8 +57,13 @@ class Controller:
         """The name under which its packet-outs are numbered, the next number, and whether it is a relay."""
         self.packets_out: asyncio.Queue[tuple[int, p4r.PacketOut | None]] = asyncio.Queue(_MOST_PACKETS_OUT)
         """The queued packet-outs with their numbers. A rejected packet is None."""
-        self.entrance = Origin()
-        """The routes that its packet-outs last entered."""
+        self.entrance = Entrance()
+        """Where its packet-outs last entered."""
+        self.fresh_from = 0
+        """The packet-outs before this number may have entered."""
+        self.offering = asyncio.Lock()
+        self.is_introduced = asyncio.Event()
+        """Set after the first try to make the endpoint know of this sender."""
         self._confirmation: p4r.StreamMessageResponse | None = None
         self._is_owed_standing = False
         self.outbox = Outbox(self._wake)
@@ -104,6 +112,10 @@ class Controller:
             if self._is_owed_standing:
                 self._is_owed_standing = False
                 if controllers.arbiter.is_primary(self):
+                    if self.wants_confirmations:
+                        with contextlib.suppress(TimeoutError):
+                            async with asyncio.timeout(_INTRODUCE_WITHIN_S):
+                                await self.is_introduced.wait()
                     await controllers.finish_changes()
                     await self.switch.leader.finish_abandoned_edit(self.switch.found.name)
                     await self.switch.leader.entries.save(self.switch.found.id)  # with its election id
@@ -132,6 +144,10 @@ async def serve(switch: Switch, call: Call) -> None:
     sender, _, first = calls.header(call, calls.FIRST_PACKET).partition(" ")
     if first.isdecimal() and len(first) < 19 and len(sender) < 64:
         controller.sender, controller.next_packet, controller.wants_confirmations = sender, int(first), True
+        repeated = calls.header(call, calls.REPEATED_PACKETS)
+        controller.fresh_from = int(first) + (
+            int(repeated) if repeated.isdecimal() and len(repeated) < 9 else 0
+        )
     key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
     if isinstance(earlier := streams.get(key), Controller):  # The relay has given up the earlier connection.
         earlier.is_replaced.set()
@@ -300,10 +316,10 @@ async def _send_packets_out(controller: Controller) -> None:
         packets = {number: packet for number, packet in taken if packet is not None}
         next_turn_s = time.monotonic() + len(packets) / MOST_PPS
         try:
-            await _send_patiently(controller, packets)
+            async with controller.offering:
+                await _send_patiently(controller, packets)
         except (ConflictError, NotFoundError, UnavailableError) as error:
-            lost = GRPCError(Status.UNAVAILABLE, f"{len(packets)} packets may not have been sent. {error}")
-            controller.outbox.offer([_stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
+            _report_doubt(controller, len(packets), str(error))
         controller.confirm(taken[-1][0] + 1)
         for _ in taken:
             queue.task_done()
@@ -316,7 +332,8 @@ async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketO
     while packets:
         if (cpu_port := _cpu_port_of(switch)) is None:
             raise NotFoundError("No version with a `cpu_port` serves.")
-        header, frames, misfits = (await switch.pipeline_of(controller.entrance)).packet_out, {}, []
+        entrance = controller.entrance
+        header, frames, misfits = (await switch.pipeline_of(entrance.origin)).packet_out, {}, []
         pace = Pace()
         for number, packet in packets.items():
             await pace.step()
@@ -325,18 +342,58 @@ async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketO
             except GRPCError as error:  # The packet was made for another version.
                 misfits.append(_stream_error(p4r.StreamMessageRequest(packet=packet), error))
         try:
-            present = await switch.leader.fleet.send_numbered_packets(
-                cpu_port[1], switch.found.id, controller.sender, frames, controller.entrance
-            )
+            entered = await _offer(controller, cpu_port[1], frames, entrance)
         except (ConflictError, UnavailableError):
             if time.monotonic() > deadline_s:
                 raise
             await asyncio.sleep(_RETRY_AFTER_S)
             continue
-        if present is None:
+        if entered.entrance == entrance:
             controller.outbox.offer(misfits)
+            if skipped := sum(number < entered.known_from for number in frames):
+                _report_doubt(controller, skipped, "The CPU port has moved, or its rack has restarted.")
             return
-        controller.entrance = present
+
+
+async def _offer(
+    controller: Controller, endpoint: str, frames: dict[int, bytes], made_for: Entrance
+) -> Entered:
+    """Offer frames once. They count as having perhaps entered, unless it is certain that they have not."""
+    switch, fresh_from = controller.switch, controller.fresh_from
+    order = NumberedPacketsOrder(switch.found.id, controller.sender, frames, made_for, fresh_from)
+    after_them = max(frames, default=-1) + 1
+    try:
+        entered = await switch.leader.fleet.send_numbered_packets(endpoint, order)
+    except UnavailableError:
+        if made_for.record:
+            controller.fresh_from = max(controller.fresh_from, after_them)
+        # With no record, later frames cannot enter until the endpoint has answered again, and so stay fresh.
+        controller.entrance = Entrance(made_for.origin)
+        raise
+    if entered.entrance == made_for:
+        controller.fresh_from = max(controller.fresh_from, after_them)
+    controller.entrance = entered.entrance
+    return entered
+
+
+async def _introduce_sender(controller: Controller) -> None:
+    """Put a relay in each new record of the endpoint's, so that a change of leader alone loses no packet."""
+    switch, introduced_in = controller.switch, None
+    while controller.wants_confirmations:
+        current, cpu_port = switch.leader.state.current(switch.found.id), _cpu_port_of(switch)
+        if current and cpu_port and current.number != introduced_in:
+            with contextlib.suppress(*PASSING_ERRORS):
+                async with controller.offering:
+                    for _ in ("to learn the entrance", "to be recorded"):
+                        entered = await _offer(controller, cpu_port[1], {}, controller.entrance)
+                introduced_in = entered.entrance.origin.generation
+        controller.is_introduced.set()
+        await asyncio.sleep(_INTRODUCE_WITHIN_S)
+
+
+def _report_doubt(controller: Controller, count: int, why: str) -> None:
+    lost = GRPCError(Status.UNAVAILABLE, f"{count} packets may not have been sent. {why}")
+    controller.outbox.offer([_stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
 
 
 # Idle time-outs and digests
@@ -371,6 +428,7 @@ _FEEDS = (
     _end_when_replaced,
     _end_when_reading_fails,
     _give_up_on_earlier_primaries,
+    _introduce_sender,
     _send_packets_out,
     _notify_of_idle_rows,
 )

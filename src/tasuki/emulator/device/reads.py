@@ -65,10 +65,9 @@ async def answer(device: Device, query: Query) -> bytes:
         case externs.FillOrder(register_id, generation, fills, name, at_s):
             await device.node.write_once(register_id, generation, (name, at_s), partial(_fill, fills))
             return b""
-        case externs.PacketOutOrder(deployment, frames, vni, sender, numbers, made_for):
-            if sender:
-                numbered = dict(zip(numbers, frames, strict=True))
-                return msgspec.json.encode(device.node.enter_numbered(deployment, sender, numbered, made_for))
+        case externs.NumberedPacketsOrder():
+            return msgspec.json.encode(device.node.enter_numbered(query))
+        case externs.PacketOutOrder(deployment, frames, vni):
             device.node.enter(deployment, frames, vni)
             return b""
         case externs.RecableOrder(cabling, added):

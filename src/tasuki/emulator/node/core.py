@@ -46,13 +46,14 @@ from tasuki.forwarding import (
     Rewritten,
     SenderRule,
 )
-from tasuki.forwarding.cpu_port import Origin, PacketsIn
+from tasuki.forwarding.cpu_port import Entered, PacketsIn
 from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.messages import Order
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.forwarding.terms import Holding, Stamp
 from tasuki.wire.directory import Directory, NodeAddresses
+from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
 
 # How often a lost neighbour is dialled again.
 RETRY_S = 0.2
@@ -230,6 +231,8 @@ class Node:
         self, deployment: str, generations: tuple[int, ...], invited: frozenset[str] = frozenset()
     ) -> None:
         with self.exclusive():
+            if self._machine.origin_of_cpu_port(deployment) is None:
+                self.cpu_ports.forget_senders(deployment)
             self._machine.commit(deployment, generations, invited)
 
     def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]]) -> None:
@@ -295,17 +298,14 @@ class Node:
             if not has_entered:
                 raise ConflictError(f"That port is not at {self.name} at present.")
 
-    def enter_numbered(
-        self, deployment: str, sender: str, frames: Mapping[int, bytes], made_for: Origin | None
-    ) -> Origin | None:
-        """Takes a controller's packets once. If they were made for other routes, it names the present."""
+    def enter_numbered(self, order: NumberedPacketsOrder) -> Entered:
+        """Takes a controller's packets once."""
         with self.exclusive():
-            if (origin := self._machine.origin_of_cpu_port(deployment)) not in (None, made_for):
-                return origin
-            self.cpu_ports.enter_once(
-                deployment, sender, frames, functools.partial(self.enter, deployment, vni=None)
+            if (origin := self._machine.origin_of_cpu_port(order.deployment)) is None:
+                raise ConflictError(f"The CPU port is not at {self.name} at present.")
+            return self.cpu_ports.enter_once(
+                order, origin, functools.partial(self.enter, order.deployment, vni=None)
             )
-            return None
 
     def sample(self, deployment: str, *, goes_on: bool) -> list[SegmentRun]:
         """Returns the samples so far. Unless it is told again, sampling that goes on ends by itself."""

@@ -25,10 +25,10 @@ from tasuki.forwarding.controller_queue import (
     Message,
     SavedQueue,
 )
-from tasuki.forwarding.cpu_port import OVER_RATE, PacketsIn, RateLimit
+from tasuki.forwarding.cpu_port import OVER_RATE, Entered, Entrance, Origin, PacketsIn, RateLimit
 from tasuki.forwarding.node import QueueSummary
 from tasuki.forwarding.packets import split_records
-from tasuki.wire.p4runtime.externs import QueueOrder
+from tasuki.wire.p4runtime.externs import NumberedPacketsOrder, QueueOrder
 
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
 
@@ -41,6 +41,13 @@ class Bequest(NamedTuple):
     is_sealed: bool
 
 
+class _Senders(NamedTuple):
+    """A deployment's record of the packet-outs that have been dealt with here, by their sender."""
+
+    name: str
+    numbers: LRUCache[str, range]
+
+
 class CpuPorts:
     """`count` is given a deployment, a reason and a number lost. `on_change` is told that a report is due."""
 
@@ -51,7 +58,7 @@ class CpuPorts:
         self._has_left = False
         self._rates = defaultdict[str, RateLimit](RateLimit)
         self._arrivals: weakref.WeakValueDictionary[str, asyncio.Event] = weakref.WeakValueDictionary()
-        self._next_numbers: LRUCache[str, LRUCache[str, int]] = LRUCache(_MOST_DEPLOYMENTS)
+        self._senders: LRUCache[str, _Senders] = LRUCache(_MOST_DEPLOYMENTS)
 
     def queued(self) -> dict[str, int]:
         return {deployment: len(queue) for deployment, queue in self._queues.items() if queue}
@@ -135,14 +142,23 @@ class CpuPorts:
         return batch
 
     def enter_once(
-        self, deployment: str, sender: str, frames: Mapping[int, bytes], enter: Callable[[list[bytes]], None]
-    ) -> None:
-        """Give `enter` each of a sender's numbered packet-outs that it has not taken before."""
-        next_numbers = self._next_numbers.setdefault(deployment, LRUCache(_MOST_SENDERS))
-        next_number = next_numbers.get(sender, 0)
-        if fresh := [frame for number, frame in frames.items() if number >= next_number]:
+        self, order: NumberedPacketsOrder, origin: Origin, enter: Callable[[list[bytes]], None]
+    ) -> Entered:
+        """Give `enter` each of a sender's numbered packet-outs that is sure not to have entered before."""
+        if (record := self._senders.get(order.deployment)) is None:
+            record = self._senders[order.deployment] = _Senders(secrets.token_hex(8), LRUCache(_MOST_SENDERS))
+        entrance = Entrance(origin, record.name)
+        if order.made_for != entrance:
+            return Entered(entrance)
+        known = record.numbers.setdefault(order.sender, range(order.fresh_from, order.fresh_from))
+        if fresh := [frame for number, frame in order.frames.items() if number >= known.stop]:
             enter(fresh)
-            next_numbers[sender] = max(frames) + 1
+            record.numbers[order.sender] = range(known.start, max(order.frames) + 1)
+        return Entered(entrance, known.start)
+
+    def forget_senders(self, deployment: str) -> None:
+        """Call this while the CPU port is elsewhere, since packet-outs may enter there meanwhile."""
+        self._senders.pop(deployment, None)
 
     def _book(self, deployment: str, losses: Mapping[str, int]) -> None:
         for reason, lost in losses.items():

@@ -35,6 +35,8 @@ HIGHEST_ELECTION_ID = "tasuki-highest-election-id"
 """On a stream that is resumed: the election id of the last primary that it had been told of."""
 FIRST_PACKET = "tasuki-first-packet"
 """A relay's name for a stream, and the number of the first packet-out that it sends."""
+REPEATED_PACKETS = "tasuki-repeated-packets"
+"""How many of a stream's first packet-outs the relay has sent before."""
 _CONFIRMATION = "tasuki/next-packet"
 
 DEFAULT_DEVICE_ID = 1

@@ -12,7 +12,7 @@ from google.protobuf import any_pb2
 from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule, controller_queue
-from tasuki.forwarding.cpu_port import Origin
+from tasuki.forwarding.cpu_port import Entrance
 from tasuki.forwarding.terms import Stamp
 from tasuki.wire.directory import NodeAddresses
 
@@ -206,18 +206,25 @@ class RestoreOrder(_Query, frozen=True):
 
 
 class PacketOutOrder(_Query, frozen=True):
-    """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`.
-
-    With a `sender`, the frames have `numbers`, and frames that have entered before are skipped. No frame
-    enters unless it was `made_for` the present routes. If it was not, the answer names the present routes.
-    """
+    """Has an endpoint send frames in by a deployment's CPU port, or by its port with that `vni`."""
 
     deployment: str
     frames: list[bytes]
     vni: int | None = None
-    sender: str = ""
-    numbers: list[int] = []
-    made_for: Origin | None = None
+
+
+class NumberedPacketsOrder(_Query, frozen=True):
+    """Has an endpoint send in by a CPU port those of a sender's frames that cannot have entered before.
+
+    No frame enters unless it was `made_for` the present entrance. The frames before `fresh_from` may have
+    been offered before, to any endpoint. The answer is an `Entered`.
+    """
+
+    deployment: str
+    sender: str
+    frames: dict[int, bytes]
+    made_for: Entrance
+    fresh_from: int
 
 
 class PacketCountsQuery(_Query, frozen=True):
@@ -279,6 +286,7 @@ Order = (
     | RestoreOrder
     | SampleOrder
     | PacketOutOrder
+    | NumberedPacketsOrder
     | QueueOrder
     | HandOverOrder
 )

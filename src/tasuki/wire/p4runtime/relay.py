@@ -315,7 +315,11 @@ class Relay:
         """Carry a session's messages to and from the present leader, until either end stops."""
         if session.has_ended and not session.unconfirmed:
             return
-        metadata = {**metadata, calls.FIRST_PACKET: f"{session.name} {session.first_unconfirmed}"}
+        metadata = {
+            **metadata,
+            calls.FIRST_PACKET: f"{session.name} {session.first_unconfirmed}",
+            calls.REPEATED_PACKETS: str(len(session.unconfirmed)),
+        }
         if session.primarys_id is not None:
             metadata = {**metadata, calls.HIGHEST_ELECTION_ID: str(session.primarys_id)}
         try:
