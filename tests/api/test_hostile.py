@@ -13,6 +13,7 @@ import pytest
 from tasuki import p4
 from tasuki.control.http.connections import MOST_CONNECTIONS
 from tests.api.fuzzing import Fuzzer
+from tests.p4runtime.test_costly_requests import memory_bytes
 from tests.support.cluster import body
 from tests.support.programs import samples
 from tests.support.strangers import connect_as_stranger, has_ended, needs_root
@@ -80,3 +81,12 @@ def test_the_largest_counter_is_refused_or_left_out(rig, user, status):
     assert rig.http().put("/v1/deployments/counting", content=document).status_code == status
     if status == 201:
         rig.client.wait_until_live("counting", 1)
+
+
+def test_a_request_for_millions_of_plans_does_not_swell_the_leader(rig):
+    before = memory_bytes(rig, "VmHWM")
+    answer = rig.http().post(
+        "/v1/plans", content=b'{"deployments": [' + b"1," * 15_000_000 + b"1]}", timeout=120
+    )
+    assert answer.status_code == 422
+    assert memory_bytes(rig, "VmHWM") - before < 300 << 20

@@ -6,7 +6,8 @@
 
 **Fix.** `inputs/bounds.py` bounds the program, the entries without their rows, and all the rest of the body, by subtraction, so that no key and no white space can be left out. It runs before any part is parsed,
 also for a controller's P4Info. Stored documents are not held to it, so they still open. Rows that come as the text of commands are now stored in chunks like any others.
+The leader also took a request for several plans apart itself, with an object for each of millions of items. A worker does that now.
 
-**Test.** `tests/inputs/test_bounds.py`.
+**Test.** `tests/inputs/test_bounds.py`; `tests/api/test_hostile.py`, `test_a_request_for_millions_of_plans_does_not_swell_the_leader`.
 
 **Found by.** A model that wrote none of the code.

@@ -9,7 +9,7 @@ import re
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
+from typing import Annotated
 
 import msgspec
 
@@ -24,13 +24,12 @@ from tasuki.inputs import COMPILER_KEYS, plain_request
 from tasuki.inputs.accepted_loss import take_accept_loss_out
 from tasuki.json_text import as_utf8, whole_if_possible
 from tasuki.p4.faults import Place, Value, decode
+from tasuki.p4.limits import MAX_NAME_LENGTH
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
 from tasuki.p4runtime.p4info import as_described
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
-LARGEST_SERVICE_BYTES = 8 << 20
-"""The limit on all but the program and entries: room for demand between every two of 300 ports."""
 
 _NO_ENTRIES = b'{"table_entries": []}'
 _decode_keys = msgspec.json.Decoder(dict[str, msgspec.Raw]).decode
@@ -46,6 +45,14 @@ class _Array(msgspec.Struct):
 class _Arrays(msgspec.Struct):
     counter_arrays: list[_Array] = []
     meter_arrays: list[_Array] = []
+
+
+class _Several(msgspec.Struct, forbid_unknown_fields=True):
+    deployments: Annotated[list[msgspec.Raw], msgspec.Meta(min_length=1, max_length=1000)]
+
+
+class _Named(msgspec.Struct):
+    name: Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)]
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,7 +116,7 @@ def read_request(name: str, body: bytes) -> Request:
         p4info, cookie = keys.pop("p4info", b"null"), keys.pop("cookie", b"null")
         changes = bytes(keys.pop("key_changes", b"{}"))
         tests = bytes(keys.pop("tests", b"null"))
-        rest = _decode_service_keys(keys)
+        rest = {key: _decode_value(raw) for key, raw in keys.items()}
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"The deployment is not a JSON object: {error}.") from None
     if rest.get("name") not in (None, name, name.partition(".")[2] or name):  # A tenant's prefix is optional.
@@ -178,6 +185,17 @@ def read_sent_request(
     return request, None if plain is sent else plain
 
 
+def read_several(body: bytes) -> tuple[list[str], list[bytes]]:
+    """Return the names and the documents in a request for several plans."""
+    try:
+        bodies = msgspec.json.decode(body, type=_Several).deployments
+        return [msgspec.json.decode(each, type=_Named).name for each in bodies], list(map(bytes, bodies))
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise InputError(
+            f"The body must list `deployments`, each with its name: {str(error)[:300]}."
+        ) from None
+
+
 def _read_config(p4info: bytes | msgspec.Raw, cookie: bytes | msgspec.Raw) -> tuple[str | None, int | None]:
     try:
         text = msgspec.json.decode(p4info, type=str | None)
@@ -187,15 +205,6 @@ def _read_config(p4info: bytes | msgspec.Raw, cookie: bytes | msgspec.Raw) -> tu
     if number is not None and not 0 <= number < 1 << 64:
         raise InputError("The deployment's `cookie` has 64 bits.")
     return text, number
-
-
-def _decode_service_keys(keys: dict[str, msgspec.Raw]) -> dict[str, Any]:
-    """The size is checked first, since what is decoded here ends up in the leader."""
-    if sum(len(key) + len(raw) for key, raw in keys.items()) > LARGEST_SERVICE_BYTES:
-        raise InputError(
-            f"Beside its program and entries, a deployment may have {LARGEST_SERVICE_BYTES >> 20} MiB."
-        )
-    return {key: _decode_value(raw) for key, raw in keys.items()}
 
 
 def check_deliveries(service: Service, allowed_networks: Sequence[str], directory: Directory) -> None:

@@ -11,12 +11,11 @@ from dataclasses import replace
 from functools import partial
 from typing import Annotated, Any, TypeVar
 
-import msgspec
 from fastapi import APIRouter, Header, Path, Query, Request, Response
 
 from tasuki import api, frames
 from tasuki.control import inspection, views
-from tasuki.control.compiling.request import check_deliveries
+from tasuki.control.compiling.request import check_deliveries, read_several
 from tasuki.control.http.access import (
     Context,
     DeploymentRoute,
@@ -130,22 +129,12 @@ async def plan_deployment(
     return await _plan(context, name, await sent_deployment(request), [], sampling, rows_of)
 
 
-class _Several(msgspec.Struct, forbid_unknown_fields=True):
-    deployments: Annotated[list[msgspec.Raw], msgspec.Meta(min_length=1, max_length=1000)]
-
-
-class _Named(msgspec.Struct):
-    name: str
-
-
 @plans_router.post("", openapi_extra=PLANS_BODY)
 async def plan_deployments(request: Request, context: Context) -> list[api.Plan]:
     """What submitting these deployments would do, one after another. Nothing changes."""
-    try:
-        bodies = msgspec.json.decode(await request.body(), type=_Several).deployments
-        names = [msgspec.json.decode(body, type=_Named).name for body in bodies]
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise InputError(f"The body must list `deployments`, each with its name: {error}.") from error
+    names, bodies = await context.leader.workers.run(
+        partial(read_several, await request.body()), context.tenant
+    )
     [(name, count)] = Counter(map(context.full_name, names)).most_common(1)
     if count > 1:
         raise InputError(f"The deployment {name} is given {count} times.")
@@ -153,9 +142,7 @@ async def plan_deployments(request: Request, context: Context) -> list[api.Plan]
     for name, body in zip(names, bodies, strict=True):
         # Each deployment gets as long as a request of its own would.
         plans.append(
-            await _plan(
-                replace(context, arrived_s=context.leader.situation().now_s), name, bytes(body), earlier
-            )
+            await _plan(replace(context, arrived_s=context.leader.situation().now_s), name, body, earlier)
         )
     return plans
 
