@@ -4,6 +4,8 @@ from dataclasses import replace
 
 import pytest
 
+from tasuki.control.views import deployments as views
+from tasuki.control.views.capacity import Holdings
 from tasuki.fabric import Endpoint
 from tasuki.rollout import Receipt, Stage, maintenance_progress, packet_counts
 from tasuki.rollout.hardware import changes
@@ -128,3 +130,33 @@ def test_a_switch_is_retired_beside_a_dead_rack_and_the_count_of_losses_stands()
     cluster.wiring.start("z-rack")
     cluster.settle()
     cluster.promises.check_accounts(cluster.leader.state, nodes_failed=True, endpoints_died=True)
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_capacity_names_a_machine_that_has_come_to_hold_every_copy(copies):
+    cluster = Moving(fabric("vm9 vn9 wm9 wn9 me9 mf9 ne9 nf9", "mn", from_rack="vw", to_rack="ef"))
+    cluster.homes = {
+        node: replace(home, machine="m1" if node == "m" else "m0") for node, home in cluster.homes.items()
+    }
+    cluster.leader = None
+    cluster.settle()
+    cluster.deploy("a", "x", copies=copies)
+    cluster.move(["n"])
+    cluster.until(lambda: cluster.stored.topology and not cluster.stored.topology.move)
+    cluster.settle()
+    losses = Holdings.of(cluster.situation).report().losses
+    assert [loss.name for loss in losses if loss.kind == "machine" and loss.stopped] == ["m1"]
+
+
+def test_hosts_are_shown_a_raised_mtu_only_once_the_racks_have_it():
+    def has_ended() -> bool:
+        counts = views.Counts(packet_counts(cluster.stored), cluster.situation.counted)
+        shown = views.deployment(cluster.situation, cluster.deployment("a"), counts, None).tenant_mtu_bytes
+        routes = cluster.wiring.processes[min(cluster.fabric.endpoints)].routes.values()
+        assert shown <= max(each.tenant_mtu_bytes for each in routes)
+        return shown > 8000
+
+    cluster = Refit(small_clos())
+    cluster.deploy("a", "x")
+    cluster.ask_for(replace(cluster.fabric, mtu_bytes=9000))
+    cluster.until(has_ended)

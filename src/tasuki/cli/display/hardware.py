@@ -119,5 +119,5 @@ def move(shown: api.Move, moved: Mapping[str, str], racks: Sequence[api.Endpoint
         yield from reasons(shown.blocked)
         yield Text("It is tried again and again. `tasuki machines cancel` ends it.", "dim")
     if shown.staying:
-        yield Text("These racks stay:", "yellow")
+        yield Text("These nodes stay:", "yellow")
         yield from reasons(shown.staying, "yellow")

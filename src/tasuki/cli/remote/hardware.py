@@ -66,16 +66,20 @@ def apply(
     if not asks:
         session.show(planned, display.fabric_plan)
     if wait and not planned.is_unchanged:
-        _wait_for_change(session, timeout_s)
+        _wait_for_change(session, body, timeout_s)
 
 
-def _wait_for_change(session: "Session", timeout_s: float) -> None:
+def _wait_for_change(session: "Session", wanted: bytes, timeout_s: float) -> None:
     from tasuki.cli import display
-    from tasuki.errors import UnavailableError
+    from tasuki.errors import ConflictError, UnavailableError
 
     with session.progress("Changing the fabric") as report:
         change = session.client.wait_for_fabric(
             timeout_s=timeout_s, on_progress=lambda now: report(f"waiting for {now.waiting_for}")
+        )
+    if not change.blocked and not session.client.plan_fabric(wanted).is_unchanged:
+        raise ConflictError(
+            "The fabric is not as the file says. The change was undone, or another has followed."
         )
     if not session.as_json:
         session.show(

@@ -116,6 +116,7 @@ def move(
 
 
 def _move(session: "Session", wanted: "api.MoveRequest", wait_s: float | None) -> None:
+    from tasuki import api
     from tasuki.cli import display
 
     shown = begun = session.client.move_nodes(wanted)
@@ -124,9 +125,16 @@ def _move(session: "Session", wanted: "api.MoveRequest", wait_s: float | None) -
             shown = session.client.wait_until_moved(
                 timeout_s=wait_s, on_progress=lambda now: report(f"waiting for {now.waiting_for}")
             )
-    moved = {node: to for node, to in begun.targets.items() if node not in shown.targets}
+    running_on = {node: machine.name for machine in session.client.machines() for node in machine.nodes}
+    ended = {node: to for node, to in begun.targets.items() if node not in shown.targets}
+    moved = {node: to for node, to in ended.items() if running_on.get(node) == to}
+    cancelled = [
+        api.Reason(code="rollout", message=f"The move of {node} was cancelled.", subjects=(node,))
+        for node in ended
+        if node not in moved
+    ]
     racks = [rack for rack in session.client.endpoints() if rack.name in moved]
-    shown = shown.model_copy(update={"staying": begun.staying})
+    shown = shown.model_copy(update={"staying": (*begun.staying, *cancelled)})
     session.show(shown, lambda _: display.move(shown, moved, racks))
     if shown.blocked or shown.staying:
         raise typer.Exit(ExitCode.REFUSED)

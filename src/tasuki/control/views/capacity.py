@@ -10,6 +10,7 @@ from tasuki import api
 from tasuki.fabric import Fabric, StageUse, pack, stage_use, sum_stage_use
 from tasuki.place import Bookings, ChainSegment, Placed, Placement, each_copy, reserve, single_failures
 from tasuki.rollout import Situation
+from tasuki.rollout.operations.status import warnings_of_routes
 from tasuki.rollout.wishes import growth
 
 _RESOURCES: tuple[api.Resource, ...] = ("table_slots", "sram_blocks", "tcam_blocks", "registers")
@@ -33,7 +34,8 @@ class Holdings:
         state, by_tenant = situation.state, defaultdict(list)
         for deployment in state.deployments.values():
             if target := state.release(deployment.target):
-                without_routes = Placement(target.placement.copies, (), {}, {}, target.placement.warnings)
+                warnings = tuple(warnings_of_routes(situation, deployment))
+                without_routes = Placement(target.placement.copies, (), {}, {}, warnings)
                 by_tenant[deployment.tenant].append((target.chain, without_routes))
         charged = reserve.total(growth.charge(state, each) for each in state.deployments.values())
         away = state.requested().union(situation.observed.down)
@@ -131,7 +133,10 @@ class Holdings:
                 if any(p.endpoint in racks for p in chain.service.ports)
             ),
             stopped=tuple(
-                c.name for c, placement in self._placed if labels & single_failures(placement.warnings)
+                chain.name
+                for chain, placement in self._placed
+                if labels & single_failures(placement.warnings)
+                or _loses_a_segment((chain, placement), nodes | racks)
             ),
             without_room=tuple(sorted(self._without_room(nodes))),
         )
@@ -164,6 +169,16 @@ class Holdings:
 
 def _by_resource(values: Collection[_Value]) -> dict[api.Resource, _Value]:
     return dict(zip(_RESOURCES, values, strict=True))
+
+
+def _loses_a_segment(placed: Placed, lost: set[str]) -> bool:
+    """Say whether a deployment that keeps a port would lose all copies of a segment.
+
+    Its warnings do not say so if it asked for one copy.
+    """
+    chain, placement = placed
+    keeps_a_port = any(port.endpoint not in lost for port in chain.service.host_ports)
+    return keeps_a_port and any(all(copy.switch in lost for copy in copies) for copies in placement.copies)
 
 
 def _grouped(group_of: Mapping[str, str]) -> dict[str, set[str]]:

@@ -12,7 +12,6 @@ from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Reason
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.forwarding.node import LOST_DIGESTS
-from tasuki.place import SINGLE_FAILURE
 from tasuki.rollout import (
     Damage,
     Deployment,
@@ -30,6 +29,8 @@ from tasuki.rollout import (
     waiting_for,
 )
 from tasuki.rollout.counts.accounts import queued_messages
+from tasuki.rollout.hardware.changes import safe_mtu_bytes
+from tasuki.rollout.operations.status import warnings_of_routes
 from tasuki.rollout.view.situation import Counted
 from tasuki.rollout.wishes import tenancy
 
@@ -92,9 +93,14 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
     is_serving = shown.serving is not None and not shown.is_interrupted
     is_live = shown.live_version == shown.version and is_serving
     # Hosts go by this MTU, so it must pass whichever version a packet meets.
-    mtu_bytes = situation.fabric.mtu_bytes
+    mtu_bytes = safe_mtu_bytes(situation)
     tenant_mtu_bytes = min(release.chain.tenant_mtu_bytes(mtu_bytes) for release in _may_serve(state, shown))
-    warnings = [*target.build.lost_cells, *target.chain.warnings, *_of_routes(situation, shown), *shown.stuck]
+    warnings = [
+        *target.build.lost_cells,
+        *target.chain.warnings,
+        *warnings_of_routes(situation, shown),
+        *shown.stuck,
+    ]
     warnings += _outdated(state, shown)
     if target.chain.limits_frames(mtu_bytes):
         warnings.append(_FRAMES_LIMITED)
@@ -128,20 +134,6 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         stranded=reasons(current.routing.stranded if current else ()),
         warnings=reasons(warnings),
     )
-
-
-def _of_routes(situation: Situation, shown: Deployment) -> list[Reason]:
-    """Give the placement's warnings, but name the single failures that would stop its present routes.
-
-    Routes that go round a switch only while it is reprogrammed end within seconds, and are ignored.
-    """
-    state = situation.state
-    target, current = state.target(shown), state.current(shown.id)
-    missing = current.missing - state.requested() if current else ()
-    if current is None or current.release != target.serial or any(map(situation.up, missing)):
-        return list(target.placement.warnings)
-    planned = [each for each in target.placement.warnings if each.code != SINGLE_FAILURE]
-    return planned + [each for each in current.routing.warnings if each.code == SINGLE_FAILURE]
 
 
 def _may_serve(state: State, shown: Deployment) -> Iterator[Release]:

@@ -49,6 +49,14 @@ def topology_of(situation: Situation) -> Topology:
     return situation.state.topology or Topology(pack(situation.fabric))
 
 
+def safe_mtu_bytes(situation: Situation) -> int:
+    """Return the MTU that hosts may rely on. Racks have a raised one only once the change has ended."""
+    topology = situation.state.topology
+    if topology is None or topology.change is None:
+        return situation.fabric.mtu_bytes
+    return min(unpack(topology.present).mtu_bytes, topology.wanted.mtu_bytes)
+
+
 def update(situation: Situation, *, revise: bool = False, **changes: Any) -> None:
     """Store a topology that the supervisors must hear of. To `revise` it is to end the leader's term."""
     topology, serial = topology_of(situation), situation.state.next_serial()

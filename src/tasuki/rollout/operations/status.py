@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from typing import Literal
 
 from tasuki.fabric import Reason
+from tasuki.place import SINGLE_FAILURE
 from tasuki.rollout.draining import patience
 from tasuki.rollout.draining.switches import held_by_failing_writes
 from tasuki.rollout.hardware import changes, departures
@@ -101,6 +102,20 @@ def hosts_of(situation: Situation, deployment: Deployment) -> list[str]:
     """List every switch that could run a part of the deployment for a packet that enters now."""
     release = situation.state.release(deployment.target if deployment.serving is None else deployment.serving)
     return sorted(release.switches) if release else []
+
+
+def warnings_of_routes(situation: Situation, shown: Deployment) -> list[Reason]:
+    """Give the placement's warnings, but name the single failures that would stop its present routes.
+
+    Routes that go round a switch only while it is reprogrammed end within seconds, and are ignored.
+    """
+    state = situation.state
+    target, current = state.target(shown), state.current(shown.id)
+    missing = current.missing - state.requested() if current else ()
+    if current is None or current.release != target.serial or any(map(situation.up, missing)):
+        return list(target.placement.warnings)
+    planned = [each for each in target.placement.warnings if each.code != SINGLE_FAILURE]
+    return planned + [each for each in current.routing.warnings if each.code == SINGLE_FAILURE]
 
 
 def lost_copies(situation: Situation, deployment: Deployment) -> int:
