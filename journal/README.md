@@ -151,6 +151,7 @@ One that is *superseded in part* says at its top by what.
 - [A live map of 1,200 switches](decisions/a-map-of-1200-switches.md)
 - [One table of run states, and a stop with no timer for packets](decisions/one-table-of-run-states.md)
 - [Packet-ins and digests wait in one queue, with a cursor for each role](decisions/controller-queues.md)
+- [One function says whether a node may go, and its queues go to the store](decisions/letting-a-node-go.md)
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
 - [Send only what has changed, and only what is awaited](decisions/a-thin-southbound.md)
