@@ -4,7 +4,7 @@
 
 **Cause.** The restored document named no presets, so the undo inherited those of the edit that it undid.
 
-**Fix.** Each version records its presets, inherited ones included, and an undo goes back to them.
+**Fix.** Each version records its presets, inherited ones included, and an undo goes back to them. For versions of earlier releases, the upgrade works them out from the banks and the kept documents.
 
 **Test.** `test_an_undo_goes_back_to_presets_that_the_restored_version_had_only_inherited` in `tests/p4runtime/test_heritage.py`.
 

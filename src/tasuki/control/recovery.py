@@ -140,6 +140,9 @@ def _possible_losses(state: State) -> Iterator[Loss]:
             yield Loss(digest, message, vital=kept.number in (deployment.version, deployment.live_version))
         for digest in {kept.submitted, kept.file} - {kept.document, ""}:  # Before 0.5.0 there was no `file`.
             yield Loss(digest, message, vital=False)
+        if kept.given_presets:
+            message = f"The record of the presets of version {kept.number} of {deployment.name} is damaged."
+            yield Loss(kept.given_presets, message, vital=False)
         if kept.set_aside:
             message = f"The rows that version {kept.number} of {deployment.name} discarded are damaged."
             yield Loss(kept.set_aside, message, vital=False)

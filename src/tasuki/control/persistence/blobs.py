@@ -134,5 +134,7 @@ def _named_by_builds(releases: Iterable[Release]) -> set[str]:
     named: set[str] = set()
     for release in releases:
         named.update((release.build.split, *release.build.programs, *release.build.banks))
-        named.update(filter(None, (release.build.catalog, release.build.unused_presets)))
+        named.update(
+            filter(None, (release.build.catalog, release.build.unused_presets, release.build.given_presets))
+        )
     return named
