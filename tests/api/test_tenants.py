@@ -293,7 +293,7 @@ def test_a_version_that_a_pause_keeps_serving_still_counts(rig, right):
     acme.put("/v1/deployments/a", json=large).raise_for_status()
     rig.client.wait_until_live("acme.a", 1)
     acme.post("/v1/deployments/a/pause").raise_for_status()
-    acme.put("/v1/deployments/a", json=small).raise_for_status()
+    acme.put("/v1/deployments/a", json=small | {"accept_loss": True}).raise_for_status()
 
     model = next(iter(FABRIC.switches.values())).model
     slots = len(FABRIC.switches) * model.stages * model.tables_per_stage

@@ -42,6 +42,7 @@ from tasuki.writes import DeploymentWrites, Repeatable, Write, compact
 from tasuki.writes.deployment import KEPT_RECEIPTS
 from tasuki.writes.log import Stored
 from tests.control.test_leader import ASLEEP
+from tests.p4runtime.one_register import Form
 from tests.support import externs
 from tests.support.cluster import FABRIC
 from tests.support.keyrings import keyring
@@ -542,6 +543,26 @@ async def test_a_version_number_that_a_restore_brings_round_again_gets_another_c
         situation.state.serial = serial
         epochs.append(Fitter(lambda: situation, None, 1).compile_job(subject, None, 0).heritage.counter_epoch)
     assert epochs == [40, 90]
+
+
+@pytest.mark.parametrize("width_bits", [8, 32])
+async def test_an_edit_inherits_from_a_version_that_flips_while_it_is_compiled(app, width_bits):
+    def flip(given):
+        situation = given.draft()
+        deployment = situation.state.named("app")
+        situation.update_deployment(deployment, serving=deployment.target)
+        return situation.state
+
+    await app.put(Form().keys({1: 5}))
+    edit = await app.begin(app.put(Form(width_bits).keys()))
+    await app.leader.change(flip)
+    app.go_on()
+    answer, state = (await edit).json(), app.leader.state
+    if width_bits == 8:
+        assert [reason["code"] for reason in answer["reasons"]] == ["data_loss"]
+    else:
+        (old,), (new,) = (each.build.registers for each in state.releases_of(state.named("app")))
+        assert (new.id, new.presets, new.width_bits) == (old.id, old.presets, 32)
 
 
 async def test_a_write_that_races_the_removal_of_its_table_is_kept_or_refused(app):

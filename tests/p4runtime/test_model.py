@@ -1,5 +1,6 @@
 """A cluster does what a plain model of one switch does, whatever is written, edited and undone."""
 
+from dataclasses import replace
 from random import Random
 
 import pytest
@@ -7,6 +8,8 @@ import pytest
 from tests.p4runtime import one_register
 from tests.p4runtime.one_switch import comparison
 from tests.p4runtime.racing_writes import Race
+from tests.p4runtime.test_keeping import submit
+from tests.support.cluster import running_rig
 from tests.support.programs.pairs import Pairs
 
 
@@ -19,6 +22,16 @@ def test_reads_and_packets_agree_with_one_switch_after_every_step(rig, seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_a_register_agrees_with_one_switch_that_gets_only_the_versions_that_serve(tmp_path, seed):
     one_register.compare(tmp_path, seed, 40)
+
+
+def test_a_pause_shows_no_held_preset_in_a_slice_that_never_had_cells(tmp_path):
+    form = one_register.Form(64, 5000, is_used=False)
+    with running_rig(tmp_path, fabric=one_register.FABRIC) as rig, one_register.comparison(rig, 0) as both:
+        both.switch.deploy(**replace(form, size=8).keys(), accept_loss=True)
+        both.switch.deploy(**form.keys())
+        rig.client.pause(both.switch.name)
+        submit(both.switch, **form.keys({4999: 7}))
+        assert one_register.read(both.switch.controller(), form, 4999) == [0]
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -253,7 +253,18 @@ def test_a_reconcile_after_a_save_keeps_the_counts_of_the_version_that_serves(sw
     if is_undone:
         switch.rig.client.restore(switch.name, 1)
     controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
-    assert counts() == [1, 0]
+    assert counts() == [1, 0 if is_undone else 9]
+
+
+def test_a_count_that_was_set_after_a_save_replaces_the_one_that_serves_at_a_reconcile(switch):
+    controller = switch.primary()
+    controller.write((INSERT, HOST))
+    switch.mark_of(frame(1))
+    controller.set_pipeline(Set.VERIFY_AND_SAVE)
+    nine = p4r.CounterEntry(counter_id=IDS["seen"], index={"index": 0}, data={"packet_count": 9})
+    assert controller.write((MODIFY, nine)) == ["OK"]
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
+    assert [each.data.packet_count for each in controller.read(nine)] == [9]
 
 
 @pytest.mark.parametrize("undos", [[2], [1, 2]])

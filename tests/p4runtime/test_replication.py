@@ -81,7 +81,7 @@ def test_groups_and_sessions_are_kept_for_a_later_program_that_uses_them(new_swi
     for _ in range(2):
         switch.deploy(keep_entries=True)
         assert controller.read(group(7), session(0)) == [group(7, 1, 2), session(1, 3)]
-        switch.deploy(**copying(file(5)), keep_entries=True)
+        switch.deploy(**copying(file(5)), keep_entries=True, accept_loss=True)
         assert copies(switch, 2, a=7) == {(5, 1), (5, 2)}
         assert copies(switch, 1, a=4) | copies(switch, 1, a=5) == {(5, 4), (5, 5)}
         assert copies(switch, 2, b=1) | copies(switch, 2, b=2) == {(0, 0), (1, 3), (2, 3)}

@@ -162,14 +162,14 @@ def cells_to_read(state: State, deployment: Deployment, name: str, indexes: rang
     declared, kept = (
         {b.sharding.slice_of(each.name): each for each in b.registers} for b in (build, running)
     )
-    found = []
+    found, sliced = [], running.sharding.arrays.get(name)
     for own, cells in build.sharding.slices_with(name, indexes):
-        holder, source = build, (latest := declared.get(own))
-        if latest and (own in kept or latest not in build.unused_registers):
-            holder, source = running, kept.get(own)
-            if source is None or source.width_bits > latest.width_bits or cells.stop > source.size:
-                raise ConflictError(f"Those cells of {name!r} belong to a version that a pause holds back.")
-        found.append(SomeCells(holder, source, latest, own.first_cell, cells))
+        source, latest = kept.get(own), declared.get(own)
+        # A slice that is only declared, and never had cells, has no register.
+        size = source.size if source else sliced.size - own.first_cell if sliced else 0
+        if latest and (cells.stop > size or (source and source.width_bits > latest.width_bits)):
+            raise ConflictError(f"Those cells of {name!r} belong to a version that a pause holds back.")
+        found.append(SomeCells(running, source, latest, own.first_cell, cells))
     return found
 
 

@@ -35,7 +35,8 @@ from tasuki.entries.items import encode
 from tasuki.entries.merging import Edit, Merged, Mode, SetAside
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Compiled, Deployment, Submission, reconciler, version_key
+from tasuki.rollout import Compiled, Deployment, Submission, owner_of, reconciler, version_key
+from tasuki.rollout.counts.counters import counting_copies
 from tasuki.rollout.model.deployment_records import EntriesChange, Version
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next
 from tasuki.rollout.wishes import intent
@@ -352,6 +353,10 @@ class _Edit:
             document = replace(
                 document, blobs={**document.blobs, submission.as_submitted: self.document.body}
             )
+        if self._origin < self.known.version and not self.dry:
+            # The acknowledgement sets the counts that were set in the saved config, against the stored ones.
+            copies = counting_copies(self.leader.state)
+            await self.leader.checkpoints.take([c for c in copies if owner_of(c.segment) == self.known.id])
         asking = reconciler.DryRun if self.dry else reconciler.Submit
         document = replace(document, trial=self.document.trial)
         return await _ask_after_trial(self.leader, asking(submission), document)

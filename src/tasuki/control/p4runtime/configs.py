@@ -31,7 +31,8 @@ _Get = p4r.GetForwardingPipelineConfigRequest
 _TAKE_A_CONFIG = (_Set.VERIFY, _Set.VERIFY_AND_SAVE, _Set.VERIFY_AND_COMMIT, _Set.RECONCILE_AND_COMMIT)
 _MESSAGE = "Set by a controller, over P4Runtime."
 _SETTINGS_MESSAGE = "A controller has set a value set, or turned on a meter or a digest."
-_CANNOT_RECONCILE = "The forwarding state cannot be preserved (data_loss)."
+_CANNOT_RECONCILE = "The forwarding state cannot be preserved."
+_STATE_CANNOT_STAY = DATA_LOSS, "entry_does_not_fit"
 _POLL_S = 0.01
 _CHECK_ACCESS_EVERY_S = 0.1
 _BEGUN, _DONE = b"begun", b"done"
@@ -100,7 +101,9 @@ async def _set(
                     else switch.leader.in_edit_turn(switch.found.name, submit)
                 )
             except api.RefusedError as refusal:
-                if losses := [each.message for each in refusal.reasons if each.code == DATA_LOSS]:
+                if losses := [
+                    f"{r.code}: {r.message}" for r in refusal.reasons if r.code in _STATE_CANNOT_STAY
+                ]:
                     raise invalid(calls.shortened(" ".join([_CANNOT_RECONCILE, *losses]))) from None
                 raise
         elif not has_begun:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from tasuki.errors import ConflictError
+from tasuki.forwarding.epochs import in_epoch, of_epoch
 from tasuki.rollout.model.count_records import Arrays, Cells, Checkpoint, Tally, Totals
 from tasuki.rollout.model.state import Event, State
 from tasuki.rollout.model.totals import add_cells, add_to_totals, owner_of, uncleared
@@ -101,6 +102,13 @@ def set_counters(
     present = {name: add_cells(part.get(name, {}) for part in held) for name in wanted}
     add_to_totals(state, deployment, counters=_differences(wanted, present))
     return state
+
+
+def carry_set_counts_over(given: Situation, deployment: str, *, from_epoch: int, to_epoch: int) -> State:
+    """Set in one epoch the cells that a controller has set in another, in which no packet was counted."""
+    were_set = of_epoch(given.state.totals.get(deployment, Totals()).counters, from_epoch)
+    wanted = {in_epoch(counter, to_epoch): cells for counter, cells in were_set.items()}
+    return set_counters(given, deployment, wanted, {}, ()) if wanted else given.state
 
 
 def adopt_counts(given: Situation, deployment: str, before: State, after: State) -> State:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Fabric, Reason, Refusal, Service
 from tasuki.place import Chain, Placed, Placement, gate, room_faults
+from tasuki.rollout.counts.counters import carry_set_counts_over
 from tasuki.rollout.model.deployment_records import (
     Build,
     Deployment,
@@ -173,10 +174,28 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
     _remember(situation, edit, build)
+    if edit.heritage and edit.heritage.entries_of < deployment.version:
+        return _without_the_saved_config(situation, edit, edit.heritage, given.state.target(deployment).build)
     return (
         pause(situation, edit.name, edit.author, paused=True)
         if edit.pauses and not deployment.paused
         else state
+    )
+
+
+def _without_the_saved_config(situation: Situation, edit: Edit, heritage: Heritage, saved: Build) -> State:
+    """Finish an edit that replaces a saved config. The counts that were set since the save stay set.
+
+    The versions that it passes over have discarded no row after all, so an undo must bring none back.
+    """
+    versions = situation.state.versions
+    for key, passed_over in versions.of(edit.deployment).items():
+        if heritage.entries_of < passed_over.number < edit.version:
+            versions[key] = replace(passed_over, set_aside="")
+    if edit.clears_arrays:
+        return situation.state
+    return carry_set_counts_over(
+        situation, edit.deployment, from_epoch=saved.counter_epoch, to_epoch=heritage.counter_epoch
     )
 
 
@@ -274,9 +293,6 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         given_presets=build.given_presets,
     )
     _forget_versions(state, state.deployments[edit.deployment])
-    for key, passed_over in state.versions.of(edit.deployment).items():
-        if edit.heritage and edit.heritage.entries_of < passed_over.number < edit.version:
-            state.versions[key] = replace(passed_over, set_aside="")  # An undo has nothing to bring back.
     if edit.idempotency_key is not None:
         receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
