@@ -4,9 +4,12 @@ import json
 from dataclasses import replace
 
 import pytest
+from finsy.proto import p4i, p4r
+from google.protobuf import text_format
 
 from tasuki import api, p4
 from tasuki.errors import InputError
+from tests.p4runtime import test_value_sets
 from tests.p4runtime.one_register import Form, cell, read
 from tests.p4runtime.test_keeping import met, rates, submit, undo, with_cells, write
 from tests.p4runtime.test_one_switch import status_of
@@ -141,6 +144,43 @@ def test_stored_cells_that_a_shrink_has_removed_do_not_come_back_after_a_stop(ne
     switch.deploy(**UNUSED.keys(), copies=1)
     stop_and_start()
     assert read(switch.controller(), USED, 7) == [0]
+
+
+@pytest.mark.parametrize("is_described", [False, True])
+@pytest.mark.parametrize("keeps", [None, True, "reconcile"])
+def test_a_value_sets_written_members_follow_its_reordered_fields(new_switch, keeps, is_described):
+    def declared(*names: str) -> tuple[dict, p4i.P4Info | None]:
+        program = test_value_sets.program()
+        for state in program["parsers"][0]["parse_states"]:
+            state["transition_key"].sort(key=lambda key: names.index(key["value"][1]))
+        match = [{"id": 1 + "ab".index(n), "name": n, "bitwidth": 8, "match_type": "EXACT"} for n in names]
+        info = p4i.P4Info(value_sets=[{"preamble": {"id": 7, "name": "pairs"}, "match": match, "size": 2}])
+        text = text_format.MessageToString(info) if is_described else None
+        return {"program": program, "p4info": text, "cpu_port": None, "entries": {}}, info if text else None
+
+    switch, (swapped, p4info) = new_switch(**declared("a", "b")[0]), declared("b", "a")
+    controller = switch.primary()
+    match = [{"field_id": n, "exact": {"value": value}} for n, value in ((1, b"\5"), (2, b"\7"))]
+    set_id = controller.get_pipeline().p4info.value_sets[0].preamble.id
+    controller.write((MODIFY, p4r.ValueSetEntry(value_set_id=set_id, members=[{"match": match}])))
+    if keeps == "reconcile":
+        source = json.dumps(swapped["program"]).encode()
+        controller.set_pipeline(Set.RECONCILE_AND_COMMIT, p4info=p4info, p4_device_config=source)
+    else:
+        switch.deploy(**swapped, keep_entries=keeps)
+    assert test_value_sets.matches(switch, 5, 7) and not test_value_sets.matches(switch, 7, 5)
+    assert not switch.rig.client.versions(switch.name)[-1].discarded_rows
+
+
+def test_a_derived_p4info_has_a_registers_sign(new_switch):
+    switch = new_switch(**Form(is_signed=True).keys() | {"p4info": None})
+    controller = switch.primary()
+    (register,) = controller.get_pipeline().p4info.registers
+    entry = p4r.RegisterEntry(
+        register_id=register.preamble.id, index={"index": 1}, data={"bitstring": b"\xff"}
+    )
+    assert controller.write((MODIFY, entry)) == ["OK"]
+    assert switch.rig.client.registers(switch.name)[0].cells == {1: 0xFFFF}
 
 
 def traced(switch, **keys) -> int:

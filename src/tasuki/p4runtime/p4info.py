@@ -19,7 +19,6 @@ from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.memo import recall
 from tasuki.p4.access import signed_registers
-from tasuki.p4.bmv2.annotations import annotated_signs
 from tasuki.p4runtime.packets import MOST_FIELDS
 
 PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
@@ -72,7 +71,11 @@ def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> di
         for register in (read_p4info(p4info).registers if p4info is not None else ())
         if register.type_spec.HasField("bitstring")
     }
-    return signed_registers(program) | annotated_signs(source) | described
+    return _signs_in_the_program(program, p4.load_externs(source)) | described
+
+
+def _signs_in_the_program(program: p4.Program, externs: p4.Externs) -> dict[str, bool]:
+    return {**signed_registers(program), **externs.register_signs}
 
 
 def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p4i.P4Info:
@@ -93,7 +96,7 @@ def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p
         _describe_table(described[table.name], table, schema.tables[table.name], action_names)
     _add_profiles(info, schema, described)
     _add_direct_counters(info, tables, described)
-    _add_arrays(info, program)
+    _add_arrays(info, program, externs)
     _add_meters(info, externs, described)
     _add_digests(info, program, externs)
     _add_value_sets(info, program, externs)
@@ -139,16 +142,18 @@ def _add_direct_counters(info: p4i.P4Info, tables: list[p4.Table], described: di
         counted[name].direct_resource_ids.append(preamble.id)
 
 
-def _add_arrays(info: p4i.P4Info, program: p4.Program) -> None:
+def _add_arrays(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> None:
     counters = [array.name for array in program.arrays.values() if array.kind == "counter"]
     for name, preamble in _preambles(p4i.P4Ids.COUNTER, counters).items():
         spec = p4i.CounterSpec(unit=p4i.CounterSpec.BOTH)
         info.counters.add(preamble=preamble, spec=spec, size=program.arrays[name].size)
     own = [array for array in program.arrays.values() if not p4.is_added(array.name)]
     registers = [array.name for array in own if array.kind == "register"]
+    signs = _signs_in_the_program(program, externs) if registers else {}
     for name, preamble in _preambles(p4i.P4Ids.REGISTER, registers).items():
         register = info.registers.add(preamble=preamble, size=program.arrays[name].size)
-        register.type_spec.bitstring.bit.bitwidth = program.arrays[name].bits
+        bitstring = register.type_spec.bitstring
+        (bitstring.int if signs.get(name) else bitstring.bit).bitwidth = program.arrays[name].bits
 
 
 def _add_meters(info: p4i.P4Info, externs: p4.Externs, tables: dict[str, p4i.Table]) -> None:
@@ -183,7 +188,8 @@ def _add_digests(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> 
         if len(names) != len(fields):
             names = _member_names([copied_from.get(field, field) for field in fields])
         for member, field in zip(names, fields, strict=True):
-            members.add(name=member).type_spec.bitstring.bit.bitwidth = program.bits(field)
+            bitstring = members.add(name=member).type_spec.bitstring
+            (bitstring.int if program.type_of(field).signed else bitstring.bit).bitwidth = program.bits(field)
 
 
 def _sources_of_temporaries(program: p4.Program) -> dict[p4.Field, p4.Field]:

@@ -38,11 +38,9 @@ def write_members(value_set: ValueSet) -> p4r.ValueSetEntry:
     message = p4r.ValueSetEntry(value_set_id=value_set.id)
     for member in value_set.members:
         given = member if isinstance(member, list) else [member]
-        number = _joined(map(read_number, given, value_set.key_bits), value_set.key_bits)
-        match = message.members.add().match
-        for field_id, value in zip(
-            value_set.field_bits, _divided(number, value_set.field_bits.values()), strict=True
-        ):
+        keys, match = map(read_number, given, value_set.key_bits), message.members.add().match
+        fields = redivided(keys, value_set.key_bits, value_set.field_bits.values())
+        for field_id, value in zip(value_set.field_bits, fields, strict=True):
             match.add(field_id=field_id).exact.value = to_bytes(value)
     return message
 
@@ -58,6 +56,11 @@ def _read_member(value_set: ValueSet, member: p4r.ValueSetMember) -> int:
         )
     values = [to_number(given[n].exact.value, bits, f"Field {n}") for n, bits in value_set.field_bits.items()]
     return _joined(values, value_set.field_bits.values())
+
+
+def redivided(values: Iterable[int], widths: Iterable[int], new_widths: Collection[int]) -> list[int]:
+    """Join a member's values, and cut the bits into values of other widths."""
+    return _divided(_joined(values, widths), new_widths)
 
 
 def _joined(values: Iterable[int], widths: Iterable[int]) -> int:

@@ -10,12 +10,13 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
-from finsy.proto import p4i, p4r
+from finsy.proto import p4r
 from google.protobuf import text_format, unknown_fields
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 
 from tasuki.control.compiling.request import read_request
+from tasuki.control.compiling.value_sets import Declared, follow_value_sets
 from tasuki.entries import Schema
 from tasuki.entries.merging import Mode
 from tasuki.errors import InputError
@@ -75,13 +76,14 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
     present = _keys_in(body)
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
     keys["program"] = program = _json_in(config.p4_device_config)
-    settings = _settings_in(present, program)
+    p4info = text_format.MessageToString(config.p4info, as_one_line=True) or None
+    settings = _settings_in(present, program, p4info)
     if not keep_entries:
         settings = replace(settings, value_sets={})
     if settings != Settings():
         keys["entries"] = settings.as_file()
-    if config.p4info != p4i.P4Info():
-        keys["p4info"] = text_format.MessageToString(config.p4info, as_one_line=True)
+    if p4info:
+        keys["p4info"] = p4info
     if config.HasField("cookie"):
         keys["cookie"] = config.cookie.cookie
     keys["keep_entries"] = keep_entries
@@ -93,7 +95,7 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
 def with_settings(body: bytes, added: Settings) -> bytes | None:
     """Return a document that keeps the present entries and has more settings, or None if it has them."""
     present = _keys_in(body)
-    settings = _settings_in(present, present["program"])
+    settings = _settings_in(present, present["program"], _p4info_in(present))
     changed = {  # A set that is emptied stays named, or else it would keep its members.
         name: members
         for name, members in added.value_sets.items()
@@ -126,7 +128,7 @@ def keep_settings(
     earlier, file, keys = (_keys_in(each) for each in (latest, last_file, body))
     entries = _entries_in(keys)
     own = read_settings(msgspec.json.encode(entries))
-    present, before = (_settings_in(each, keys["program"]) for each in (earlier, file))
+    present, before = (_settings_in(each, keys["program"], _p4info_in(keys)) for each in (earlier, file))
     written = Settings(
         rated_meters=frozenset(
             name for name in present.rated_meters if RATES_PREFIX + name in written_tables
@@ -145,9 +147,8 @@ def keep_settings(
         read_settings(msgspec.json.encode(_entries_in(each))) for each in (earlier, file)
     )
     changed = as_they_are.changed_since(as_given).value_sets
-    discarded = tuple(
-        sorted(name for name, members in changed.items() if value_sets.get(name, []) != members)
-    )
+    followed = {name: present.value_sets.get(name, members) for name, members in changed.items()}
+    discarded = tuple(sorted(name for name in followed if value_sets.get(name, []) != followed[name]))
     lacking = Settings(
         rated_meters=kept.rated_meters - own.rated_meters,
         digests=kept.digests - own.digests,
@@ -171,11 +172,21 @@ def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
     return msgspec.json.decode(keys.get("entries", b"null"), type=dict[str, msgspec.Raw] | None) or {}
 
 
-def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw) -> Settings:
+def _p4info_in(keys: Mapping[str, msgspec.Raw]) -> str | None:
+    text: str | None = msgspec.json.decode(keys.get("p4info", b"null"), type=str | None)
+    return text
+
+
+def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw, p4info: str | None) -> Settings:
     """Return the settings of a document that apply to a program, which need not be the document's own."""
     settings = read_settings(msgspec.json.encode(_entries_in(keys)))
     if settings.crcs and bytes(program) != bytes(keys["program"]):
         settings = replace(settings, crcs=follow_crcs(settings.crcs, bytes(keys["program"]), bytes(program)))
+    if settings.value_sets and (bytes(program), p4info) != (
+        own := (bytes(keys["program"]), _p4info_in(keys))
+    ):
+        followed = follow_value_sets(settings.value_sets, Declared(*own), Declared(bytes(program), p4info))
+        settings = replace(settings, value_sets=followed)
     return settings if settings == Settings() else load_externs(bytes(program)).those_that_apply(settings)
 
 

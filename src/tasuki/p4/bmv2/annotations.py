@@ -94,22 +94,6 @@ def annotated(program: bytes, p4info: bytes, entries: bytes) -> bytes:
     return msgspec.json.encode(document)
 
 
-class _Register(Struct):
-    name: str
-    is_signed: bool | None = None
-
-
-class _Registers(Struct):
-    register_arrays: list[_Register] = []
-
-
-def annotated_signs(program: bytes) -> dict[str, bool]:
-    """Say whether each register is an `int<W>`, where `annotated` has recorded that."""
-    with Place("program"):
-        registers = decode(program, _Registers).register_arrays
-    return {each.name: each.is_signed for each in registers if each.is_signed is not None}
-
-
 class _RawPipeline(Struct):
     tables: list[dict[str, Any]] = []
 

@@ -32,6 +32,7 @@ class _Declarations(Struct):
     parsers: list[schema.Parser] = []
     pipelines: list[_Pipeline] = []
     meter_arrays: list[schema.Array] = []
+    register_arrays: list[schema.Array] = []
     calculations: list[schema.Calculation] = []
     learn_lists: list[schema.LearnList] = []
     parse_vsets: list[schema.ValueSet] = []
@@ -41,7 +42,8 @@ class _Declarations(Struct):
 class Externs:
     """A program's externs, each by name. `algorithms` has the hash of each calculation and action selector.
 
-    `selects` has the keys of the select that uses each value set.
+    `selects` has the keys of the select that uses each value set. `register_signs` says whether a register is
+    an `int<W>`, if the JSON was annotated from its source.
     """
 
     meters: Mapping[str, schema.Array] = field(default_factory=dict)
@@ -49,6 +51,7 @@ class Externs:
     value_sets: Mapping[str, schema.ValueSet] = field(default_factory=dict)
     algorithms: Mapping[str, str] = field(default_factory=dict)
     selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
+    register_signs: Mapping[str, bool] = field(default_factory=dict)
 
     @classmethod
     def of(cls, raw: schema.Program | _Declarations) -> "Externs":
@@ -70,6 +73,7 @@ class Externs:
             {value_set.name: value_set for value_set in raw.parse_vsets},
             algorithms,
             selects,
+            {each.name: each.is_signed for each in raw.register_arrays if each.is_signed is not None},
         )
 
     def key_widths(self, value_set: str, program: Program) -> tuple[int, ...]:

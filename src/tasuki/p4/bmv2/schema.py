@@ -93,6 +93,8 @@ class Array(Struct):
     result_target: tuple[Name, Name] | None = None
     first_cell: Size | None = None
     """Tasuki's own, for a shard. The direct counter or meter of a table's shard has 0."""
+    is_signed: bool | None = None
+    """Whether a register is an `int<W>` in the source. p4c does not write it: see `annotations.py`."""
 
     @property
     def direct_name(self) -> str:
