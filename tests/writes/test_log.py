@@ -10,8 +10,9 @@ from tasuki.entries import Change, Kind, Space, TableEntry, Update, Verb
 from tasuki.errors import QuotaError
 from tasuki.p4 import Call, Masked
 from tasuki.writes import Rates, Repeatable, Write, log, rates
+from tasuki.writes.writer import Compact
 from tests.simulator.world import Weather
-from tests.simulator.writes import SCHEMA, TABLES, WritingWorld
+from tests.simulator.writes import HISTORY_S, SCHEMA, TABLES, WritingWorld
 
 CALM = Weather(edits=0, maintenance=0)
 
@@ -103,3 +104,43 @@ def test_the_log_stays_level_while_rows_come_and_go_in_separate_writes(lasting_r
         write(range(first, first + batch), bytes(row_bytes))
         write(range(first, first + batch), None)
     assert max(sizes) <= 2.5 * sizes[1]
+
+
+def test_every_log_of_every_deployment_is_compacted_while_all_are_busy_and_compacting_is_slow():
+    world = WritingWorld(1, CALM)
+    world.settle()
+    while len(world.leader.state.deployments) < 2:
+        world.tick(world._edit)
+        world.settle()
+    deployments = [world.leader.open(name) for name in world.leader.state.deployments]
+    carry_out, waiting = world.leader.carry_out_write, []
+    world.leader.carry_out_write = lambda each: (
+        waiting.append(each) if isinstance(each, Compact) else carry_out(each)
+    )
+    # A version behind a pause has a second log, which gets the same writes.
+    seconds, values, compacted = {writes.id: log.Log() for writes in deployments}, itertools.count(1), set()
+    for writes in deployments:
+        writes._coming = (99, SCHEMA)
+        writes.logs[99] = seconds[writes.id]
+
+    def churn() -> None:
+        for writes in deployments:
+            second = seconds[writes.id]
+            for record in writes.logs[writes.latest.build.lineage].after(
+                max(second.last_changed.values(), default=0)
+            ):
+                second.append(record)
+            world.leader.write(
+                writes.id, {(table, key): next(values) for table in TABLES for key in range(3)}
+            )
+
+    for _ in range(6):
+        while not waiting and world.now_s < 1000:
+            world.tick(churn)
+        until_s = world.now_s + 2 * HISTORY_S
+        while world.now_s < until_s:
+            world.tick(churn)
+        [job] = waiting
+        compacted.add(id(job.log))
+        world.leader.writer.compacted(log.compact(waiting.pop().records))
+    assert len(compacted) == 4

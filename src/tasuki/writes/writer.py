@@ -12,6 +12,7 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
+from itertools import islice
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
@@ -133,7 +134,8 @@ class Writer:
         """The deployments with a pending or a superseded generation."""
         self._seen_news: int | None = None
         self._looked_at_all_s = -math.inf
-        self._compacting: Compact | None = None
+        self._compactions: dict[str, Compact] = {}
+        """One at most for each deployment, in the order in which they run. The first is under way."""
         self._outputs: list[Output] = []
         self.follow(situation)
 
@@ -271,11 +273,12 @@ class Writer:
 
     def compacted(self, records: list[Record] | None) -> None:
         """The result is thrown away if a new host has begun to read the old records meanwhile."""
-        job, self._compacting = self._compacting, None
-        writes = self._deployments.get(job.deployment) if job else None
-        if job is None or writes is None or records is None:
+        job = self._compactions.pop(next(iter(self._compactions)))
+        self._outputs += islice(self._compactions.values(), 1)
+        if (writes := self._deployments.get(job.deployment)) is None:
             return
-        if not writes.feeding.has_reached(job.floor):
+        if records is None or not writes.feeding.has_reached(job.floor):
+            writes.feeding.wanted_floor = 0  # It is tried again with the next floor.
             return
         if isinstance(job.log, ShardedLog):
             job.log.replace(job.floor, records)
@@ -353,20 +356,22 @@ class Writer:
         now_s, samples, feeding = self._situation.now_s, writes.live_since, writes.feeding
         if not samples or abs(now_s - samples[-1][0]) >= self._history_s / 3:
             samples.append((now_s, feeding.live))
-        if self._compacting or not is_settled:
+        if writes.id in self._compactions or not is_settled:
             return
         floor = None
         while samples and not now_s - self._history_s < samples[0][0] <= now_s:
             floor = samples.popleft()[1]
         if floor is None and not feeding.wanted_floor:
             return
-        logs = [*feeding.sharded_logs, *writes.logs.values()]
+        # The log that has waited longest goes first, or one busy log would take every turn.
+        logs = sorted([*feeding.sharded_logs, *writes.logs.values()], key=lambda each: each.floor)
         if floor is not None and any(each.is_worth_compacting(floor) for each in logs):
             feeding.wanted_floor, feeding.is_idle = floor, False
         if feeding.wanted_floor and feeding.has_reached(feeding.wanted_floor):
-            floor, feeding.wanted_floor = feeding.wanted_floor, 0
-            for each in logs:
-                if each.is_worth_compacting(floor):
-                    self._compacting = Compact(writes.id, each, floor, each.through(floor))
-                    self._outputs.append(self._compacting)
-                    return
+            floor = feeding.wanted_floor
+            if (due := next((each for each in logs if each.is_worth_compacting(floor)), None)) is None:
+                feeding.wanted_floor = 0
+                return
+            self._compactions[writes.id] = job = Compact(writes.id, due, floor, due.through(floor))
+            if len(self._compactions) == 1:
+                self._outputs.append(job)
