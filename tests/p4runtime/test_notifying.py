@@ -1,5 +1,6 @@
 """When digests are gathered, sent and held back, and when a row counts as idle."""
 
+import asyncio
 import itertools
 from random import Random
 
@@ -7,9 +8,11 @@ import pytest
 from finsy.proto import p4i, p4r, p4t
 
 from tasuki import p4
+from tasuki.emulator.engine.direct import DirectCounter, RowCounters
 from tasuki.entries import Contents, Kind, Schema, Space, TimedRow, View, items
 from tasuki.p4runtime.digests import Digest, DigestLists
-from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
+from tasuki.p4runtime.idle import HitCounter, IdleWatch, WatchedRow
+from tests.emulator.engine.test_direct import count
 from tests.support.programs.large_tables import large_program
 
 SECOND_NS = 10**9
@@ -39,11 +42,77 @@ def test_a_message_is_held_back_until_its_list_is_acknowledged_or_too_old():
     assert sent(lists, config, 2, A, B) == {4: [A]}
 
 
+class Replica:
+    """Counts on a switch for as long as it exists."""
+
+    def __init__(self, switch: DirectCounter) -> None:
+        self.rows = RowCounters([], remembers=False)
+        switch.add_replica(self, self.rows)
+
+    def hit(self) -> None:
+        count(self.rows, 7)
+
+
+class OneRow:
+    """A watch of one row with a time-out of 3 s, and the counters of two switches."""
+
+    def __init__(self) -> None:
+        self.switches = {"a": DirectCounter(), "b": DirectCounter()}
+        self._watch = IdleWatch(Schema.of(large_program(1)).tables["big"])
+        self._row = self._watch._rows[b""] = WatchedRow(b"", TimedRow(b"", 0), cell=7, timeout_s=3)
+
+    def is_idle(self, now_s: float, hosts: str = "a", generation: int = 1) -> bool:
+        async def read(counter, cells):
+            return self.switches[counter.switch].hits(cells)
+
+        async def read_last(counter, replica):
+            return self.switches[counter.switch].hits((), replica).packets.get(replica)
+
+        counters = [HitCounter(name, "", "") for name in hosts]
+        times_s = itertools.chain([now_s], itertools.repeat(now_s + 0.5))
+        finding = self._watch.find_idle(
+            [self._row], {generation}, counters, read=read, read_last=read_last, clock=times_s.__next__
+        )
+        return bool(asyncio.run(finding))
+
+
 def test_a_row_is_reported_idle_once_for_each_time_out_in_which_its_count_is_unchanged():
-    row = WatchedRow(b"", TimedRow(b"", 0), cell=7, timeout_s=3)
-    counts = {10: 0, 12: 5, 14: 5, 15: 5, 16: 5, 17: 5, 19: 5, 20: 2, 22: 2}
-    idle_at = [now_s for now_s, count in counts.items() if note_counts([row], {7: count}, now_s, now_s + 0.5)]
+    row, idle_at = OneRow(), []
+    replica = Replica(row.switches["a"])
+    for now_s in (10, 12, 14, 15, 16, 17, 19, 20, 22):
+        if now_s in (12, 20):
+            replica.hit()
+        idle_at += [now_s] * row.is_idle(now_s)
     assert idle_at == [16, 19]
+
+
+@pytest.mark.parametrize("host", "ab")
+@pytest.mark.parametrize("hit_at", ["old", "new", "neither"])
+def test_a_replaced_replica_hides_no_hit_and_delays_no_idle_row(host, hit_at):
+    row = OneRow()
+    replicas = {"old": Replica(row.switches["a"])}
+    if hit_at != "old":
+        replicas["old"].hit()
+    assert not row.is_idle(10)
+    replicas["new"] = Replica(row.switches[host])
+    if hit_at in replicas:
+        replicas[hit_at].hit()  # The sum over the replicas that run is now as it was.
+    del replicas["old"]
+    assert not row.is_idle(12, host)
+    assert [row.is_idle(14, host), row.is_idle(16, host)] == [hit_at == "neither", hit_at != "neither"]
+
+
+@pytest.mark.parametrize("loss", ["restart", "quick edits", "unseen detour"])
+def test_a_row_counts_as_hit_when_hits_may_have_gone_unread(loss):
+    row = OneRow()
+    replicas = [Replica(row.switches["a"])]
+    assert not row.is_idle(10)
+    if loss == "restart":
+        row.switches["a"] = DirectCounter()
+    for _ in range({"restart": 1, "quick edits": 3}.get(loss, 0)):
+        replicas[0] = Replica(row.switches["a"])
+    generation = 3 if loss == "unseen detour" else 1
+    assert [row.is_idle(now_s, generation=generation) for now_s in (12, 14, 16)] == [False, False, True]
 
 
 def test_all_of_a_programs_digests_share_one_limit_on_held_back_messages():

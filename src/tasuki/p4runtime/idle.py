@@ -1,19 +1,24 @@
 """Tells which of a table's rows have not been hit for as long as their idle time-outs.
 
-No single switch can detect this, since a row's packets are spread over all the copies of its segment. So the
-sum of their counts is read again and again, and a row counts as hit whenever the sum has changed. A copy that
-comes or goes changes the sum too, which can only delay a notification. So a notification is never early.
+No single switch can detect this, since a row's packets are spread over all the copies of its segment. So each
+replica's count of a row is read again and again, and the row counts as hit whenever one of them is new.
+
+A notification is never early, because no hit goes unread. A replica that has stopped is read once more.
+If its counts are lost by then, or a replica may have come and gone unseen, every row counts as hit.
 """
 
+import asyncio
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from itertools import filterfalse
+from itertools import chain, filterfalse
+from typing import NamedTuple
 
 import msgspec
 
 from tasuki import p4
 from tasuki.entries import Kind, Space, TimedRow, View, items
+from tasuki.p4runtime.hits import Hits
 
 _NANOSECOND_S = 1e-9
 _LEAST_PAUSE_S = 0.05
@@ -22,16 +27,29 @@ _SEARCH_PAUSE_S = 50e-6
 """Between two searches of a whole table, for each of its rows."""
 _SWEEP_PAUSE_S, _PAUSE_SHARE = 200e-6, 1 / 32
 """Between two sweeps of a cohort, for each of its rows, but at most this share of its longest time-out."""
+_SHORTEST_UNSEEN_DETOUR_S = 1.0
+"""Routes are not taken to have moved to other hosts and back between two reads that are closer than this."""
+
+
+class HitCounter(NamedTuple):
+    switch: str
+    segment: str
+    name: str
+
+
+ReadHits = Callable[[HitCounter, tuple[int, ...]], Awaitable[Hits]]
+ReadLastHits = Callable[[HitCounter, int], Awaitable[Mapping[int, int] | None]]
+"""Reads all that one replica has counted, by cell. It returns None if that is lost."""
 
 
 class WatchedRow(msgspec.Struct, gc=False):
-    """`key` and `written` are its item. `cell` is its counter's, and `packets` what that last held."""
+    """`key` and `written` are its item. `cell` is its counter's, and `packets` each replica's last count."""
 
     key: bytes
     written: TimedRow
     cell: int
     timeout_s: float
-    packets: int | None = None
+    packets: tuple[tuple[int, int], ...] | None = None
     hit_s: float = 0.0
     notified_s: float = 0.0
 
@@ -58,7 +76,13 @@ class IdleWatch:
         self._unsorted: list[bytes] = []
         self._unsearched: list[bytes] = []
         self._revision = self._searched_items = 0
-        self._next_search_s = 0.0
+        self._next_search_s = self._followed_s = 0.0
+        self._generations: Set[int] = frozenset()
+        """The generations whose hosts were read last."""
+        self._next_ids: dict[HitCounter, int] = {}
+        self._running: dict[int, HitCounter] = {}
+        """The replicas that ran at the last read, by id."""
+        self._all_hit_s = 0.0
 
     @property
     def has_rows_to_sort(self) -> bool:
@@ -115,28 +139,79 @@ class IdleWatch:
         )
         return rows
 
+    async def find_idle(
+        self,
+        rows: Sequence[WatchedRow],
+        generations: Set[int],
+        counters: Sequence[HitCounter],
+        *,
+        read: ReadHits,
+        read_last: ReadLastHits,
+        clock: Callable[[], float],
+    ) -> list[WatchedRow]:
+        """Read some rows' counts on the hosts of all generations. Return those that are to be notified.
+
+        A row that stays idle is named again after each further time-out, in case a notification was lost.
+        """
+        asked_s, cells = clock(), tuple(row.cell for row in rows)
+        found = await asyncio.gather(*(read(counter, cells) for counter in counters))
+        answers = dict(zip(counters, found, strict=True))
+        may_have_detoured = (
+            answers.keys() != self._next_ids.keys() or asked_s - self._followed_s > _SHORTEST_UNSEEN_DETOUR_S
+        )
+        has_missed_hosts = may_have_detoured and self._generations.isdisjoint(generations)
+        if has_missed_hosts or not await self._read_stopped_replicas(answers, read_last, clock):
+            self._all_hit_s = clock()
+        self._generations, self._followed_s = generations, asked_s
+        self._next_ids = {counter: hits.next_id for counter, hits in answers.items()}
+        self._running = {replica: counter for counter, hits in answers.items() for replica in hits.packets}
+        by_replica = sorted(each for hits in found for each in hits.packets.items())
+        answered_s, idle = clock(), []
+        for row in rows:
+            packets = tuple(
+                (replica, counts[row.cell]) for replica, counts in by_replica if row.cell in counts
+            )
+            if row.packets is None or any(each not in row.packets for each in packets):
+                row.hit_s = answered_s
+            elif asked_s >= max(row.hit_s, self._all_hit_s, row.notified_s) + row.timeout_s:
+                row.notified_s = asked_s
+                idle.append(row)
+            row.packets = packets
+        return idle
+
+    def follow(self, generations: Set[int], now_s: float) -> bool:
+        """Note which generations there are. Return True if their hosts are to be read before any sweep."""
+        if generations == self._generations:
+            self._followed_s = now_s
+        return generations != self._generations
+
+    async def _read_stopped_replicas(
+        self, answers: Mapping[HitCounter, Hits], read_last: ReadLastHits, clock: Callable[[], float]
+    ) -> bool:
+        """Note the last hits of the replicas that have stopped since the last read. Say if none was lost."""
+        running = {replica for hits in answers.values() for replica in hits.packets}
+        made_since = (
+            (replica, counter)
+            for counter, hits in answers.items()
+            for replica in range(self._next_ids.get(counter) or hits.oldest_id, hits.next_id)
+        )
+        for replica, counter in chain(self._running.items(), made_since):
+            if replica in running:
+                continue
+            if (counts := await read_last(counter, replica)) is None:
+                return False
+            now_s = clock()
+            for row in self._rows.values() if counts else ():
+                if row.cell in counts and (replica, counts[row.cell]) not in (row.packets or ()):
+                    row.hit_s = now_s
+        return True
+
     def idle_ns(self, key: bytes, now_s: float) -> int:
         """Say how long ago a row was last seen to be hit. It is 0 for a row that is not watched."""
-        row = self._rows.get(key)
-        return 0 if row is None or row.packets is None else round((now_s - row.hit_s) / _NANOSECOND_S)
+        if (row := self._rows.get(key)) is None or row.packets is None:
+            return 0
+        return round((now_s - max(row.hit_s, self._all_hit_s)) / _NANOSECOND_S)
 
 
 def _timeout_ns(value: bytes) -> int:
     return items.decode_shallow(items.body_in(value)).idle_timeout_ns
-
-
-def note_counts(
-    rows: Sequence[WatchedRow], packets: Mapping[int, int], asked_s: float, answered_s: float
-) -> list[WatchedRow]:
-    """Take in counts that were read between two times, and return the rows that the controller is to hear of.
-
-    A row that stays idle is named again after each further time-out, in case the last notification was lost.
-    """
-    idle = []
-    for row in rows:
-        if packets.get(row.cell, 0) != row.packets:
-            row.packets, row.hit_s = packets.get(row.cell, 0), answered_s
-        elif asked_s >= max(row.hit_s, row.notified_s) + row.timeout_s:
-            row.notified_s = asked_s
-            idle.append(row)
-    return idle

@@ -29,6 +29,7 @@ from tasuki.forwarding.controller_queue import Batch, HandOver, Reading, SavedQu
 from tasuki.forwarding.cpu_port import Entered
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, decode_report
+from tasuki.p4runtime.hits import Hits
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime import externs
@@ -233,6 +234,9 @@ class Fleet:
     ) -> Counters:
         answer = await self._ask(node, externs.CountersQuery(segment, only))
         return msgspec.json.decode(answer, type=dict[str, dict[int, tuple[int, int]]])
+
+    async def read_hits(self, node: str, query: externs.HitsQuery) -> Hits:
+        return msgspec.json.decode(await self._ask(node, query), type=Hits)
 
     async def offer_cells(self, node: str, segment: str, sweep: str) -> dict[str, list[int]]:
         answer = await self._ask(node, externs.OfferOrder(segment, sweep))

@@ -7,8 +7,7 @@ and no tenant's table can take more than its share of the leader's time.
 import asyncio
 import contextlib
 import time
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import TypeVar
 
@@ -21,8 +20,10 @@ from tasuki.errors import UnavailableError
 from tasuki.forwarding.epochs import in_epoch
 from tasuki.p4.rekeying import decode_key_changes, remembered_keys
 from tasuki.p4runtime import tables
-from tasuki.p4runtime.idle import IdleWatch, WatchedRow, note_counts
+from tasuki.p4runtime.hits import Hits
+from tasuki.p4runtime.idle import HitCounter, IdleWatch, WatchedRow
 from tasuki.p4runtime.pipeline import Pipeline, Table
+from tasuki.wire.p4runtime.externs import HitsQuery
 
 MOST_ROWS_READ_PER_S = 20_000
 _ROWS_IN_A_READ = 1000
@@ -62,14 +63,17 @@ async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWa
         return await switch.look(lambda view: pick(_of_table(table, view), now_s=time.monotonic(), **keys))
 
     await look(watch.find_rows)
+    generations = switch.leader.state.generations_of(switch.found.id)
+    if watch.follow({each.number for each in generations}, time.monotonic()):
+        await _find_idle(
+            switch, table, watch, ()
+        )  # A switch does not keep a stopped replica's hits for long.
     keys = len(table.signature.keys) + remembered_keys(decode_key_changes(table.signature.key_changes))
     weight, is_behind = min(max(1, keys // _KEYS_OF_A_USUAL_ROW), _ROWS_IN_A_READ), watch.has_rows_to_sort
     for number in watch.due_cohorts(time.monotonic()):
         rows = await look(watch.next_rows, cohort_number=number, most=_ROWS_IN_A_READ // weight)
         is_behind |= watch.is_sweeping(number)
-        asked_s = time.monotonic()
-        packets = await _count_hits(switch, table, tuple(row.cell for row in rows))
-        for idle, size_bytes in _in_notifications(note_counts(rows, packets, asked_s, time.monotonic())):
+        for idle, size_bytes in _in_notifications(await _find_idle(switch, table, watch, rows)):
             response = await switch.look(partial(_notification, table, idle))
             switch.translator(pipeline).to_strings(response)
             offer([response] if response.idle_timeout_notification.table_entry else [])
@@ -95,18 +99,31 @@ def _of_table(table: Table, view: View) -> View:
     return view
 
 
-async def _count_hits(switch: Switch, table: Table, cells: tuple[int, ...]) -> Counter[int]:
-    counter, fleet = table.hits or "", switch.leader.fleet
-    releases = switch.leader.state.releases_of(switch.deployment)
-    only = {in_epoch(counter, release.build.counter_epoch): cells for release in releases}
-    generations = switch.leader.state.generations_of(switch.found.id)
-    hosts = {host for each in generations for host in switch.hosts_in(each, lambda name: name == table.name)}
-    reads = (fleet.read_counters(*host, only) for host in hosts)
-    packets: Counter[int] = Counter()
-    for counts in await asyncio.gather(*reads):
-        for of_one_epoch in counts.values():
-            packets.update({cell: count for cell, (count, _) in of_one_epoch.items()})
-    return packets
+async def _find_idle(
+    switch: Switch, table: Table, watch: IdleWatch, rows: Sequence[WatchedRow]
+) -> list[WatchedRow]:
+    state, fleet = switch.leader.state, switch.leader.fleet
+
+    async def read(counter: HitCounter, cells: tuple[int, ...]) -> Hits:
+        return await fleet.read_hits(counter.switch, HitsQuery(counter.segment, counter.name, cells))
+
+    async def read_last(counter: HitCounter, replica: int) -> Mapping[int, int] | None:
+        with contextlib.suppress(*PASSING_ERRORS):
+            query = HitsQuery(counter.segment, counter.name, only_replica=replica)
+            return (await fleet.read_hits(counter.switch, query)).packets.get(replica)
+        return None
+
+    generations = state.generations_of(switch.found.id)
+    counters = {
+        HitCounter(*host, in_epoch(table.hits or "", release.build.counter_epoch))
+        for each in generations
+        if (release := state.release(each.release))
+        for host in switch.hosts_in(each, lambda name: name == table.name)
+    }
+    numbers = {each.number for each in generations}
+    return await watch.find_idle(
+        rows, numbers, list(counters), read=read, read_last=read_last, clock=time.monotonic
+    )
 
 
 def _notification(table: Table, idle: Sequence[WatchedRow], view: View) -> p4r.StreamMessageResponse:

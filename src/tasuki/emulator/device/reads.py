@@ -53,7 +53,7 @@ async def answer(device: Device, query: Query) -> bytes:
     match query:
         case externs.InventoryQuery():
             return msgspec.json.encode(await device.inventory())
-        case externs.CountersQuery() | externs.OfferOrder() | externs.ForgetOrder():
+        case externs.CountersQuery() | externs.HitsQuery() | externs.OfferOrder() | externs.ForgetOrder():
             return await _counters(device, query)
         case externs.RegisterQuery() | externs.OwnerQuery():
             return externs.pack(await _next_page(device, query))
@@ -92,7 +92,8 @@ async def _queues(device: Device, order: externs.QueueOrder | externs.HandOverOr
 
 
 async def _counters(
-    device: Device, query: externs.CountersQuery | externs.OfferOrder | externs.ForgetOrder
+    device: Device,
+    query: externs.CountersQuery | externs.HitsQuery | externs.OfferOrder | externs.ForgetOrder,
 ) -> bytes:
     """Answers a query for counters.
 
@@ -106,6 +107,8 @@ async def _counters(
                 return msgspec.json.encode(
                     running.counters() if only is None else running.some_counters(only)
                 )
+            case externs.HitsQuery(_, counter, cells, only_replica):
+                return msgspec.json.encode(running.hits(counter, cells, only_replica))
             case externs.OfferOrder(segment, sweep):
                 return msgspec.json.encode(
                     {} if device.is_reported_idle(segment) else running.offer_cells(sweep)

@@ -1,13 +1,17 @@
 """A direct counter, whose counts survive the replacement of banks and rows."""
 
 import random
+import secrets
 import weakref
 from array import array
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import compress, count
 
 from tasuki.emulator.engine._packing import Slots
 from tasuki.emulator.engine.memory import WORD_BITS, Counts, zeroed
+from tasuki.p4runtime.hits import Hits
+
+_REPLICA_ID_BITS = 60
 
 
 class RowCounters:
@@ -82,20 +86,36 @@ class DirectCounter:
     """
 
     def __init__(self) -> None:
-        self._shares: list[tuple[weakref.ref[object], RowCounters]] = []
+        self._shares: dict[int, tuple[weakref.ref[object], RowCounters]] = {}
+        self._next_id = secrets.randbits(_REPLICA_ID_BITS)
         self._of_earlier_replicas: Counts = {}
         self._sweep = ""
         self._offered: Counts = {}
 
     def add_replica(self, holder: object, rows: RowCounters) -> None:
         """`rows` may count for as long as `holder` exists."""
-        kept = [(weakref.ref(holder), rows)]
-        for earlier_holder, earlier_rows in self._shares:
-            if earlier_holder() is not None:
-                kept.append((earlier_holder, earlier_rows))
-            elif earlier_rows.remembers:
-                earlier_rows.add_to(self._of_earlier_replicas)
-        self._shares = kept
+        for number, (earlier_holder, earlier_rows) in list(self._shares.items()):
+            if earlier_holder() is None:
+                del self._shares[number]
+                if earlier_rows.remembers:
+                    earlier_rows.add_to(self._of_earlier_replicas)
+        self._shares[self._next_id] = weakref.ref(holder), rows
+        self._next_id += 1
+
+    def hits(self, cells: Sequence[int], only_replica: int | None = None) -> Hits:
+        """Count some cells' packets in each replica that still runs, or all cells' in `only_replica`."""
+        packets = {}
+        for number, (holder, rows) in self._shares.items():
+            counts: Counts = {}
+            if number == only_replica:
+                rows.add_to(counts)
+            elif only_replica is None and holder() is not None:
+                for cell in cells:
+                    rows.add_cell_to(counts, cell)
+            else:
+                continue
+            packets[number] = {cell: count for cell, (count, _) in counts.items()}
+        return Hits(packets, min(self._shares), self._next_id)
 
     def offer(self, sweep: str) -> list[int]:
         """List the cells that have counted, for a sweep to choose from."""
@@ -109,14 +129,14 @@ class DirectCounter:
             then = offered[cell]
             if self.nonzero_among([cell]).get(cell) == then:
                 self._of_earlier_replicas.pop(cell, None)
-                for _, rows in self._shares:
+                for _, rows in self._shares.values():
                     rows.forget(cell)
         offered.clear()
 
     def nonzero(self) -> Counts:
         self._offered = {}
         counts = dict(self._of_earlier_replicas)
-        for _, rows in self._shares:
+        for _, rows in self._shares.values():
             rows.add_to(counts)
         return counts
 
@@ -125,7 +145,7 @@ class DirectCounter:
         for cell in cells:
             self._offered.pop(cell, None)
             _add(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
-            for _, rows in self._shares:
+            for _, rows in self._shares.values():
                 rows.add_cell_to(counts, cell)
         return counts
 

@@ -4,7 +4,7 @@ import contextlib
 import random
 import time
 from array import array
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from mmap import mmap
 from typing import NamedTuple
@@ -36,6 +36,7 @@ from tasuki.p4 import (
     is_added,
 )
 from tasuki.p4.metering.rates import cells_by_row
+from tasuki.p4runtime.hits import Hits
 
 
 class Result(NamedTuple):
@@ -255,6 +256,9 @@ class RunningSegment:
             cells = wanted[name]
             found[name] = arrays[name].nonzero() if cells is None else arrays[name].nonzero_among(cells)
         return found
+
+    def hits(self, counter: str, cells: Sequence[int], only_replica: int | None = None) -> Hits:
+        return self._direct[counter].hits(cells, only_replica) if counter in self._direct else Hits()
 
     def offer_cells(self, sweep: str) -> dict[str, list[int]]:
         declared = self._declared()

@@ -124,6 +124,15 @@ class CountersQuery(_Query, frozen=True):
     only: Mapping[str, tuple[int, ...] | None] | None = None
 
 
+class HitsQuery(_Query, frozen=True):
+    """Answered with `Hits`: of some `cells` in each replica that runs, or of all cells in `only_replica`."""
+
+    segment: str
+    counter: str
+    cells: tuple[int, ...] = ()
+    only_replica: int | None = None
+
+
 class OfferOrder(_Query, frozen=True):
     """Answered with the cells of each direct counter that have counted, for a `sweep` to choose from."""
 
@@ -295,7 +304,16 @@ Order = (
 Only the node's primary controller may give one.
 """
 
-Query = InventoryQuery | CountersQuery | RegisterQuery | OwnerQuery | CaptureQuery | PacketCountsQuery | Order
+Query = (
+    InventoryQuery
+    | CountersQuery
+    | HitsQuery
+    | RegisterQuery
+    | OwnerQuery
+    | CaptureQuery
+    | PacketCountsQuery
+    | Order
+)
 
 Counters = Mapping[str, Mapping[int, tuple[int, int]]]
 """The nonzero (packets, bytes) cells of a segment, by array and index."""
