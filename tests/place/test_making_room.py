@@ -186,3 +186,14 @@ def test_each_seed_places_differently_ahead_of_a_successor():
     chain, later = (chain_of([segment(name)], RACKS) for name in ("now", "later"))
     successor = later, placed(fabric, later)
     assert len({placed(fabric, chain, successor=successor, seed=seed).hosts() for seed in range(6)}) > 1
+
+
+def test_a_table_whose_large_switches_are_taken_is_next_cut_for_the_usual_ones():
+    network, taken = Network(FEW_LARGE), on_the_spines(replace(NEEDS_LARGE, name="early")).occupancy()
+    limits, refusal = first_limits(network, NEEDS_LARGE.service), Refusal((Reason("sram", "No room."),))
+    attempts = [Attempt(limits, refusal, 1, needs_larger=True)]
+    assert next_limits(network, NEEDS_LARGE.service, taken, attempts) == replace(limits, larger=())
+    attempts.append(Attempt(replace(limits, larger=()), refusal, 2))
+    assert next_limits(network, NEEDS_LARGE.service, taken, attempts) not in [
+        each.limits for each in attempts
+    ]

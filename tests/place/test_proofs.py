@@ -7,6 +7,7 @@ import pytest
 
 from tasuki import p4
 from tasuki.fabric import Needs, Refusal, TableNeed
+from tasuki.fabric.changes import as_planned
 from tasuki.place import ChainSegment, Network, Occupancy, Placement, first_limits, place
 from tasuki.split import Split, split
 from tasuki.workload import RMT
@@ -89,3 +90,11 @@ def test_segments_that_fit_one_switch_only_if_they_are_packed_together_are_place
 
 def test_no_refusal_is_needless_where_moving_the_others_would_make_room():
     assert not [verdict for verdict in needless.play(35) if verdict.has_placement and not verdict.was_placed]
+
+
+def test_nothing_is_proven_on_the_models_that_stand_in_while_two_switches_swap_theirs():
+    old, new = (graph_fabric("a-b b-c", {"e": "a"}, models={name: FORWARD_ONLY}) for name in "bc")
+    refusal = place(
+        Network(as_planned(old, new)), chain_of([segment("only", 1)], ["e"], copies=2), Occupancy()
+    )
+    assert [(reason.code, reason.proven) for reason in refusal.reasons] == [("copies", False)]

@@ -77,6 +77,7 @@ def as_planned(old: Fabric, new: Fabric) -> Fabric:
         _union(old, new, models, new.capacity_mbps),
         drained_links=frozenset(map(frozenset, drained)),
         slowed_links=frozenset(map(frozenset, changes.slowed)),
+        has_interim_models=bool(models),
     )
 
 

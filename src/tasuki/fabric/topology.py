@@ -112,6 +112,8 @@ class Fabric:
     slowed_links: frozenset[frozenset[str]] = frozenset()
     machines: Mapping[str, str] = field(default_factory=dict, compare=False)
     reserve_percent: float | None = None
+    has_interim_models: bool = False
+    """Some switches are given less than they have, during a change. A lack of room then proves nothing."""
 
     def on_machines(self, machines: Mapping[str, str]) -> "Fabric":
         """Return the same fabric, with its nodes on these machines."""

@@ -34,7 +34,8 @@ def _of_too_few_switches(site: Site) -> Iterator[Reason]:
     if available < copies:
         message = f"{copies} copies need as many switches that hold tables, and the fabric has {available}."
         remedy = f"Set copies to {available}." if available else "Add a switch that has stages."
-        yield Reason("copies", message, copies, available, proven=True, remedy=remedy)
+        proven = not site.network.fabric.has_interim_models
+        yield Reason("copies", message, copies, available, proven=proven, remedy=remedy)
 
 
 def _of_ports_apart(site: Site) -> Iterator[Reason]:

@@ -32,6 +32,8 @@ class Attempt:
     refusal: Refusal
     segments: int | None = None
     has_forks: bool = False
+    needs_larger: bool = False
+    """Some segment needed one of the limits' larger models."""
 
 
 def lacks_room(refusal: Refusal) -> bool:
@@ -60,7 +62,14 @@ def next_limits(
         return replace(attempts[-1].limits, may_steer=False)  # Shards in a row need room on fewer links.
     shorter, smaller = list(choices.for_shorter_chains()), list(choices.for_smaller_segments(occupancy))
     lacked_room = attempts[0].segments and lacks_room(attempts[0].refusal)
-    for limits in smaller + shorter if lacked_room else shorter + smaller:
+    options = smaller + shorter if lacked_room else shorter + smaller
+    if any(attempt.needs_larger for attempt in attempts):  # Shards of that table may fit the usual switches.
+        options = [
+            replace(choices.usual, larger=()),
+            *options,
+            *(replace(each, larger=()) for each in smaller),
+        ]
+    for limits in options:
         if not any(_rules_out(attempt, limits) for attempt in attempts):
             return limits
     return None
@@ -70,12 +79,14 @@ def refusal_of(attempts: Sequence[Attempt]) -> Refusal:
     """Sums up failed attempts: the most telling attempt's reasons, and reasons of other kinds from the rest.
 
     The most telling attempt is the first to get as far as placement, or else the one with the largest model.
-    What the splitter proved for fewer segments than the first attempt allowed is no proof for the fabric.
+    What the splitter proved for fewer segments than the first attempt allowed is no proof for the fabric,
+    and neither is what it proved for models that stand in during a change.
     """
     placed = [attempt for attempt in attempts if attempt.segments]
     telling = placed[0] if placed else max(attempts, key=lambda attempt: size(attempt.limits.model))
     reasons = list(telling.refusal.reasons)
-    if not placed and telling.limits.max_segments != attempts[0].limits.max_segments:
+    had_fewer_segments = not placed and telling.limits.max_segments != attempts[0].limits.max_segments
+    if had_fewer_segments or telling.limits.has_interim_models:
         reasons = [replace(reason, proven=False) for reason in reasons]
     for attempt in placed:
         known = {reason.code for reason in reasons}
@@ -102,6 +113,8 @@ def roomier_limits(network: Network, service: Service) -> list[Limits]:
 def _rules_out(attempt: Attempt, limits: Limits) -> bool:
     """Whether these limits can only repeat what became of an attempt."""
     tried, most_segments = attempt.limits, limits.max_segments or FAR
+    if attempt.needs_larger and not limits.larger:
+        return False
     if attempt.segments is not None:
         return limits.model == tried.model and most_segments >= attempt.segments
     return tried.model.covers(limits.model) and most_segments <= (tried.max_segments or FAR)
@@ -136,6 +149,7 @@ class _Choices:
             most_segments,
             every_model=every_model,
             mtu_bytes=mtu_bytes,
+            has_interim_models=network.fabric.has_interim_models,
             switch_count=len(network.fabric.switches),
         )
         self.usual = self._for(usual_model, limits)

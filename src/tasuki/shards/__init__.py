@@ -16,7 +16,7 @@ dividing     a file's entries, or a log's changes, by shard
 Only segments, their banks and their feeds have shards. The store and the API always see the whole table.
 """
 
-from tasuki.shards.choosing import MOST_SHARDS, choose_sharding
+from tasuki.shards.choosing import MOST_SHARDS, choose_sharding, with_groups_untied
 from tasuki.shards.dividing import Divider, sharded_entries, sharded_presets
 from tasuki.shards.forks import Forks
 from tasuki.shards.rewriting import program_for_banks, sharded_program
@@ -37,4 +37,5 @@ __all__ = [
     "sharded_entries",
     "sharded_presets",
     "sharded_program",
+    "with_groups_untied",
 ]

@@ -1,8 +1,8 @@
 """Decides what a program needs cut, on the models of switch that it may use.
 
-Only a table or array that no model can hold is cut. Shards are as few as the usual model allows, since each
-shard that takes a whole switch costs hops. Anything that cannot be cut is left whole, for the splitter to
-refuse.
+Only a table or array that no model can hold is cut, or a table that none holds beside its arrays. Shards are
+as few as the usual model allows, since each shard that takes a whole switch costs hops. Anything that cannot
+be cut is left whole, for the splitter to refuse.
 """
 
 from bisect import bisect_left
@@ -54,6 +54,29 @@ def choose_sharding(
         is_spread = not _share_a_switch([t for t in users if t.name not in tables], used, program, usual)
         arrays |= {name: ArrayShards(program.arrays[name].size, n, is_spread) for name, n in lengths.items()}
     return Sharding(tables, dict(sorted(arrays.items())))
+
+
+def with_groups_untied(program: p4.Program, sharding: Sharding, model: SwitchModel) -> Sharding:
+    """Also make shards of the tables that fit a switch, but not beside the arrays that they use.
+
+    A shard uses no array (see `outlining.py`), so even a table's only shard may lie on another switch. The
+    largest tables go first, until the rest of the group fits.
+    """
+    tables, fixed, room = dict(sharding.tables), uncuttable(program), model.totals
+    spread = {name for name, shards in sharding.arrays.items() if shards.is_spread}
+    for users, used in _tied_together(program):
+        if not (arrays := [array for array in used if array.name not in spread]):
+            continue
+        blocks = {each.name: table_blocks(each, program) for each in users if each.name not in tables}
+        array_blocks = sum(array_need(array).sram_blocks for array in arrays)
+        for name in sorted(blocks.keys() - fixed, key=lambda name: (-sum(blocks[name]), name)):
+            sram_blocks, tcam_blocks = map(sum, zip(*blocks.values(), strict=True))
+            if sram_blocks + array_blocks <= room.sram_blocks and tcam_blocks <= room.tcam_blocks:
+                break
+            table = program.tables()[name]
+            if table.keys and (shards := _table_shards(table, program, model, None, steers=False)):
+                tables[name], blocks[name] = shards, (0, 0)
+    return replace(sharding, tables=tables)
 
 
 def uncuttable(program: p4.Program) -> set[str]:

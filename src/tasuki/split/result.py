@@ -17,7 +17,7 @@ Pass = Literal["rename", "recompute", "repeat", "narrow", "park", "grow", "overl
 ALL_PASSES: frozenset[Pass] = frozenset(get_args(Pass))
 MOST_NAMED_TABLES = 3
 
-COMPILER_VERSION = 2
+COMPILER_VERSION = 3
 """Raise this with every fix to what a segment does. All deployments are then split again."""
 
 
@@ -52,6 +52,7 @@ class Limits:
     switch_count: int | None = None
     may_steer: bool = True
     carving: Carving | None = None
+    has_interim_models: bool = False
 
     @property
     def models_fingerprint(self) -> int:

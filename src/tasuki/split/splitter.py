@@ -29,6 +29,7 @@ from tasuki.shards import (
     program_for_banks,
     sharded_entries,
     sharded_program,
+    with_groups_untied,
 )
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
@@ -144,6 +145,12 @@ def split(
         found = _split(
             sharded, names, steered, judge, time_limit_s, clock, seed, previous, improve, solver, passes
         )
+        if (
+            isinstance(found, Refusal)
+            and (untied := with_groups_untied(program, sharding, limits.model)) != sharding
+        ):
+            sharding = untied
+            continue
         if not steered:
             break
         unfit = (
@@ -157,7 +164,11 @@ def split(
                 break
         sharding = sharding.in_a_row(unfit or steered)
     if isinstance(found, Refusal):
-        return of_the_source(found, sharding) if sharding else found
+        return (
+            (refuse_by_size(program, sharding, limits) or of_the_source(found, sharding))
+            if sharding
+            else found
+        )
     return replace(completed(found), sharding=sharding)
 
 

@@ -122,17 +122,17 @@ def test_segments_that_fit_to_the_last_block_are_found():
     assert len(search(Problem(units, ()), max_segments=2).segments) == 2
 
 
-def test_a_table_too_large_for_any_switch_is_refused_with_proof():
+def test_a_table_too_large_for_any_switch_is_refused_with_no_proof_since_it_could_be_sharded():
     refusal = search(Problem((Unit("small", 1), Unit("huge", 65, 40)), ()))
     assert [(r.code, r.needed, r.available, r.proven, r.subjects) for r in refusal.reasons] == [
-        ("sram", 65, 64, True, ("huge",)),
-        ("tcam", 40, 32, True, ("huge",)),
+        ("sram", 65, 64, False, ("huge",)),
+        ("tcam", 40, 32, False, ("huge",)),
     ]
 
 
-def test_an_array_too_large_for_a_stage_is_refused_with_proof():
+def test_an_array_too_large_for_a_stage_is_refused_with_no_proof_since_it_could_be_sharded():
     (reason,) = search(Problem((Unit("count", arrays=(ArrayNeed("flows", 17),)),), ())).reasons
-    assert (reason.code, reason.proven, reason.subjects) == ("sram", True, ("flows",))
+    assert (reason.code, reason.proven, reason.subjects) == ("sram", False, ("flows",))
 
 
 def test_a_chain_between_the_users_of_an_array_is_named():

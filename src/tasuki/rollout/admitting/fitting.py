@@ -86,7 +86,8 @@ class Fitter:
                 if not isinstance(outcome, Refusal):
                     return outcome
                 tried = compiled.build.chain
-                attempt = Attempt(limits, outcome, len(tried.segments), has_forks=bool(tried.forks))
+                needs_larger = bool(limits.larger) and not all(limits.holds(s.needs) for s in tried.segments)
+                attempt = Attempt(limits, outcome, len(tried.segments), bool(tried.forks), needs_larger)
                 if (
                     is_first
                     and not outcome.is_final

@@ -1,13 +1,12 @@
 """Decides whether a shortage of memory rules out every placement, whatever a compiler might do.
 
-Each proof rests on one rule of the switches: the program's own tables and arrays keep their names and sizes.
-So an array lies in one stage of one switch, a table in one switch, and all tables that use an array in its
-switch. Nothing else counts. Chains can be broken, keyless tables merged, and what Tasuki adds for meters or
-clones could be made in another way. And a proof must hold against every model that the fabric has.
+A proof must hold however the program is cut into shards, and against every model that the fabric has. So the
+size of one table or array proves nothing, and neither does that of the tables which share an array. Only two
+things count: a kind of memory that no switch has, and the sum of the program's own tables and arrays. Chains
+can be broken, keyless tables merged, and what Tasuki adds for meters or clones could be made in another way.
 A program that has shards has only the proof in `split/shard_refusals.py`.
 """
 
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
@@ -34,21 +33,16 @@ def _hopeless(problem: Problem, limits: Limits) -> Iterator[str]:
     """Yield the names of the tables and arrays in each set of them that cannot be held."""
     models = limits.every_model or (limits.model, *limits.larger)
     tables = [unit for unit in problem.units if not p4.is_added(unit.name)]
-    users: dict[ArrayNeed, list[Unit]] = defaultdict(list)
-    for unit in problem.units:
-        for array in unit.arrays:
-            if not p4.is_added(array.name):
-                users[array] += [unit] * (not p4.is_added(unit.name))
-
+    arrays = list({array for unit in problem.units for array in unit.arrays if not p4.is_added(array.name)})
     for table in tables:
-        if not any(_may_hold([model], [table], []) for model in models):
+        least = replace(table, sram_blocks=min(table.sram_blocks, 1), tcam_blocks=min(table.tcam_blocks, 1))
+        if not any(_may_hold([model], [least], []) for model in models):
             yield table.name
-    for array, its_tables in users.items():
-        in_one_stage = [model for model in models if array.sram_blocks <= model.sram_blocks_per_stage]
-        if not any(_may_hold([model], its_tables, [array]) for model in in_one_stage):
-            yield from (array.name, *(table.name for table in its_tables))
-    if limits.max_segments and not _may_hold(models, tables, list(users), switches=limits.max_segments):
-        yield from (*(table.name for table in tables), *(array.name for array in users))
+    for array in arrays:
+        if not any(_may_hold([model], [], [replace(array, sram_blocks=1)]) for model in models):
+            yield array.name
+    if limits.max_segments and not _may_hold(models, tables, arrays, switches=limits.max_segments):
+        yield from (*(table.name for table in tables), *(array.name for array in arrays))
 
 
 def _may_hold(
