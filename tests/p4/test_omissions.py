@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from tasuki import p4
+from tasuki.split import Split, with_omissions
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 LINE = {"source_info": {"filename": "src/main.p4", "line": 7}}
@@ -25,10 +26,9 @@ def in_action(op: str, *parameters):
         ({"calculations": [{"name": "calc", "algo": "crc32_custom"} | LINE]}, "hash_parameters", "calc"),
         (
             in_pipeline(action_profiles={"name": "ecmp", "selector": {"algo": "toeplitz"}}),
-            "hash_parameters",
+            "hash_key",
             "ecmp",
         ),
-        (in_action("assert"), "assertions", "assert"),
         (in_action("log_msg"), "log_messages", "log_msg"),
     ],
 )
@@ -45,3 +45,11 @@ def test_a_crc_that_is_given_parameters_is_no_omission():
 
 def test_a_program_that_uses_only_supported_features_has_no_omissions():
     assert not p4.find_omissions((EXAMPLES / "programs/mirror.json").read_bytes())
+
+
+def test_a_hash_that_cannot_get_its_key_is_refused_unless_the_program_is_deployed():
+    omissions = p4.find_omissions({"calculations": [{"name": "calc", "algo": "toeplitz"} | LINE]})
+    [reason] = with_omissions(Split((), 0), omissions).reasons
+    assert reason.code == "unsupported" and "main.p4:7" in reason.message
+    [warning] = with_omissions(Split((), 0), omissions, is_deployed=True).warnings
+    assert warning.code == "hash_key"

@@ -1,5 +1,6 @@
 """The splitter cuts what no switch can hold, and only that. The segments do what the program does."""
 
+import itertools
 import time
 from dataclasses import replace
 
@@ -8,10 +9,10 @@ import pytest
 from benchmarks.compiler.split_fuzz import Run, compare
 from tasuki import p4
 from tasuki.fabric import Refusal
-from tasuki.shards import MOST_SHARDS, Sharding, TableShards, sharded_entries, sharded_program
+from tasuki.shards import MOST_SHARDS, ArrayShards, Sharding, TableShards, sharded_entries, sharded_program
 from tasuki.split import Limits, split
 from tasuki.workload import RMT
-from tests.support.chains import differences
+from tests.support.chains import differences, loaded
 from tests.support.programs import samples
 from tests.support.programs.oversized import (
     KEY,
@@ -21,6 +22,8 @@ from tests.support.programs.oversized import (
     counting_program,
     frame,
     lookup_program,
+    metering_program,
+    shown_in,
 )
 from tests.support.simple_switch import needs_simple_switch
 
@@ -108,3 +111,56 @@ def test_a_row_whose_group_is_empty_misses_and_hides_the_rows_of_later_shards(on
     for key in (0, 4, 2, 1):
         due, found = whole.process(1, frame(key)), sharded.process(1, frame(key))
         assert (found.port, found.frame) == (due.port, due.frame)
+
+
+@pytest.mark.parametrize("solver", ["default", "plain"])
+@pytest.mark.parametrize("is_spread", [None, False, True])
+@pytest.mark.parametrize("rates", [None, TableShards(3, 3)])
+def test_a_sharded_meter_has_three_colours_and_reads_the_clock_of_its_buckets_switch(
+    rates, is_spread, solver
+):
+    packets = {"cir": 1, "cburst": 2, "pir": 1, "pburst": 3}
+    config = {name: count * len(frame(0)) for name, count in packets.items()}
+    given = {"meter_entries": [{"meter": "limit", "config": config}]}
+    program = p4.load_program(p4.dump_program(metering_program(4)), given)
+    sharding = Sharding(
+        {f"{p4.RATES_PREFIX}limit": rates} if rates else {},
+        {} if is_spread is None else {f"{p4.BUCKETS_PREFIX}limit": ArrayShards(4, 2, is_spread)},
+    )
+    model = replace(TINY, stages=3, tables_per_stage=1, sram_blocks_per_stage=20)
+    found = split_for(program, Limits(model, 200), sharding=sharding, solver=solver)
+    assert not isinstance(found, Refusal), found
+    chain = [p4.Interpreter(*each) for each in loaded(program, found, p4.load_entries(given, program))]
+    other_clocks_us = itertools.count(10**9, 10**9)
+
+    def colour(cell: int, now_us: int) -> int:
+        port, packet = 1, frame(cell)
+        for segment, switch in zip(found.segments, chain, strict=True):
+            outcome = switch.process(
+                port, packet, now_us=now_us if segment.registers else next(other_clocks_us)
+            )
+            port, packet = outcome.port, outcome.frame
+        return shown_in(packet)
+
+    for now_us, cell in itertools.product((1, 10**7), (0, 3)):
+        assert [colour(cell, now_us) for _ in range(4)] == [0, 0, 1, 2]
+
+
+@pytest.mark.parametrize("sizes", [(ROWS_ON_A_SWITCH,), (40, 40), (30, 30, 30)])
+def test_tables_that_fit_a_switch_but_not_beside_their_counter_are_split_all_the_same(sizes):
+    program = lookup_program(1)
+    table, send = program.ingress.nodes.values()
+    show, wide = table.actions
+    actions = replace(show, body=(*show.body, p4.Count("seen", KEY))), wide
+    names = [*(f"big{number}" for number in range(len(sizes))), "send"]
+    tables = [
+        p4.Table(name, table.keys, actions, table.default, following, size)
+        for (name, following), size in zip(itertools.pairwise(names), sizes, strict=True)
+    ]
+    arrays = {"seen": p4.Array("seen", "counter", 100)}
+    program = replace(program, ingress=samples.pipeline(*tables, send), arrays=arrays)
+    found = split_for(program)
+    assert not isinstance(found, Refusal), found
+    rows = (p4.Entry((p4.Masked(3, 0xFFFF),), (p4.Call("show", (7,)),), 1),)
+    entries = p4.Entries({tables[-1].name: p4.TableEntries(rows)})
+    assert not differences(program, found, entries, [(1, frame(key)) for key in (3, 4, 3)])

@@ -101,11 +101,13 @@ def _compile(job: Job) -> Compiled | Refusal | None:
     program, entries, found = outcome
     if job.to_beat and job.to_beat <= _cost(found):
         return None
-    found = with_omissions(found, _omissions(job.deployment.program, job.deployment.entries))
+    warned = with_omissions(found, _omissions(job.deployment.program, job.deployment.entries))
+    if isinstance(warned, Refusal):
+        return warned
     return Compiled(
-        found,
-        segment_entries(program, found, entries),
-        Chain.of(job.deployment.name, job.deployment.service, found),
+        warned,
+        segment_entries(program, warned, entries),
+        Chain.of(job.deployment.name, job.deployment.service, warned),
     )
 
 

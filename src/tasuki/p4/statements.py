@@ -1,6 +1,6 @@
 """What an action or a parser state does. Each statement means what its primitive means on simple_switch.
 
-Logging and assertions have no statement: the loader leaves them out, and `find_omissions` reports them.
+Logging has no statement: the loader leaves it out, and `find_omissions` reports it.
 Clones, further passes and digests are asked for by `Assign`: see `replication` and `digests`.
 """
 

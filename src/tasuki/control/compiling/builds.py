@@ -21,10 +21,12 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding.pages import RegisterCopy
 from tasuki.memo import recall, without_memo
 from tasuki.p4 import (
+    BUCKETS_PREFIX,
     EGRESS_SESSIONS,
     FAN_OUT_TABLES,
     INGRESS_SESSIONS,
     MEMORY_FOR_A_BYTE_OF_CODE,
+    RATES_PREFIX,
     Entries,
     Program,
     Settings,
@@ -147,8 +149,13 @@ def compile_version(
         return Refusal((Reason("unsupported", str(error)),))
     if isinstance(found, Refusal):
         return found
-    program, _, result = found
-    result = with_omissions(result, find_omissions(request.program, request.entries))
+    program, _, fitting = found
+    is_deployed = job.own_build is not None or any(build.source == source for build in job.earlier)
+    result = with_omissions(
+        fitting, find_omissions(request.program, request.entries), is_deployed=is_deployed
+    )
+    if isinstance(result, Refusal):
+        return result
     arrays = _arrays(job, request, blobs, program, result, entries, ended_rows)
     if isinstance(arrays, Refusal):
         return arrays
@@ -187,7 +194,7 @@ def compile_version(
         counter_epoch=job.heritage.counter_epoch,
         counter_sizes=arrays.counter_sizes,
         lost_cells=arrays.lost_cells,
-        was_misread=_was_misread(program),
+        was_misread=_was_misread(program, result.sharding),
         sharding=result.sharding,
         has_row_state=request.has_row_state,
         given_presets=digest(given_presets) if given_presets else "",
@@ -345,13 +352,14 @@ def _split(
     )
 
 
-def _was_misread(program: Program) -> bool:
+def _was_misread(program: Program, sharding: Sharding) -> bool:
     """Say whether earlier compilers are known to give a program another meaning than it has."""
     for table in program.tables().values():
         has_odd_prefixes = any(key.kind == "lpm" and program.bits(key.field) % 8 for key in table.keys)
         if table.initial_entries or (table.const_entries and has_odd_prefixes):
             return True
-    return drops_later_clones(program)
+    cut = (*sharding.tables, *sharding.arrays)
+    return drops_later_clones(program) or any(name.startswith((RATES_PREFIX, BUCKETS_PREFIX)) for name in cut)
 
 
 def _is_up_to_date(job: CompileJob, source: str) -> bool:

@@ -11,5 +11,18 @@ Tables = dict[str, dict[str, Any]]
 """Each table's records, by key."""
 
 
-STEPS_TO_6: list[Callable[[Tables], None]] = []
+def _keep_the_sound_splits(tables: Tables) -> None:
+    """Spare compiler 2's splits from being made again, unless they have assertions or a sharded meter."""
+    for release in tables["releases"].values():
+        build = release["build"]
+        cut = [name for names in build.get("sharding", {}).values() for name in names]
+        has_sharded_meter = any(name.startswith("tasuki.meter_") for name in cut)
+        has_assertions = any(each["code"] == "assertions" for each in build["chain"].get("warnings", ()))
+        if build["compiler"] == 2 and not (has_sharded_meter or has_assertions):
+            build["compiler"] = 3
+
+
+STEPS_TO_6: list[Callable[[Tables], None]] = [
+    _keep_the_sound_splits,
+]
 """They run in this order."""

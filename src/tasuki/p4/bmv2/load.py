@@ -7,6 +7,7 @@ from functools import partial
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.memo import recall
 from tasuki.p4.arrival import counting_own_bytes
+from tasuki.p4.assertions import rewrite_assertions
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.architectures import naming_the_architecture
 from tasuki.p4.bmv2.externs import Externs
@@ -65,7 +66,7 @@ def load_program(
         units = {name: externs.meters[name].type for name in externs.rated_meters(settings)}
         if is_new or units or settings.digests or makes_copies(program, field_lists):
             _refuse_reserved_names(program, counters if is_new else ())
-        program = rewrite_meters(program, units)
+        program = rewrite_meters(rewrite_assertions(program), units)
         if settings.digests:
             program = rewrite_digests(program, learn_lists, sorted(settings.digests))
         program = rewrite_replication(program, field_lists, without)

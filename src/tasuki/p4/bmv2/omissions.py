@@ -14,14 +14,7 @@ from tasuki.p4.faults import Document, decode, shown
 from tasuki.p4.hashes import CUSTOM_CRCS
 from tasuki.p4.settings import read_settings
 
-OmissionKind = Literal["hash_parameters", "assertions", "log_messages"]
-
-_CONFIGURABLE_HASHES = frozenset({*CUSTOM_CRCS, "toeplitz"})
-_IDLE_PRIMITIVES: dict[str, OmissionKind] = {
-    "assert": "assertions",
-    "assume": "assertions",
-    "log_msg": "log_messages",
-}
+OmissionKind = Literal["hash_parameters", "hash_key", "log_messages"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,13 +60,16 @@ def find_omissions(document: Document, entries: Document | None = None) -> tuple
         *program.calculations,
         *(each for pipeline in program.pipelines for each in pipeline.action_profiles),
     ]
-    configurable = [each for each in hashes if (each.selector or each).algo in _CONFIGURABLE_HASHES]
+    configurable = [each for each in hashes if (each.selector or each).algo in CUSTOM_CRCS]
     given = read_settings(entries).crcs if configurable else {}
     for each in configurable:
         if each.name not in given:
             found.append(Omission("hash_parameters", each.name, source_line(each.source_info)))
+    for each in hashes:
+        if (each.selector or each).algo == "toeplitz":
+            found.append(Omission("hash_key", each.name, source_line(each.source_info)))
     for action in program.actions:
         for each in action.primitives:
-            if each.op in _IDLE_PRIMITIVES:
-                found.append(Omission(_IDLE_PRIMITIVES[each.op], each.op, source_line(each.source_info)))
+            if each.op == "log_msg":
+                found.append(Omission("log_messages", each.op, source_line(each.source_info)))
     return tuple(dict.fromkeys(found))

@@ -8,7 +8,7 @@ from tasuki.p4.bmv2.operands import Indexed, Scope, unwrap
 from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.expressions import VALID, Const, Expression, Field, LastField, Op, Operator
 from tasuki.p4.faults import find, shown
-from tasuki.p4.program import DROP_PORT, STANDARD_METADATA
+from tasuki.p4.program import ADDED_PREFIX, DROP_PORT, STANDARD_METADATA
 from tasuki.p4.replication.requests import RECIRCULATE, RESUBMIT, ask_for_clone
 from tasuki.p4.statements import (
     Assign,
@@ -35,7 +35,10 @@ T = TypeVar("T")
 Body = tuple[Statement, ...]
 Parameters = Sequence[Operand | int]
 
-_WITHOUT_EFFECT = frozenset({"no_op", "log_msg", "assert", "assume"})
+ASSERTION_FAILED = Field(f"{ADDED_PREFIX}assertions", "failed")
+"""See `p4/assertions.py`, which declares it and drops the packet."""
+
+_WITHOUT_EFFECT = frozenset({"no_op", "log_msg"})
 _ARITHMETIC: dict[str, Operator] = {
     "add": "+", "subtract": "-", "bit_and": "&", "bit_or": "|", "bit_xor": "^",
     "shift_left": "<<", "shift_right": ">>", "add_to_field": "+", "subtract_from_field": "-",
@@ -196,6 +199,10 @@ def _another_pass(name: str, given: Parameters, scope: Scope) -> Body:
     return (Assign(RESUBMIT if name == "resubmit" else RECIRCULATE, Const(scope.field_list(given[0]))),)
 
 
+def _assert(_: str, given: Parameters, scope: Scope) -> Body:
+    return (Assign(ASSERTION_FAILED, Op("?", (scope.expression(given[0]), ASSERTION_FAILED, Const(1)))),)
+
+
 _READERS: dict[str, tuple[int, Callable[[str, Parameters, Scope], Body]]] = {
     **dict.fromkeys(_ARITHMETIC, (3, _assign)),
     **dict.fromkeys(
@@ -206,6 +213,7 @@ _READERS: dict[str, tuple[int, Callable[[str, Parameters, Scope], Body]]] = {
     **dict.fromkeys(["push", "pop"], (2, _shift_stack)),
     **dict.fromkeys(["clone_ingress_pkt_to_egress", "clone_egress_pkt_to_egress"], (2, _clone)),
     **dict.fromkeys(["resubmit", "recirculate"], (1, _another_pass)),
+    **dict.fromkeys(["assert", "assume"], (1, _assert)),
     "assign_header_stack": (2, _copy_stack),
     "mark_to_drop": (1, _mark_to_drop),
     "modify_field_with_hash_based_offset": (4, _hash),

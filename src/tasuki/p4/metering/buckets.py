@@ -50,6 +50,11 @@ def later_by(cell: int, lag_us: int) -> int:
     return cell ^ (last_us ^ (last_us + lag_us) % (1 << TIME_BITS)) << TIME_POSITION if cell else 0
 
 
+def clock_reading(meter: str) -> Field:
+    """Return the field into which a meter reads the clock. See `clocks.py`."""
+    return Field(f"{METER_PREFIX}.{meter}", "now_us")
+
+
 class Buckets:
     """One meter's register and metadata. The table reads `index`, and leaves its verdict in `colour`.
 
@@ -100,7 +105,7 @@ class Buckets:
         return WriteRegister(self.register.name, Param(len(_PARAMETERS)), with_owner)
 
     def _measure(self, clock: Field, units: Expression) -> tuple[Statement, ...]:
-        now_us = self.field("now_us", TIME_BITS)
+        now_us = self.field(clock_reading(self.meter.name).name, TIME_BITS)
         cir, cburst, pir, pburst = map(Param, range(len(_PARAMETERS)))
         cell, last_us = self.field("cell", self.register.bits), self.field("last_us", TIME_BITS)
         elapsed_us = self.field("elapsed_us", TIME_BITS)
@@ -123,7 +128,7 @@ class Buckets:
         yellow_or_green = op("?", overdraws(committed, cburst), _YELLOW, _GREEN)
         debts = op("|", op("<<", committed, _DEBT_BITS), peak)
         return (
-            Assign(now_us, clock),  # The clock must be read first: see `clocks.py`.
+            Assign(now_us, clock),
             *self._load(cell),
             Assign(peak, cell),
             Assign(committed, op(">>", cell, _DEBT_BITS)),
