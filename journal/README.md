@@ -224,6 +224,7 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
+- [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)

@@ -12,6 +12,7 @@ from tests.p4runtime.test_externs import SECOND_NS, key_of, row
 from tests.p4runtime.test_truthfulness import HOST, hits
 from tests.support import externs
 from tests.support.externs import bursts, host
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.p4runtime import INSERT, MODIFY, action, exact
 
 HOUR_NS = 3600 * SECOND_NS
@@ -118,3 +119,14 @@ def test_a_const_row_takes_rates_and_a_count_in_one_modify(new_switch):
     assert controller.write((MODIFY, const)) == ["OK"]
     (found,) = controller.read(const)
     assert (found.meter_config, found.counter_data) == (const.meter_config, const.counter_data)
+
+
+@known_issue("A row with its own action has no member to name, and is read as a one-shot group.")
+def test_a_row_from_http_behind_a_profile_with_no_selector_can_be_written_back_as_it_is_read(switch):
+    call = {"action_name": "ingress.add", "action_params": {"amount": 1}}
+    switch.rig.client.write(
+        switch.name, insert=[{"table": "ingress.indirect", "match": {"h.frame.mark": 3}, **call}]
+    )
+    controller = switch.primary()
+    (found,) = controller.read(exact("indirect", 3))
+    expect_once_mended(controller.write((MODIFY, found)) == ["OK"])

@@ -12,10 +12,11 @@ A batch with an idempotency key takes effect once, and always has the same outco
 entries also lists the updates that were rejected earlier. Any other batch stores its outcome at its end.
 """
 
+import asyncio
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -187,13 +188,76 @@ async def _write_by_plans(planner: Planner, how: Write, earlier: Written | None)
 
 async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Written | None) -> None:
     """Write a batch's entries, unless an `earlier` try has, and then its counters and registers."""
-    switch, repeatable = planner.switch, how.repeatable
-    # Counts are read first, so that what a new entry counts from now on is added to its given value.
-    counts = await _read_counts(planner, batch)
-    is_only_entries = not (counts or batch.has_checks_or_registers)
     if earlier:
         batch.follow(earlier)
-    else:
+    # Counts are read first, so that what a new entry counts from now on is added to its given value.
+    counts = await _read_counts(planner, batch)
+    if counts and not earlier:
+        await _clear_for_new_rows(planner, batch, counts)
+    # With non-zero counts, it matters which updates fail.
+    only_clears = not any(any(write.count) for write in _counter_writes(batch))
+    if counts and only_clears and not await arrays.cells_to_change(counts, _counter_writes(batch)):
+        counts = None
+    steps = _write_in_order(planner, batch, how, earlier, counts)
+    await (_to_the_end(steps) if counts or batch.has_checks_or_registers else steps)
+
+
+async def _to_the_end(steps: Coroutine[None, None, None]) -> None:
+    """Put off a cancellation until the last step, so that a call's deadline leaves no update half done."""
+    task, cancellation = asyncio.create_task(steps), None
+    while not task.done():
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError as error:
+            cancellation = error
+    try:
+        task.result()
+    finally:
+        if cancellation:
+            raise cancellation
+
+
+async def _clear_for_new_rows(planner: Planner, batch: Batch, counts: arrays.Counts) -> None:
+    """Clear what deleted rows have counted in the cells of a batch's new rows, before those rows are written.
+
+    Nobody can see that happen, so no failure between the two commits leaves a wrong count. A row that is
+    absent now, after the counts were read, has made none of them.
+    """
+    valued = {
+        (each.name, cell) for each in _counter_writes(batch) if any(each.count) for cell in each.cells or ()
+    }
+    clears = {
+        position: (plan.update.entity, plan.counter)
+        for position, plan in batch.plans.items()
+        if plan.counter
+        and plan.update
+        and plan.update.verb is Verb.INSERT
+        and valued.isdisjoint((plan.counter.name, cell) for cell in plan.counter.cells or ())
+    }
+    stale = await arrays.cells_to_change(counts, [write for _, write in clears.values()])
+    checks, writes = {}, list[arrays.CounterWrite]()
+
+    def clear_if_absent(position: int, view: View) -> None:
+        row, write = clears[position]
+        if view.find(row) is None:
+            writes.append(write)
+            batch.note_cleared(position)
+
+    for position, (_, write) in clears.items():
+        if stale.get(write.name, {}).keys().isdisjoint(write.cells or ()):
+            batch.note_cleared(position)
+        else:
+            checks[position] = partial(clear_if_absent, position)
+    await _check(planner, batch, checks)
+    await arrays.write_counters(planner.switch.leader, planner.switch.deployment, counts, writes)
+
+
+async def _write_in_order(
+    planner: Planner, batch: Batch, how: Write, earlier: Written | None, counts: arrays.Counts | None
+) -> None:
+    switch, repeatable = planner.switch, how.repeatable
+    is_only_entries = not (counts or batch.has_checks_or_registers)
+    if not earlier:
         progress = batch.progress(is_done=is_only_entries)
         leaves_cells = batch.gives_cells_values and not is_only_entries
         await _write_entries(planner, batch, replace(how, progress=progress, leaves_cells=leaves_cells))
@@ -219,7 +283,7 @@ async def _keep_turn(switch: Switch, batch: Batch, repeatable: Repeatable) -> No
 
 
 async def _read_counts(planner: Planner, batch: Batch) -> arrays.Counts | None:
-    """Read the counter cells that a batch sets. Return None if no cell has to change.
+    """Read the counter cells that a batch sets.
 
     Wait for silent copies, unless all the cells belong to new entries.
     """
@@ -233,9 +297,7 @@ async def _read_counts(planner: Planner, batch: Batch) -> arrays.Counts | None:
         counts = await arrays.wait_for_counts(switch.leader, switch.deployment, of=counters)
         counts.require_whole()
     await planner.confirm_latest()
-    # With non-zero counts, it matters which updates fail. Most new entries' cells are clear already.
-    only_clears = not any(any(write.count) for write in counters)
-    return None if only_clears and not await arrays.cells_to_change(counts, counters) else counts
+    return counts
 
 
 def _counter_writes(batch: Batch) -> list[arrays.CounterWrite]:

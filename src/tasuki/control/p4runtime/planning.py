@@ -10,7 +10,7 @@ under way, nobody can tell which of the two its sender meant, and the update is 
 
 import contextlib
 from collections.abc import Awaitable, Callable, Container, Iterable, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 from finsy.proto import p4r
@@ -48,6 +48,7 @@ class _Progress(msgspec.Struct, frozen=True, array_like=True):
     messages: dict[int, str]
     is_done: bool
     awaited_version: int = 0
+    packed_cleared: bytes = b""
 
 
 class Batch:
@@ -61,11 +62,18 @@ class Batch:
         self.is_stored_as_done = False
         """Whether a receipt has its whole outcome, if it has an idempotency key."""
         self._size = size
+        self._cleared: set[int] = set()
         self.errors: dict[int, GRPCError] = {}
 
     def reject(self, position: int, error: GRPCError) -> None:
         self.plans.pop(position, None)
         self.errors[position] = error
+
+    def note_cleared(self, position: int) -> None:
+        """Note that a new row's counter is clear ahead of the row. No repeat may clear it again."""
+        self._cleared.add(position)
+        if plan := self.plans.get(position):
+            self.plans[position] = replace(plan, counter=None)
 
     @property
     def has_checks_or_registers(self) -> bool:
@@ -96,7 +104,8 @@ class Batch:
         statuses = {position: error.status.value for position, error in self.errors.items()}
         explained = sorted(self.errors)[: calls.MOST_EXPLAINED_ERRORS]
         messages = {position: calls.shortened(self.errors[position].message) for position in explained}
-        progress = _Progress(pack_codes(statuses), messages, is_done, self.awaited_version)
+        cleared = pack_codes(dict.fromkeys(self._cleared, 1))
+        progress = _Progress(pack_codes(statuses), messages, is_done, self.awaited_version, cleared)
         return msgspec.msgpack.encode(progress)
 
     def follow(self, written: Written) -> bool:
@@ -104,6 +113,8 @@ class Batch:
         progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
         if progress:
             self.awaited_version = progress.awaited_version
+            for position in unpack_codes(progress.packed_cleared):
+                self.note_cleared(position)
             for position, status in unpack_codes(progress.packed_statuses).items():
                 self.reject(position, GRPCError(Status(status), progress.messages.get(position, "")))
         for position, rejection in written.rejections.items():
