@@ -2,9 +2,12 @@
 
 from dataclasses import replace
 
+import pytest
+
 from tasuki.control.views import PacketCounts, deployments
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Build, Compiled, CompileJob, State
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 
 
@@ -78,3 +81,28 @@ def test_a_split_that_is_known_to_be_wrong_is_replaced_even_if_that_adds_bytes()
     cluster.mended_split = replace(cluster.mended_split, was_misread=True)
     cluster.until(lambda: serves_a_mended_split(cluster), within_s=60)
     cluster.expect_nothing_lost()
+
+
+def test_an_outdated_split_that_serves_behind_a_pause_is_replaced_and_the_paused_version_still_follows():
+    cluster = with_an_outdated_split("xY", refusals=1_000_000)
+    cluster.until(lambda: cluster.deployment("a").live_version == 1)
+    outdated = cluster.promises.stored["a"][1]
+    cluster.promises.splits_of = lambda build: [build, cluster.mended_split] if build is outdated else [build]
+    cluster.change(intent.pause, "a", "tenant", paused=True)
+    held = cluster.promises.stored["a"][2] = cluster.build("a", "uV")
+    cluster.acknowledge("a", held, cluster.propose("a", held))
+    cluster.refusals = 0
+    cluster.until(lambda: serves_a_mended_split(cluster), within_s=120)
+    assert (cluster.deployment("a").live_version, warnings(cluster)) == (1, [])
+    cluster.change(intent.pause, "a", "tenant", paused=False)
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    cluster.expect_nothing_lost()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The only other choice is to drop all its packets."
+)
+def test_a_split_that_is_known_to_be_wrong_stops_serving_even_if_no_other_fits():
+    cluster = with_an_outdated_split("xY", refusals=1_000_000)
+    cluster.wait(60)
+    assert serves_a_mended_split(cluster)

@@ -542,7 +542,7 @@ class Leader:
 
         It keeps the clones that it has, since a session may be written at any time.
         """
-        build = job.earlier[-1]
+        build = job.own_build or job.earlier[-1]
         clones = frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
         return Kept(build.lineage, await self.blobs.get(build.catalog), clones)
 

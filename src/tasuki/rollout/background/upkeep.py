@@ -86,7 +86,7 @@ class Upkeep:
         self._demands: Hashable = None
         self._moves_made: Counter[str] = Counter()
         self._searches = Searches(now().now_s, now().policy)
-        self._splits_again: dict[str, _Failures] = {}
+        self._splits_again: dict[tuple[str, int], _Failures] = {}
         self._tried_to_spread: dict[str, Hashable] = {}
         self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._shortening = Shortening(now().now_s)
@@ -328,28 +328,32 @@ class Upkeep:
         if len(self._improving) >= self._most_searches or not _outdated(state.releases):
             return None
         for deployment in state.deployments.values():
-            target = state.release(deployment.target)
-            if target is None or not target.build.is_outdated or deployment.id in self._improving:
+            if deployment.id in self._improving:
                 continue
-            failures = self._splits_again.get(deployment.id)
-            if failures is None or failures.allow_another(situation):
-                return deployment, target
+            # Behind a pause these differ, and the release that has the traffic goes first.
+            for release in (state.next_release(deployment), state.release(deployment.target)):
+                if release and release.build.is_outdated:
+                    failures = self._splits_again.get((deployment.id, release.version))
+                    if failures is None or failures.allow_another(situation):
+                        return deployment, release
         return None
 
     def _split_again(self, deployment: Deployment, old: Release) -> Procedure[None]:
         """Replace a split that may be wrong. If that would add bytes, or does not fit, say so."""
         situation = self._now()
-        earlier = self._splits_again.get(deployment.id, _Failures(0, 0.0))
+        earlier = self._splits_again.get((deployment.id, old.version), _Failures(0, 0.0))
         # The attempt counts as failed until it has succeeded, so that an error is not repeated at once.
-        self._splits_again[deployment.id] = _Failures(earlier.count + 1, situation.now_s)
-        fit = partial(self._rearrange, deployment, Move(old, situation.switches_to_avoid()), _MENDED)
+        self._splits_again[deployment.id, old.version] = _Failures(earlier.count + 1, situation.now_s)
+        successor = None if old.serial == deployment.target else situation.state.target(deployment)
+        move = Move(old, situation.switches_to_avoid(), successor)
+        fit = partial(self._rearrange, deployment, move, _MENDED)
         outcome = yield from self._admission.fitter.first_split_that_fits(
             subject_of(situation.state, deployment, old), fit
         )
         if isinstance(outcome, Refusal):
             yield from commit(partial(intent.note_outdated, old=old, refusal=outcome))
         else:
-            del self._splits_again[deployment.id]
+            del self._splits_again[deployment.id, old.version]
 
     # Better splits
 

@@ -313,7 +313,8 @@ def rearrange(
     situation = given.draft()
     state = situation.state
     deployment = _owner(situation, old)
-    if deployment is None or (old.serial != deployment.target and build != old.build):
+    is_needlessly_split = build != old.build and not old.build.is_outdated
+    if deployment is None or (old.serial != deployment.target and is_needlessly_split):
         raise ConflictError(f"{old.chain.name} changed while it was being placed again.")
     if reasons := lowers_the_mtu(old, build, situation.fabric.mtu_bytes):
         return Obstacle(reasons)
