@@ -238,9 +238,11 @@ def test_digests_on_a_switch_that_stays_dead_are_counted_at_its_death_and_only_o
     eventually(lambda: status_of(switch).lost_digests)  # Many answers share one sum of the counts.
     shown = status_of(switch)
     assert (shown.lost_digests, shown.queued_digests) == ({"digest_switch_failure": 3}, 0)
+    eventually(lambda: status_of(switch).stranded)
     for host in hosts:
         switch.rig.cluster.start(host)
     eventually(lambda: all(switch.rig.client.switch(host).state != "down" for host in hosts))
+    eventually(lambda: not status_of(switch).stranded)  # A switch that has just restarted is empty.
     findings(switch, externs.frame(8))
     eventually(lambda: status_of(switch).queued_digests == 1)
     assert status_of(switch).lost_digests == {"digest_switch_failure": 3}
