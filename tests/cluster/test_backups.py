@@ -277,6 +277,26 @@ def test_a_restore_takes_a_running_cluster_back_to_the_backup(rig, tmp_path):
     rig.deploy("later", 200)
 
 
+def test_a_running_clusters_backup_holds_registers_and_unchanged_deployments_keep_their_own(rig, tmp_path):
+    def remember(mark: int) -> None:
+        for name, vni in (("app", 100), ("edited", 200), ("deleted", 300)):
+            rig.client.write(name, modify=entries(mark)["table_entries"][-1:])
+            eventually(lambda name=name, vni=vni: mark_of(rig, name, vni) == mark)
+
+    rig.deploy("edited", 200)
+    rig.deploy("deleted", 300)
+    remember(8)
+    assert store(rig, "backup", tmp_path / "file").stderr == ""
+    remember(9)
+    rig.deploy("edited", 200, size=32)
+    rig.client.delete("deleted")
+    for _ in range(2):
+        store(rig, "restore", tmp_path / "file", "--yes").check_returncode()
+        eventually(lambda: [each.serving for each in rig.client.deployments()] == [True] * 3)
+        cells = {name: rig.client.registers(name)[0].cells for name in ("app", "edited", "deleted")}
+        assert cells == {"app": {3: 9}, "edited": {3: 8}, "deleted": {3: 8}}
+
+
 def test_a_backup_has_the_writes_and_a_restore_takes_the_switches_back_to_them(rig, tmp_path):
     def write_mark(mark):
         rig.client.write("app", modify=entries(mark)["table_entries"][-1:])

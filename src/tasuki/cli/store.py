@@ -10,7 +10,7 @@ import typer
 
 from tasuki.cli.cluster import State
 from tasuki.cli.exits import ExitCode
-from tasuki.errors import ConflictError, DamagedError, InputError, NotFoundError
+from tasuki.errors import ConflictError, DamagedError, InputError, NotFoundError, TasukiError
 
 if TYPE_CHECKING:
     from tasuki.cluster.layout.blueprint import Blueprint
@@ -21,6 +21,7 @@ T = TypeVar("T")
 
 app = typer.Typer(no_args_is_help=True, help="Verify, back up and restore what was acknowledged.")
 
+_WAIT_FOR_A_LEADER_S = 5.0
 _REMEDY = "Run `tasuki apply --force` on the same deployment, or `tasuki store verify --repair-from BACKUP`."
 
 
@@ -71,6 +72,7 @@ def backup(
     from tasuki import store
     from tasuki.control import recovery
 
+    _store_registers(state)
     copy = _on_store(state, store.read_store)
     lost = recovery.losses(copy)
     if lost and (file.exists() or not salvage):
@@ -124,6 +126,7 @@ def restore(
         if not yes:
             ledger_after(_on_store(state, store.read_ledger))
             typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
+        _store_registers(state)
         _on_store(state, replace_content)
     except api.RefusedError as refusal:
         typer.echo(f"{file} does not fit this cluster's fabric, so nothing was restored.", err=True)
@@ -150,6 +153,21 @@ def serve(state: State) -> None:
     configure_logging("supervisor")
     say = partial(typer.echo, "Started. The store answers once all three members run. Ctrl-C ends it here.")
     asyncio.run(serve_members(_blueprint(state), StateFolder(state), say))
+
+
+def _store_registers(state: Path) -> None:
+    """Have the leader of a running cluster copy the registers into the store. Go on without, if it cannot."""
+    from tasuki.client import Client
+    from tasuki.cluster import StateFolder
+
+    if not StateFolder(state).info_file.exists():
+        return
+    try:
+        with Client.from_state(state, patience_s=_WAIT_FOR_A_LEADER_S) as client:
+            missed = client.store_registers()
+        _warn([f"The present registers of {name} could not all be stored." for name in missed])
+    except TasukiError as error:
+        _warn([f"The present registers could not be stored. {error}"])
 
 
 def _earlier_backup(file: Path) -> "Backup | None":

@@ -60,14 +60,20 @@ class Client:
         self._transport = Transport(urls, token, authority, patience_s, self.users)
 
     @classmethod
-    def from_state(cls, folder: Path, *, token: str | None = None) -> Self:
+    def from_state(cls, folder: Path, *, token: str | None = None, patience_s: float = PATIENCE_S) -> Self:
         """For the cluster that is up in a state folder: as the operator, unless another token is given."""
         try:
             cluster = _ClusterFile.model_validate_json((folder / "cluster.json").read_bytes())
         except (FileNotFoundError, pydantic.ValidationError):
             raise NotFoundError(f"No cluster is up in {folder}. Start one with `tasuki up`.") from None
         owner = folder.stat().st_uid
-        return cls(cluster.api, token or cluster.token, authority=cluster.authority, users=[owner])
+        return cls(
+            cluster.api,
+            token or cluster.token,
+            authority=cluster.authority,
+            patience_s=patience_s,
+            users=[owner],
+        )
 
     def __enter__(self) -> Self:
         return self
@@ -476,6 +482,10 @@ class Client:
 
     def start_cluster(self) -> None:
         self._do("POST", "cluster", "start")
+
+    def store_registers(self) -> list[str]:
+        """Copy every register into the store, and name the deployments for which that failed."""
+        return self._ask(list[str], Request("POST", _path("cluster", "registers"), SOLVE_TIMEOUT_S))
 
     def tenants(self) -> list[api.Tenant]:
         return self._get(list[api.Tenant], "tenants")

@@ -6,7 +6,6 @@ missing one, and a caller that knows which blobs the ledger needs can tell wheth
 
 import asyncio
 import os
-import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Set
 from contextlib import asynccontextmanager, suppress
@@ -112,15 +111,16 @@ async def read_ledger(store: Store) -> dict[str, bytes]:
 async def write_backup(backup: Backup, path: Path) -> None:
     """Replace the file atomically, and only after the new content has been read back."""
     path = await asyncio.to_thread(path.resolve)  # A symbolic link stays, and its target is replaced.
-    draft = path.with_name(f"{path.name}.{secrets.token_hex(4)}.partial")  # Two backups may run at once.
+    draft = path.with_name(f"{path.name}.partial")
     try:
         with create_private(draft) as file:
             file.write(_MAGIC + await records.compress(msgspec.msgpack.encode(backup)))
             file.flush()
             os.fsync(file.fileno())
-        if read_backup(draft) != backup:
-            raise DamagedError(f"{draft} does not hold what was written to it.")
-        draft.replace(path)
+            # Another backup to the same file may have begun its own draft meanwhile.
+            if read_backup(draft) != backup or not os.path.samestat(draft.stat(), os.fstat(file.fileno())):
+                raise DamagedError(f"{draft} does not hold what was written to it.")
+            draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)
     folder = os.open(path.parent, os.O_RDONLY)

@@ -266,17 +266,29 @@ def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
 
     Those were on the switches during the backup, or have been since, or the store that would know is lost.
     Whatever cells the backup has are used all the same, since they are nearer to the truth than none.
+    A deployment that ran during the backup, and has the same version now, goes on with its latest cells.
     """
     state = situation.state
     for name, deployment in state.deployments.items():
         lost, current = _in_switches(state, name), state.current(name)
         doubtful = _registers(state, deployment) - lost
         outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}
+        if latest and _has_same_versions(deployment, state, latest):
+            state.saved_cells.update(
+                {each: latest.saved_cells[each] for each in lost & latest.saved_cells.keys()}
+            )
         lost |= outdated if latest else doubtful
         if current:
             accounts.book_lost_registers(situation, current, lost)
         elif lost:
             accounts.report_lost_registers(situation, name, lost)
+
+
+def _has_same_versions(deployment: Deployment, saved: State, latest: State) -> bool:
+    """Say whether a deployment serves and awaits the same versions in both states."""
+    present = latest.deployments.get(deployment.id)
+    versions = {each.version for each in latest.releases_of(present)} if present else None
+    return versions == {each.version for each in saved.releases_of(deployment)}
 
 
 def _registers(state: State, deployment: Deployment) -> set[str]:
@@ -292,7 +304,10 @@ def _in_switches(state: State, deployment: str) -> set[str]:
 
 def _has_changed(register: str, deployment: str, saved: State, latest: State) -> bool:
     is_in_use = register in _in_switches(latest, deployment)
-    return is_in_use or latest.saved_cells.get(register) != saved.saved_cells.get(register)
+    then, now = (
+        [(p.start, p.packed) for p in each.saved_cells.get(register, ())] for each in (saved, latest)
+    )
+    return is_in_use or then != now
 
 
 def misfits(state: State, fabric: Fabric) -> list[Reason]:

@@ -19,6 +19,7 @@ from tasuki.control.http.routes.deployments import list_deployments
 from tasuki.control.http.routes.fabric import list_switches
 from tasuki.control.http.routes.machines import list_machines
 from tasuki.control.http.routes.maintenance import list_maintenance
+from tasuki.control.leading.cells_for_backups import store_all_registers
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.rollout import KEPT_EVENTS, reconciler
 from tasuki.rollout.model.state import KEPT_WRITE_EVENTS
@@ -92,6 +93,15 @@ async def _stop_while_nodes_are_heard(context: RequestContext) -> list[str]:
 async def start_cluster(context: Context) -> None:
     """Carry traffic again after a stop. A cluster whose nodes have all restarted does so by itself."""
     await context.change_once(lambda now: stopping.resume(now, context.caller.name))
+
+
+@operator_router.post("/cluster/registers")
+async def store_registers(context: Context) -> list[str]:
+    """Copy every register into the store, as `tasuki store backup` and `restore` first do. Traffic goes on.
+
+    The answer names the deployments that have a register which could not be stored.
+    """
+    return await store_all_registers(context.leader)
 
 
 @router.get("/caller")

@@ -1,0 +1,64 @@
+"""Copies every register into the store while packets flow, since a backup holds only what the store does."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+from functools import partial
+
+from tasuki.control.leading.leader import Leader
+from tasuki.control.persistence.store_room import require_room
+from tasuki.control.tenants.saving import read_cells
+from tasuki.errors import QuotaError
+from tasuki.forwarding import Page
+from tasuki.rollout import Generation, Situation, State
+from tasuki.rollout.routing import custody
+
+_DEPLOYMENTS_AT_ONCE = 8
+_TRIES, _TRY_AGAIN_AFTER_S = 20, 0.1
+"""That is long enough for an ordinary hand-over to end."""
+
+
+async def store_all_registers(leader: Leader) -> list[str]:
+    """Return the names of the deployments that have a register which could not be stored."""
+    turn = asyncio.Semaphore(_DEPLOYMENTS_AT_ONCE)
+
+    async def store(deployment: str) -> bool:
+        stored: set[str] = set()
+        with contextlib.suppress(QuotaError):
+            for _ in range(_TRIES):
+                async with turn:
+                    if await _store_the_rest(leader, deployment, stored):
+                        return True
+                await asyncio.sleep(_TRY_AGAIN_AFTER_S)
+        return False
+
+    deployments = list(leader.state.deployments.values())
+    outcomes = await asyncio.gather(*(store(each.id) for each in deployments))
+    return [each.name for each, is_stored in zip(deployments, outcomes, strict=True) if not is_stored]
+
+
+async def _store_the_rest(leader: Leader, deployment: str, stored: set[str]) -> bool:
+    """Store the registers that are not yet `stored`, and add them. Say whether none is left."""
+    situation = leader.situation()
+    if (current := situation.state.current(deployment)) is None:
+        return True
+    rest = {*current.routing.holders, *current.keepers} - stored
+    sources = {each: custody.with_latest_writes(situation, current, each) for each in sorted(rest)}
+    in_reach = {each: tuple(filter(situation.up, switches)) for each, switches in sources.items()}
+    found = await read_cells(leader.fleet, in_reach)
+    pages = {each: read.pages for each, read in found.items() if read.answered}
+    if pages:
+        require_room(leader.term, None, sum(len(page.packed) for each in pages.values() for page in each))
+        await leader.change(partial(_with_cells, read_in=current, pages=pages))
+        if (latest := leader.state.current(deployment)) and latest.number == current.number:
+            stored.update(pages)
+    return rest <= stored
+
+
+def _with_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
+    """No keeper is let go. A stop may have stored later ones, so the routes must be the same."""
+    state, current = given.state.draft(), given.state.current(read_in.deployment)
+    if current and current.number == read_in.number:
+        on_switches = {*current.routing.holders, *current.keepers}
+        state.saved_cells.update({each: new for each, new in pages.items() if new and each in on_switches})
+    return state
