@@ -225,6 +225,8 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
+- [An old disk votes while a store member moves](bugs/store/an-old-disk-votes-while-a-member-moves.md)
+- [A new leader forgets a tenant's small blobs](bugs/store/a-new-leader-forgets-small-blobs.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)

@@ -507,15 +507,16 @@ class Outpaced:
             await self._term.commit({"key": noise(20_000, self.reads)})
             await self._term._ledger.checkpoint_if_due()
         self.reads += 1
-        assert self.reads < 200
         return await self._store.scan(keys, keys_only=keys_only)
 
 
-async def test_a_backup_ends_although_the_leader_commits_faster_than_it_reads(store):
+async def test_a_backup_that_a_checkpoint_overtakes_skips_the_rest_of_the_old_log(store):
     async with leading(store) as term:
         for number in range(20):
             await term.commit({"key": noise(20_000, number)})
-        assert (await read_store(Outpaced(store, term))).values.keys() == {"key"}
+        outpaced = Outpaced(store, term)
+        assert (await read_store(outpaced)).values.keys() == {"key"}
+        assert outpaced.reads < 20
 
 
 async def test_the_room_of_deleted_values_comes_back_with_no_further_commit(store):
