@@ -85,9 +85,8 @@ class Ledger:
             same = {(t, key): [t, key, value] for t, key, value in self._file if t in TABLES[program]}
             rows = list((same | {(t, key): [t, key, value] for t, key, value in rows[:2]}).values())
         self._file = rows
-        self._send_keyed(
-            "edit", "PUT", "", self._body(program, rows, keeps), program=program, rows=rows, keeps=keeps
-        )
+        body = self._body(program, rows, keeps) | {"accept_loss": True}  # Some programs lack a written table.
+        self._send_keyed("edit", "PUT", "", body, program=program, rows=rows, keeps=keeps)
 
     def _plan(self) -> None:
         body = self._body(*self._draw_version(), False)
@@ -139,7 +138,8 @@ class Ledger:
         if answer.status in (200, 201, 202):
             self._keyed.append((method, path, body, key))
             if action == "edit":
-                self._submitted[answer.document["version"]] = body
+                stored = {name: value for name, value in body.items() if name != "accept_loss"}
+                self._submitted[answer.document["version"]] = stored
             if action != "write":
                 self._programs[answer.document["version"]] = said["program"]
         self._note(action, answer, key=key, **said)
