@@ -206,8 +206,10 @@ class WritingLeader(Leader):
             entry = TableEntry(table, (Masked(key, 255),), calls=(Call("set", (value or 0,)),))
             verb = Verb.DELETE if value is None else Verb.MODIFY if view.find(entry) else Verb.INSERT
             updates.append(SCHEMA.check(Update(verb, entry)))
+        steps = writes.decide(Write(updates))
         try:
-            next(writes.decide(Write(updates)))
+            while True:  # A step also ends by the clock, so on a busy machine there may be several.
+                next(steps)
         except StopIteration as end:
             written = end.value
         if written.revision > before:
