@@ -32,8 +32,8 @@ def test_each_key_has_a_bound(keys, padding_mib):
 
 @pytest.mark.parametrize("after", [b"{", b'"table_entries": ['])
 def test_white_space_has_a_bound(after):
-    body = document(1, entries={"table_entries": []}).replace(after, after + b" " * 9 * MIB, 1)
-    with pytest.raises(InputError, match=r"8 MiB|white space"):
+    body = document(1, entries={"table_entries": []}).replace(after, after + b" " * 65 * MIB, 1)
+    with pytest.raises(InputError, match="white space"):
         read_sent_request("mine", body)
 
 

@@ -4,7 +4,7 @@
 
 **Cause.** The bound of 8 MiB was checked on the keys that were left after those had been taken out.
 
-**Fix.** `inputs/bounds.py` bounds the program, the entries without their rows, and all the rest of the body, by subtraction, so that no key and no white space can be left out. It runs before any part is parsed,
+**Fix.** `inputs/bounds.py` bounds the program, the entries without their rows, all other keys together, and the white space between them, so that nothing can be left out. It runs before any part is parsed,
 also for a controller's P4Info. Stored documents are not held to it, so they still open. Rows that come as the text of commands are now stored in chunks like any others.
 The leader also took a request for several plans apart itself, with an object for each of millions of items. A worker does that now.
 

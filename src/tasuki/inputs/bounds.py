@@ -24,7 +24,12 @@ def require_bounded(body: bytes, keys: Mapping[str, msgspec.Raw]) -> None:
         raise InputError(
             f"Beside `table_entries`, a deployment's entries may have {MAX_DOCUMENT_BYTES >> 20} MiB."
         )
-    if len(body) - len(program) - len(entries) > LARGEST_SERVICE_BYTES:
+    keys_bytes = sum(len(key) + len(value) for key, value in keys.items())
+    if len(body) - keys_bytes > MAX_DOCUMENT_BYTES:
+        raise InputError(
+            f"A deployment may have {MAX_DOCUMENT_BYTES >> 20} MiB of white space between its keys."
+        )
+    if keys_bytes - len(program) - len(entries) > LARGEST_SERVICE_BYTES:
         raise InputError(
             f"Beside its program and entries, a deployment may have {LARGEST_SERVICE_BYTES >> 20} MiB."
         )
