@@ -75,8 +75,9 @@ One that is *superseded in part* says at its top by what.
 
 ### Registers
 
-- [One history for each register: terms and an arbiter](decisions/terms-and-an-arbiter.md)
-- [A recovery asks the holders of abandoned routes](decisions/learners-in-a-recovery.md)
+- [One history for each register: terms and an arbiter](decisions/terms-and-an-arbiter.md), *superseded in part*
+- [Two members have each shown write](decisions/two-members-have-each-shown-write.md)
+- [A recovery asks the holders of abandoned routes](decisions/learners-in-a-recovery.md), *superseded*
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
@@ -247,5 +248,6 @@ One that is *superseded in part* says at its top by what.
 - [A write that a switch cannot apply pins its deployment to its hosts](bugs/planner/a-failing-write-pins-its-deployment.md)
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
+- [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
 - [Four that were seen once, and not again](bugs/seen-once.md)

@@ -123,9 +123,10 @@ LIES: dict[Check, list[Lie]] = {
         _recount(_LOOP, "back_all", _swapped, slot=1),
         _recount(_PLAIN, "front_own", lambda counts: [counts[0], *counts[1:] + 1]),
     ],
-    verdicts.lost_writes_take_two_faults: [
+    verdicts.lost_writes_take_two_crashes: [
         _report_a_loss("kill"),
         _report_a_loss("pause", "isolate"),
+        _report_a_loss("pause", "kill", "isolate"),
         _report_a_loss("kill", "kill"),
     ],
     verdicts.a_failure_costs_a_second: [_lose(), _lose(after_a_pause_s=1.1)],

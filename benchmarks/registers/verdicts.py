@@ -73,11 +73,11 @@ class Evidence:
         return [played for played, rise in zip(rounds, np.diff(totals, prepend=0), strict=True) if rise]
 
     def histories(self) -> Iterator[tuple[Tenant, str, float, float, np.ndarray]]:
-        """Yield each register's visits, in spans of time. Only a kill with a reported loss ends one."""
+        """Yield each register's visits, in spans of time. Only two kills with a reported loss end one."""
         for tenant in TENANTS:
-            losses = self.rounds_with_a_loss(tenant)
+            losses = [each for each in self.rounds_with_a_loss(tenant) if len(self.kills_in(each)) > 1]
             starts = [-np.inf, *(played["ended"] for played in losses)]
-            ends = [*map(self._first_kill_in, losses), np.inf]
+            ends = [*(self.kills_in(played)[1] for played in losses), np.inf]
             for register in tenant.registers:
                 visits = self._visits(tenant, register)
                 for start, end in zip(starts, ends, strict=True):
@@ -89,8 +89,8 @@ class Evidence:
                         visits[(start < visits["sent"]) & (visits["shown"] < end)],
                     )
 
-    def _first_kill_in(self, played: Note) -> float:
-        return min((f["at"] for f in self.failures_in(played) if f["how"] == "kill"), default=played["ended"])
+    def kills_in(self, played: Note) -> list[float]:
+        return sorted(failure["at"] for failure in self.failures_in(played) if failure["how"] == "kill")
 
     def _visits(self, tenant: Tenant, register: str) -> np.ndarray:
         """Copies that show the same count from before they were made are one visit."""
@@ -202,8 +202,8 @@ def registers_keep_order(seen: Evidence) -> Finding:
     return Finding(cases, breaches)
 
 
-def lost_writes_take_two_faults(seen: Evidence) -> Finding:
-    """A loss is reported, also as an event, only where a switch was killed, and something else failed too."""
+def lost_writes_take_two_crashes(seen: Evidence) -> Finding:
+    """A loss is reported, also as an event, only where two switches were killed."""
     breaches, cases = [], 0
     for tenant in TENANTS:
         events = [
@@ -214,7 +214,7 @@ def lost_writes_take_two_faults(seen: Evidence) -> Finding:
         for played in seen.rounds_with_a_loss(tenant):
             kinds, cases = [failure["how"] for failure in seen.failures_in(played)], cases + 1
             where = f"{tenant.name} reported lost writes in the round from {seen.when(played['began'])}"
-            if "kill" not in kinds or len(kinds) < 2:
+            if kinds.count("kill") < 2:
                 breaches.append(f"{where}, which had only {kinds}")
             elif not any(played["began"] < at < played["ended"] for at in events):
                 breaches.append(f"{where}, with no event")
@@ -333,7 +333,7 @@ CHECKS: tuple[Check, ...] = (
     no_count_twice,
     no_count_undone,
     registers_keep_order,
-    lost_writes_take_two_faults,
+    lost_writes_take_two_crashes,
     a_failure_costs_a_second,
     overtaken_only_at_failures,
     drops_are_counted,

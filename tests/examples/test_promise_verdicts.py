@@ -27,7 +27,7 @@ LIES_TOLD = {
     "successors_are_prompt": 2,
     "ages_are_true": 2,
     "gaps_are_flagged": 1,
-    "one_failure_undoes_no_write": 1,
+    "one_failure_undoes_no_write": 2,
     "digests_wait": 1,
     "excess_goes_first": 4,
     "rollouts_end": 3,

@@ -670,7 +670,7 @@ def test_a_flip_sends_a_standby_the_cells_only_if_it_lacks_them(has_missed_write
     assert len(scene.delivered) == scene.sent
 
 
-def test_flows_go_on_while_a_new_standby_is_sent_the_cells():
+def test_packets_wait_while_a_new_standby_is_sent_the_cells_and_then_all_leave():
     """The whole copy is large and its links are slow, so it stays in them, with all that is behind it."""
 
     def settle():
@@ -695,7 +695,28 @@ def test_flows_go_on_while_a_new_standby_is_sent_the_cells():
             scene.tick(name)
     meanwhile = len(scene.delivered)
     scene.run()
-    assert meanwhile == len(scene.delivered) == 11
+    assert (meanwhile, len(scene.delivered)) == (10, 11)
+
+
+def counted_on(scene, switch):
+    return sum(scene.nodes[switch].cells(COUNT.id).values.values())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("lost", "bd")
+def test_a_holder_that_has_lost_the_other_shows_only_what_the_arbiter_has(lost, seed):
+    scene, left = Scene(stateful(1, "b"), seed), "bd".replace(lost, "")
+    send(scene, 10)
+    fence(scene, lost)
+    send(scene, 10)
+    assert len(scene.delivered) == counted_on(scene, "c") == 20
+    send_unheard(scene, 10, f"{left}c")
+    assert len(scene.delivered) == counted_on(scene, "c") == 20
+    scene.cut(left, "c")
+    retry(scene)
+    scene.tick_all()
+    assert len(scene.delivered) == counted_on(scene, "c") == 30
+    assert scene.counts_are_exact()
 
 
 def test_a_whole_copy_brings_the_names_of_the_orders_that_are_in_it():

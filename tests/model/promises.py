@@ -6,7 +6,7 @@ from tests.model.state import Copy, Holder, State
 from tests.model.terms import Terms
 
 FORK = "a packet has left without the write of one that left before it"
-LOSS = "one node's failure has cost a write that was shown"
+LOSS = "one crash, beside any pauses and cuts, has cost a write that was shown"
 UNREPORTED = "a shown write is lost, and no living node will report that"
 UNFENCED = "a holder that knows that it was given up has let a packet out"
 STUCK = "with no leader, nobody can serve and nothing is left to do"
@@ -22,11 +22,17 @@ class SafeTerms(Terms):
             missing = set(earlier.writes).difference(later.writes)
             if any(generation > later.recovered for generation, _ in missing):
                 return FORK
-            if missing and self.failing is not None and len(self.failing) < 2 and not self.start.give_ups:
+            if missing and self._must_lose_nothing(state):
                 return LOSS
             if missing and self._is_unreported(state, register, later):
                 return UNREPORTED
         return None
+
+    def _must_lose_nothing(self, state: State) -> bool:
+        """Each shown write is on two members, so it outlasts the loss of any one node."""
+        losses = self.start.restarts - state.restarts + self.start.give_ups - state.give_ups
+        is_one_node = self.failing is not None and len(self.failing) < 2 and not self.start.give_ups
+        return is_one_node or (losses < 2 and all(each.standby for each in self.segments))
 
     @staticmethod
     def _is_unreported(state: State, register: str, shown: Copy) -> bool:
@@ -69,9 +75,8 @@ class LiveTerms(SafeTerms):
     def _serves(self, state: State, segment, node: str) -> bool:
         if not self.may_run(state, segment, node):
             return False
-        other = segment.other(node)
-        if state.holders[segment, node].has_won:
+        if not segment.standby:
             return True
-        return not state.holders[segment, other].is_gone and state.stamps(segment, other) == state.stamps(
-            segment, node
-        )
+        stamps = list(zip(segment.registers, state.stamps(segment, node), strict=True))
+        others = segment.members.replace(node, "")
+        return any(all(each in state.heard("receipt", segment, other) for each in stamps) for other in others)

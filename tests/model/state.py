@@ -21,6 +21,10 @@ class Segment(NamedTuple):
     def holders(self) -> str:
         return self.owner + self.standby
 
+    @property
+    def members(self) -> str:
+        return self.holders + self.arbiter
+
     def other(self, holder: str) -> str:
         return self.standby if holder == self.owner else self.owner
 
@@ -39,7 +43,7 @@ def parse(generations: str) -> list[Segment]:
 
 
 class Stamp(NamedTuple):
-    """Even rounds are paired, and odd ones lone."""
+    """In an even round the holders are paired. In an odd one, the winner of a vote writes to the arbiter."""
 
     generation: int = 0
     round: int = 0
@@ -69,6 +73,13 @@ Written = tuple[tuple[str, Copy], ...]
 """The registers that one packet has written, each as the packet left it."""
 
 
+class Lot(NamedTuple):
+    """A packet at a gate. It leaves on one member's receipts for the `awaited` stamps of its registers."""
+
+    written: Written
+    awaited: tuple[Stamp, ...]
+
+
 class Recovery(NamedTuple):
     """The newest generation that a base does without, or 0. A holder reports it only if it `is_known`."""
 
@@ -87,11 +98,11 @@ class Holder(NamedTuple):
     closed_at: tuple[Stamp, ...] = ()
     is_over: bool = False
     is_gone: bool = False
-    gate: tuple[Written, ...] = ()
+    gate: tuple[Lot, ...] = ()
 
 
 class Arbiter(NamedTuple):
-    """It has voted for `winner` in `round`. Its vote is final once it `has_left` the generation in order."""
+    """It has voted for `winner` in `round`. Once it `has_left` the generation, it only offers its cells."""
 
     round: int = -1
     winner: str = ""

@@ -12,13 +12,13 @@ from tests.model.state import (
     Arbiter,
     Copy,
     Holder,
+    Lot,
     Message,
     Offer,
     Recovery,
     Segment,
     Stamp,
     State,
-    Written,
     parse,
 )
 
@@ -27,7 +27,11 @@ class Fault(enum.Enum):
     """Each breaks one rule."""
 
     NO_GATE = enum.auto()
+    A_VOTE_OPENS_THE_GATE = enum.auto()
+    A_LATER_ROUNDS_RECEIPT_OPENS_THE_GATE = enum.auto()
     NO_ARBITER = enum.auto()
+    RECEIPTS_FROM_AN_ARBITER_THAT_HAS_LEFT = enum.auto()
+    RECOVERY_DOES_NOT_ASK_THE_ARBITER = enum.auto()
     ARBITER_VOTES_AGAIN = enum.auto()
     ARBITER_GRANTS_THE_FIRST_TO_ASK = enum.auto()
     GRANT_NAMES_NO_ROUND = enum.auto()
@@ -85,8 +89,9 @@ class Terms:
         self.segments, self.failing = parse(generations), failing
         self._last_round, self._has_leader, self._planted = 2 * rounds, has_leader, planted
         places = [(segment, node) for segment in self.segments for node in segment.holders]
-        self.nodes = sorted({node for segment in self.segments for node in segment.holders + segment.arbiter})
-        copies = {(node, register): Copy() for segment, node in places for register in segment.registers}
+        self.nodes = sorted({node for segment in self.segments for node in segment.members})
+        self._holders = {node for _, node in places}
+        copies = {(n, r): Copy() for each in self.segments for n in each.members for r in each.registers}
         holders = {(segment, node): _new_holder(segment) for segment, node in places}
         arbiters = {segment: Arbiter() for segment in self.segments if segment.arbiter}
         oldest_kept = {
@@ -140,8 +145,18 @@ class Terms:
             if holder.closed_at:
                 yield Message("closed", segment, node, holder.closed_at)
         for segment, arbiter in state.arbiters.items():
-            if arbiter.winner and not (arbiter.is_gone or arbiter.has_left):
-                yield Message("grant", segment, arbiter.winner, arbiter.round)
+            yield from () if arbiter.is_gone else self._arbiters_messages(state, segment, arbiter)
+
+    def _arbiters_messages(self, state: State, segment: Segment, arbiter: Arbiter) -> Iterator[Message]:
+        node = segment.arbiter
+        if arbiter.winner and not arbiter.has_left:
+            yield Message("grant", segment, arbiter.winner, arbiter.round)
+        follows = not arbiter.has_left or self._planted is Fault.RECEIPTS_FROM_AN_ARBITER_THAT_HAS_LEFT
+        for register, stamp in zip(segment.registers, state.stamps(segment, node), strict=True):
+            if follows and arbiter.winner and stamp[:2] == (segment.generation, arbiter.round + 1):
+                yield Message("receipt", segment, node, (register, stamp))
+            if arbiter.has_left:
+                yield Message("offer", segment, node, Offer(register, stamp, 0, False, state.committed))
 
     def _is_decisive(self, state: State, segment: Segment, node: str) -> bool:
         for theirs in state.heard("closed", segment, segment.other(node)):
@@ -174,26 +189,29 @@ class Terms:
             state.copies[node, register] = copy._replace(stamp=stamp, writes=(*copy.writes, write))
         state.packets -= 1
         written = tuple((register, state.copies[node, register]) for register in registers)
-        state.change(segment, node, gate=(*state.holders[segment, node].gate, written))
+        lot = Lot(written, tuple(copy.stamp for _, copy in written))
+        state.change(segment, node, gate=(*state.holders[segment, node].gate, lot))
 
     def _open_gates(self, state: State) -> None:
         for (segment, node), holder in state.holders.items():
             if leaving := [each for each in holder.gate if self._may_leave(state, segment, node, each)]:
                 state.change(segment, node, gate=tuple(each for each in holder.gate if each not in leaving))
-                state.shown = state.shown.union(*leaving)
+                state.shown = state.shown.union(*(each.written for each in leaving))
                 state.is_unfenced |= (segment, node) in state.returned
 
-    def _may_leave(self, state: State, segment: Segment, node: str, written: Written) -> bool:
-        holder, its_round = state.holders[segment, node], written[0][1].stamp.round
-        if self._planted is Fault.NO_GATE or (holder.has_won and its_round >= holder.round):
+    def _may_leave(self, state: State, segment: Segment, node: str, lot: Lot) -> bool:
+        has_won = state.holders[segment, node].has_won
+        if self._planted is Fault.NO_GATE or (has_won and self._planted is Fault.A_VOTE_OPENS_THE_GATE):
             return True
-        receipts = state.heard("receipt", segment, segment.other(node))
+        others = segment.members.replace(node, "")
+        return not segment.standby or any(self._has_receipted(state, segment, each, lot) for each in others)
+
+    def _has_receipted(self, state: State, segment: Segment, member: str, lot: Lot) -> bool:
+        receipts = state.heard("receipt", segment, member)
+        same = 1 if self._planted is Fault.A_LATER_ROUNDS_RECEIPT_OPENS_THE_GATE else 2
         return all(
-            any(
-                name == register and stamp[:2] == copy.stamp[:2] and stamp >= copy.stamp
-                for name, stamp in receipts
-            )
-            for register, copy in written
+            any(name == register and at[:same] == awaited[:same] and at >= awaited for name, at in receipts)
+            for (register, _), awaited in zip(lot.written, lot.awaited, strict=True)
         )
 
     # Within a generation
@@ -201,11 +219,13 @@ class Terms:
     def steps_of_nodes(self, state: State, may_lose: Callable[[str, str], bool]) -> Iterator[Step]:
         for (node, register), own in state.copies.items():
             for copy in sorted(state.heard("cells", None, register), reverse=True):
-                if copy.stamp > own.stamp:
+                if copy.stamp > own.stamp and (
+                    node in self._holders or self._follows(state, node, copy.stamp)
+                ):
                     yield Step(self.take_cells, (node, register, copy))
         for segment, node, holder in self.taking_part(state):
             yield from self._steps_in_a_round(state, segment, node, holder)
-            yield from self._steps_to_go_on_alone(state, segment, node, holder, may_lose)
+            yield from self._steps_after_a_vote(state, segment, node, holder, may_lose)
             if segment.generation < state.committed and not holder.closed_at:
                 yield Step(self.close, (segment, node))
             elif holder.closed_at and not holder.is_over:
@@ -214,6 +234,13 @@ class Terms:
                     yield Step(self.become_over, (segment, node))
         for segment in state.arbiters:
             yield from self._votes(state, segment, may_lose)
+
+    def _follows(self, state: State, node: str, stamp: Stamp) -> bool:
+        """A node that is only ever an arbiter takes just the cells of the round that its vote has begun."""
+        votes = ((segment, each) for segment, each in state.arbiters.items() if segment.arbiter == node)
+        return any(
+            vote.winner and stamp[:2] == (segment.generation, vote.round + 1) for segment, vote in votes
+        )
 
     def _steps_in_a_round(self, state: State, segment: Segment, node: str, holder: Holder) -> Iterator[Step]:
         stamps, other = state.stamps(segment, node), segment.other(node)
@@ -228,16 +255,16 @@ class Terms:
                     yield Step(self.take_over, (segment, node))
         may_return = not holder.closed_at or self._planted is Fault.RETURN_WHEN_OVER
         if holder.has_won and holder.runs and may_return and holder.round < self._last_round:
-            lone = segment.generation, holder.round + 1
-            answered = {name for name, stamp in state.heard("receipt", segment, other) if stamp[:2] == lone}
-            if answered == set(segment.registers) and all(stamp[:2] == lone for stamp in stamps):
+            odd = segment.generation, holder.round + 1
+            answered = {name for name, stamp in state.heard("receipt", segment, other) if stamp[:2] == odd}
+            if answered == set(segment.registers) and all(stamp[:2] == odd for stamp in stamps):
                 yield Step(self.pair_again, (segment, node))
 
-    def _steps_to_go_on_alone(self, state, segment, node, holder, may_lose) -> Iterator[Step]:
+    def _steps_after_a_vote(self, state, segment, node, holder, may_lose) -> Iterator[Step]:
         if holder.has_won:
-            lone = Stamp(segment.generation, holder.round + 1)
-            if holder.base and not holder.is_over and max(state.stamps(segment, node)) < lone:
-                yield Step(self.begin, (segment, node, lone.round))
+            first = Stamp(segment.generation, holder.round + 1)
+            if holder.base and not holder.is_over and max(state.stamps(segment, node)) < first:
+                yield Step(self.begin, (segment, node, first.round))
             return
         granted = state.heard("grant", segment, node)
         needs_no_vote = self._planted is Fault.NO_ARBITER and may_lose(node, segment.other(node))
@@ -288,15 +315,23 @@ class Terms:
         state.change(segment, node, has_won=True, runs=False)
 
     def begin(self, state: State, segment: Segment, node: str, its_round: int) -> None:
-        for register, recovery in zip(segment.registers, state.holders[segment, node].base, strict=True):
+        """The packets that wait at its gate from the round before now await the new round's first receipt."""
+        holder, first = state.holders[segment, node], Stamp(segment.generation, its_round)
+        gate = tuple(
+            lot._replace(awaited=(first,) * len(lot.awaited))
+            if lot.awaited[0].round == its_round - 1
+            else lot
+            for lot in holder.gate
+        )
+        for register, recovery in zip(segment.registers, holder.base, strict=True):
             copy = state.copies[node, register]
             state.copies[node, register] = Copy(
-                Stamp(segment.generation, its_round),
+                first,
                 copy.writes,
                 max(copy.recovered, recovery.generation),
                 copy.knows_of_a_loss or recovery.is_known,
             )
-        state.change(segment, node, runs=True)
+        state.change(segment, node, runs=True, gate=gate)
 
     def pair_again(self, state: State, segment: Segment, node: str) -> None:
         its_round = state.holders[segment, node].round + 2
@@ -335,7 +370,7 @@ class Terms:
         own, recovery = state.copies[node, register].stamp, Recovery()
         for earlier in self._kept(state, register, segment.generation):
             offers = {
-                each: self._offers(state, earlier, each, register, segment, own) for each in earlier.holders
+                each: self._offers(state, earlier, each, register, segment, own) for each in earlier.members
             }
             if own.generation > earlier.generation or self._is_concluded(state, earlier, offers):
                 continue
@@ -370,17 +405,19 @@ class Terms:
         return [offer for offer in offers if own >= offer.stamp or needs_no_cells]
 
     def _is_concluded(self, state: State, earlier: Segment, offers: dict[str, list[Offer]]) -> bool:
-        vote = state.arbiters.get(earlier, Arbiter())
-        for holder, own_offers in offers.items():
-            for offer in own_offers:
+        """Any two members' offers will do. So will one holder's, if it cannot have been left behind."""
+        vote = state.arbiters.get(earlier, Arbiter(has_left=True))
+        for holder in earlier.holders:
+            for offer in offers[holder]:
                 has_lost = vote.winner == earlier.other(holder) and vote.round >= offer.round
                 is_cleared = vote.has_left and (not has_lost or self._planted is Fault.FINAL_VOTE_IS_NOT_READ)
                 if offer.is_decisive or is_cleared or self._planted is Fault.ANY_OFFER_CONCLUDES:
                     return True
-        return all(offers.values())
+        return sum(map(bool, offers.values())) >= 2
 
     def _may_recover(self, state: State, earlier: Segment, offers: dict[str, list[Offer]]) -> bool:
-        is_missing = [(earlier, holder) in state.written_off for holder in offers if not offers[holder]]
+        asked = earlier.holders if self._planted is Fault.RECOVERY_DOES_NOT_ASK_THE_ARBITER else offers
+        is_missing = [(earlier, member) in state.written_off for member in asked if not offers[member]]
         enough = any if self._planted is Fault.RECOVERY_WAITS_FOR_NO_SURVIVOR else all
         return self._has_leader and enough(is_missing)
 
@@ -413,7 +450,11 @@ class Terms:
                 state.oldest_kept[number, register] = self._last_confirmed(state, register)
 
     def remove_from_arbiter(self, state: State, segment: Segment) -> None:
-        state.arbiters[segment] = state.arbiters[segment]._replace(has_left=True)
+        """An arbiter with no cells of the generation has sent no receipt, so its vote has had no effect."""
+        has_cells = max(state.stamps(segment, segment.arbiter)).generation >= segment.generation
+        state.arbiters[segment] = (state.arbiters[segment] if has_cells else Arbiter())._replace(
+            has_left=True
+        )
 
     def restart(self, state: State, node: str) -> None:
         """Restarts a node, which loses its memory and takes no part in earlier generations.
@@ -428,8 +469,11 @@ class Terms:
                 state.holders[segment, node] = _new_holder(segment)._replace(is_gone=is_gone)
                 state.written_off |= {(segment, node)}
         for segment, arbiter in state.arbiters.items():
-            if segment.generation <= state.committed and node == segment.arbiter and not arbiter.has_left:
-                state.arbiters[segment] = Arbiter(is_gone=is_gone)
+            if segment.generation <= state.committed and node == segment.arbiter:
+                state.arbiters[segment] = (arbiter if arbiter.has_left else Arbiter())._replace(
+                    is_gone=is_gone
+                )
+                state.written_off |= {(segment, node)}
 
     def give_up(self, state: State, node: str) -> None:
         """The operator says that a node is off, although it keeps running."""

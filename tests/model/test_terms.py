@@ -19,6 +19,7 @@ SEVERAL_GENERATIONS = [
     [
         pytest.param(LiveTerms("abx", rounds=1), id="pauses, votes and a return"),
         pytest.param(SafeTerms("abx", restarts=1), id="a restart"),
+        pytest.param(SafeTerms("ab", restarts=1), id="no arbiter"),
         pytest.param(SafeTerms("a > b", restarts=1, give_ups=1), id="a recovery, and a holder that returns"),
         pytest.param(SafeTerms("abx > a", packets=1, failing="b"), id="a flip"),
     ],
@@ -32,6 +33,13 @@ def test_every_state_keeps_the_promises(model):
 @pytest.mark.parametrize("failures", [{}, {"restarts": 2, "give_ups": 1}], ids=["pauses", "recoveries"])
 def test_a_write_is_lost_only_in_a_reported_recovery(generations, failures):
     outcome = walk(SafeTerms(generations, packets=6, rounds=2, **failures), range(100))
+    assert not outcome.violation, outcome
+
+
+@pytest.mark.parametrize("generations", [*SEVERAL_GENERATIONS, "abx > bxa", "abx > ax > cd"])
+@pytest.mark.parametrize("loss", ["restarts", "give_ups"])
+def test_one_crash_beside_any_pauses_and_cuts_costs_no_shown_write(generations, loss):
+    outcome = walk(SafeTerms(generations, packets=6, rounds=2, **{loss: 1}), range(100))
     assert not outcome.violation, outcome
 
 
@@ -50,6 +58,7 @@ def test_no_one_node_costs_a_write_or_needs_a_leader(generations, failing):
     ("generations", "failing"),
     [
         pytest.param("abx", "ax", id="an owner with its arbiter"),
+        pytest.param("ab", "b", id="a standby, with no room for an arbiter"),
         pytest.param("abx > b", "b", id="an owner that has no standby"),
     ],
 )
@@ -59,7 +68,11 @@ def test_the_limits_of_the_design_stop_a_register(generations, failing):
 
 PLANTED = {
     Fault.NO_GATE: (FORK, "abx", {}),
+    Fault.A_VOTE_OPENS_THE_GATE: (FORK, "abx > bxy", {"restarts": 1}),
+    Fault.A_LATER_ROUNDS_RECEIPT_OPENS_THE_GATE: (FORK, "abx", {}),
     Fault.NO_ARBITER: (FORK, "abx", {}),
+    Fault.RECEIPTS_FROM_AN_ARBITER_THAT_HAS_LEFT: (FORK, "abx > c", {}),
+    Fault.RECOVERY_DOES_NOT_ASK_THE_ARBITER: (LOSS, "abx > bcy", {"restarts": 1}),
     Fault.ARBITER_VOTES_AGAIN: (FORK, "abx", {}),
     Fault.ARBITER_GRANTS_THE_FIRST_TO_ASK: (STUCK, "abx", {"failing": "a"}),
     Fault.GRANT_NAMES_NO_ROUND: (FORK, "abx", {"rounds": 1}),
@@ -82,10 +95,25 @@ PLANTED = {
 
 
 # The first steps towards the faults that lie too deep for a short search.
-ALONE = ("begin", "vote: r in generation 1, a", "win", "begin")
+VOTED_FOR = ("begin", "vote: r in generation 1, a", "win", "begin")
 RECOVERING = ("begin", "run", "restart: a", "commit")
 FIRST_STEPS = {
-    Fault.RETURN_WHEN_OVER: (*ALONE, "take_cells: b, r, 1.1.0", "commit", "close: r in generation 1, a"),
+    Fault.RECOVERY_DOES_NOT_ASK_THE_ARBITER: (
+        *(*VOTED_FOR, "run", "take_cells: x, r, 1.1.1", "restart: a", "commit"),
+        *("close: r in generation 1, b", "become_over"),
+    ),
+    Fault.RECEIPTS_FROM_AN_ARBITER_THAT_HAS_LEFT: (
+        *VOTED_FOR,
+        "take_cells: x",
+        "commit",
+        "remove_from_arbiter",
+    ),
+    Fault.ONE_REGISTER_SETS_THE_ROUND: (
+        *("begin", "vote: rs in generation 1, a", "win", "begin"),
+        *("take_cells: b, r, 1.1.0", "take_cells: b, s, 1.1.0", "run: rs in generation 1, a, s"),
+        *("take_cells: x, s, 1.1.1", "pair_again", "take_cells: b, r, 1.2.0"),
+    ),
+    Fault.RETURN_WHEN_OVER: (*VOTED_FOR, "take_cells: b, r, 1.1.0", "commit", "close: r in generation 1, a"),
     Fault.THE_LIST_SHRINKS: (
         *("begin", "run", "commit", "close", "become_over", "commit"),
         *("vote: r in generation 2, c", "win", "close: r in generation 2, c", "become_over"),

@@ -15,7 +15,8 @@ COUNTING = [segment("s", stateful=True)]
 def side_paths(fabric, racks, holders, **options):
     chain = chain_of(COUNTING, racks)
     routing = routed(fabric, chain, replace(placed(fabric, chain), routes=()), hosts=(holders,), **options)
-    assert routing.arbiters == {"s/count": routing.side_paths.witnesses[0].arbiter}
+    middle = routing.side_paths.witnesses[0].arbiter
+    assert routing.arbiters == ({"s/count": middle} if middle in fabric.switches else {})
     return routing.side_paths.writes[0], routing.side_paths.witnesses[0]
 
 
@@ -60,11 +61,11 @@ def test_on_two_machines_the_arbiter_is_on_the_owners_but_in_another_domain():
         ("a-b", {"e": "b"}, Witness(("a", "b", "e", "b"), 2)),
     ],
 )
-def test_the_smallest_fabrics_have_an_arbiter_too(links, racks, expected):
+def test_the_smallest_fabrics_have_a_witness_too(links, racks, expected):
     assert side_paths(graph_fabric(links, racks), list(racks), ("a", "b"))[1] == expected
 
 
-def test_a_rack_takes_over_from_the_only_third_switch():
+def test_a_rack_relays_the_witness_in_place_of_the_only_third_switch():
     fabric = graph_fabric("a-b a-x x-b", {"e": "a b"})
     _, witness = side_paths(fabric, ["e"], ("a", "b"), outage=Outage(draining=frozenset("x")))
     assert witness.arbiter == "e"

@@ -6,7 +6,7 @@ from itertools import product
 
 import pytest
 
-from tasuki.fabric import Endpoint, Fabric, Link, Switch
+from tasuki.fabric import Endpoint, Fabric, Link, Switch, SwitchModel
 from tasuki.rollout import AdminState
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
@@ -17,10 +17,12 @@ from tests.rollout.test_partitions import cut_off, heal, idle
 from tests.simulator.promises import Packet
 from tests.simulator.tenants import MODEL
 
+PLAIN = replace(MODEL, name="plain", stages=0)
+ONLY_FOR_CELLS = replace(MODEL, name="cells", stages=1, tables_per_stage=0)
 
-def machines(domains: str) -> Fabric:
+
+def machines(domains: str, plain: SwitchModel = PLAIN) -> Fabric:
     """Each domain has a rack, two leaves that only forward, and a spine with a link to every leaf."""
-    plain = replace(MODEL, name="plain", stages=0)
     spines = [Switch(f"{domain}-spine", MODEL, domain) for domain in domains]
     leaves = [Switch(f"{domain}-leaf{n}", plain, domain) for domain, n in product(domains, "12")]
     links = tuple(Link(leaf.name, spine.name, 1000) for leaf, spine in product(leaves, spines))
@@ -29,8 +31,8 @@ def machines(domains: str) -> Fabric:
     return Fabric("machines", 48, 1514, switches, links, {rack.name: rack for rack in racks})
 
 
-def cluster_on(domains: str, name: str, racks: tuple[int, ...]) -> Scenario:
-    cluster = Scenario(machines(domains))
+def cluster_on(domains: str, name: str, racks: tuple[int, ...], leaves: SwitchModel = PLAIN) -> Scenario:
+    cluster = Scenario(machines(domains, leaves))
     cluster.deploy(name, "X", racks=racks)
     cluster.wait(1)
     idle(cluster, 0.5)
@@ -84,17 +86,16 @@ def test_only_one_holder_runs_while_a_domain_is_cut_off(domain, name):
 
 
 def test_an_owner_outlasts_the_crash_of_the_only_other_domain_with_no_leader():
-    cluster = cluster_on("xy", "a", (1, 1, 0))
+    cluster = cluster_on("xy", "a", (1, 1, 0), leaves=ONLY_FOR_CELLS)
     assert holders(cluster)[0] == "y-spine"
     assert not crash(cluster, "x")
 
 
 def with_one_way_out_of_a_pod() -> Scenario:
     """Each pod has a host, and two switches for it and its rack. One beside the owner is drained."""
-    plain = replace(MODEL, name="plain", stages=0)
     switches = [Switch(f"{pod}-host", MODEL, pod) for pod in "xy"]
-    switches += [Switch(f"{pod}-agg{n}", plain, pod) for pod, n in product("xy", "12")]
-    switches += [Switch(f"z-core{n}{m}", plain, "z") for n, m in product("12", "12")]
+    switches += [Switch(f"{pod}-agg{n}", ONLY_FOR_CELLS, pod) for pod, n in product("xy", "12")]
+    switches += [Switch(f"z-core{n}{m}", PLAIN, "z") for n, m in product("12", "12")]
     links = [Link(f"{pod}-agg{n}", f"{pod}-host", 1000) for pod, n in product("xy", "12")]
     links += [Link(f"{pod}-agg{n}", f"z-core{n}{m}", 1000) for pod, n, m in product("xy", "12", "12")]
     racks = {f"{pod}-rack": Endpoint(f"{pod}-rack", (f"{pod}-agg1", f"{pod}-agg2")) for pod in "xy"}

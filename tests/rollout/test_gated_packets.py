@@ -2,8 +2,13 @@
 
 import pytest
 
-from tests.rollout.test_custody import REGISTER, counting_cluster, holders
+from tasuki.rollout import packet_counts
+from tasuki.rollout.wishes import intent
+from tests.rollout.test_custody import REGISTER, counting_cluster, holders, pause, wake
 from tests.rollout.test_failures import fail, lost_since
+from tests.rollout.test_lone_holders import counting_on, three_hosts
+from tests.rollout.test_partitions import idle
+from tests.rollout.test_silent_machines import skip
 
 
 @pytest.mark.xfail(
@@ -21,3 +26,25 @@ def test_an_owner_that_outlives_its_standby_and_arbiter_delivers_the_packets_who
     cluster.wait(0.6)
     fail(cluster, others, "kill")
     assert not lost_since(cluster, first)
+
+
+def test_the_packets_at_the_gate_of_an_owner_that_was_given_up_and_returns_are_counted_once():
+    cluster = counting_on(three_hosts())
+    cluster.wait(1)
+    owner, *others = members = (*holders(cluster), cluster.stored.current("a").routing.arbiters[REGISTER])
+    pause(cluster, others)
+    cluster.wait(0.3)
+    pause(cluster, [owner])
+    with cluster.stalled():
+        idle(cluster, 3)
+        skip(cluster, 65)
+    cluster.change(intent.request_maintenance, "m", members, "operator", allow_drops=True)
+    while not any(each.fenced for each in cluster.stored.generations.values()):
+        idle(cluster, 0.1)
+    with cluster.stalled():
+        wake(cluster, *members)
+        idle(cluster, 3)
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.settle()
+    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    assert packet_counts(cluster.stored)["a"]["switch_failure"] == lost > 0

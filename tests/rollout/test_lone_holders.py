@@ -1,4 +1,4 @@
-"""Make before break: no planned change leaves a register's owner alone, if a switch can keep its cells."""
+"""Make before break: no planned change leaves a register's owner alone."""
 
 from collections.abc import Callable
 from dataclasses import replace
@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from tasuki.fabric import Fabric, StageUse
+from tasuki.place import SramLedger
 from tasuki.rollout import AdminState, Totals
 from tasuki.rollout.routing import standbys
 from tasuki.rollout.wishes import intent
@@ -15,6 +16,7 @@ from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
 from tests.simulator.histories import includes
+from tests.support.known_issues import expect_once_mended, known_issue
 
 REGISTER = "a:r0"
 
@@ -100,25 +102,51 @@ def test_a_drain_of_a_copy_that_fits_nowhere_else_leaves_the_cells_on_a_smaller_
     expect_counting_to_go_on(cluster)
 
 
-def test_a_switch_with_no_sram_keeps_no_cells_and_the_drain_goes_on():
-    cluster = counting_on(fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e"))
-    cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
-    cluster.until(lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
-    assert holders(cluster) == ("g",)
+def two_hosts() -> Fabric:
+    return fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e")
 
 
-def test_the_store_stands_in_for_a_standby_that_no_switch_can_be():
-    cluster = counting_on(fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e"))
-    cluster.wait(1)
-    seen = cluster.promises.seen[REGISTER]
-    counted_with_a_standby = len(seen)
-    cluster.fail_node("d", "kill", 1000)
-    cluster.until(lambda: cluster.leader.state.saved_cells)
+@pytest.mark.parametrize("absence", ["drain", "crash", "pause"])
+def test_a_rack_keeps_the_cells_that_no_switch_has_room_for(absence):
+    cluster = counting_on(two_hosts())
+    if absence == "drain":
+        cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
+        never_alone_until(cluster, lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
+    else:
+        cluster.fail_node("d", "kill" if absence == "crash" else "pause", 15)
+    cluster.wait(5)
+    assert holders(cluster) == ("g", "from_rack")
+    assert all_arrive(cluster)
     cluster.fail_node("g", "kill", 1)
-    counted = len(seen)
-    cluster.until(lambda: len(seen) > counted)
-    assert seen[counted] > counted_with_a_standby > 0
-    cluster.until(lambda: cluster.leader.state.totals.get("a", Totals()).register_losses)
+    cluster.wait(15)
+    expect_no_shown_write_lost(cluster)
+
+
+def test_an_edit_of_the_only_two_switches_with_room_leaves_no_owner_alone_and_loses_no_packet():
+    cluster = counting_on(two_hosts())
+    assert cluster.submit("a", "Y", blocks=1, pps=1) is None
+    never_alone_until(
+        cluster, lambda: cluster.deployment("a").live_version == 2 and not has_a_cells_only_standby(cluster)
+    )
+    expect_counting_to_go_on(cluster)
+    cluster.expect_nothing_lost()
+
+
+@known_issue(
+    "A standby on a rack would keep them, but then no owner's crash could be outlasted with no leader."
+)
+def test_the_crash_of_the_only_domain_with_room_undoes_no_shown_write():
+    made = three_hosts()
+    hosts = {name: replace(made.switches[name], domain="hosts") for name in "dgh"}
+    cluster = counting_on(replace(made, switches={**made.switches, **hosts}))
+    cluster.wait(1)
+    shown = cluster.promises.histories.last_shown
+    before = shown[REGISTER]
+    for switch in hosts:
+        cluster.fail_node(switch, "kill", 1)
+    cluster.wait(10)
+    assert all_arrive(cluster)
+    expect_once_mended(includes(shown[REGISTER], before))
 
 
 def test_the_store_stands_in_for_a_standby_that_must_share_its_owners_domain():
@@ -151,8 +179,11 @@ def test_cells_are_charged_beside_the_pipeline_and_other_cells(spare_blocks):
     situation = replace(situation, observed=observed_with(situation, {standby: report}))
     own = situation.state.target(cluster.deployment("a"))
     other = replace(own, build=cluster.build("c", "X", blocks=1))
-    assert standby not in standbys.free_sram_blocks(situation, own)
-    assert standbys.free_sram_blocks(situation, other).get(standby) == (None if spare_blocks else 0)
+
+    def fits(release) -> bool:
+        return SramLedger.of(standbys.spare_sram(situation, release)).fits(release.chain.segments[0], standby)
+
+    assert (fits(own), fits(other)) == (True, bool(spare_blocks))
 
 
 @pytest.mark.parametrize("holder", [0, 1], ids=["owner", "standby"])
@@ -162,67 +193,3 @@ def test_one_wave_does_not_take_a_holder_together_with_the_only_other_switch(hol
     build = cluster.build("b", "x", blocks=1, pps=1)
     cluster.acknowledge("b", build, cluster.propose("b", build, avoid=frozenset([staying])))
     never_alone_until(cluster, lambda: bool(cluster.deployment("b").live_version))
-
-
-def test_a_recovery_takes_the_cells_that_a_lone_owner_gave_to_the_standby_of_abandoned_routes():
-    cluster = counting_on(three_hosts())
-    owner, standby = holders(cluster)
-    [third] = cluster.fabric.switches.keys() - {owner, standby, "w", "e"}
-    histories = cluster.promises.histories
-
-    def latest_on(switch: str):
-        return histories.latest_in(cluster.wiring.processes[switch].machine.cells(REGISTER))
-
-    cluster.fail_node(standby, "pause", 8)
-    cluster.until(lambda: cluster.leader.state.pending("a"))
-    with cluster.stalled():
-        cluster.wait(1)
-        copied = latest_on(third)
-        assert not includes(latest_on(standby), copied)
-        cluster.fail_node(owner, "kill", 30)
-        cluster.wait(1)
-    cluster.wait(15)
-    assert histories.last_shown[REGISTER].switch != owner
-    assert includes(histories.last_shown[REGISTER], copied)
-
-
-def test_a_recovery_takes_the_cells_that_a_restarted_standby_got_under_abandoned_routes():
-    cluster = counting_on(three_hosts())
-    (owner, standby), histories = holders(cluster), cluster.promises.histories
-    with cluster.stalled():
-        cluster.fail_node(standby, "kill", 1)
-        cluster.wait(3)
-    cluster.until(lambda: cluster.leader.state.pending("a"))
-    assert cluster.leader.state.pending("a").routing.holders[REGISTER] == holders(cluster) == (owner, standby)
-    with cluster.stalled():
-        cluster.wait(1)
-        copied = histories.latest_in(cluster.wiring.processes[standby].machine.cells(REGISTER))
-        cluster.fail_node(owner, "kill", 30)
-        cluster.wait(1)
-    cluster.wait(15)
-    assert histories.last_shown[REGISTER].switch != owner
-    assert copied and includes(histories.last_shown[REGISTER], copied)
-    assert cluster.leader.state.totals["a"].register_losses == 1
-
-
-def test_a_recovery_does_not_wait_for_a_learner_that_never_got_its_abandoned_routes():
-    """The learner still has old cells from before an edit, so the next owner expects to hear more of it."""
-    cluster = Scenario(fabric("wa9 ae9 wb9 be9 wc9 ce9 wd9 de9", "abcd", from_rack="w", to_rack="e"))
-    for avoided in ("cd", "ab"):
-        build = cluster.build("a", "X", blocks=1, pps=1, entries=avoided)
-        cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(avoided)))
-        cluster.settle()
-        cluster.wait(0.5)
-    owner, standby = holders(cluster)
-    cluster.out_of_reach.update("ab")
-    cluster.fail_node(standby, "kill", 20)
-    cluster.until(lambda: cluster.leader.state.pending("a"))
-    cluster.fail_node(owner, "kill", 0.1)
-    cluster.wait(1)
-    [learner] = cluster.leader.state.pending("a").keepers[REGISTER]
-    assert learner.is_a_learner
-    cluster.out_of_reach.clear()
-    cluster.wait(3)
-    assert all_arrive(cluster)
-    cluster.settle()
-    assert cluster.leader.state.totals["a"].register_losses

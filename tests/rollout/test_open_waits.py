@@ -78,15 +78,13 @@ def test_flows_go_on_with_no_leader_if_a_host_loses_both_its_ways_to_a_port(segm
     expect_once_mended(goes_on_with_no_leader(cluster, host, (hop, backup)))
 
 
-@known_issue("The arbiter votes for an owner that it can still reach, although that can deliver nothing.")
-def test_flows_go_on_with_no_leader_if_an_owner_keeps_only_its_link_to_the_rack_that_is_its_arbiter():
+@known_issue("An owner stays in touch with its standby by way of a rack, although it can deliver nothing.")
+def test_flows_go_on_with_no_leader_if_an_owner_keeps_only_its_link_to_the_rack_on_its_witness():
     cluster = Scenario(fabric("ab9", "ab", from_rack="ab", to_rack="ab"))
     cluster.deploy("a", "X")
-    owner, arbiter = holders(cluster)[0], cluster.leader.state.current("a").routing.arbiters[REGISTER]
-    assert arbiter in cluster.fabric.endpoints
-    expect_once_mended(
-        goes_on_with_no_leader(cluster, owner, set(cluster.fabric.neighbours[owner]) - {arbiter})
-    )
+    owner, rack = holders(cluster)[0], cluster.stored.current("a").routing.side_paths.witnesses[0].arbiter
+    assert rack in cluster.fabric.endpoints
+    expect_once_mended(goes_on_with_no_leader(cluster, owner, set(cluster.fabric.neighbours[owner]) - {rack}))
 
 
 @pytest.mark.parametrize(

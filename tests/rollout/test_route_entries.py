@@ -11,6 +11,7 @@ from tasuki.place import GENERATIONS, Occupancy, gate
 from tasuki.rollout import AdminState, occupancy
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
+from tests.rollout.test_domains import ONLY_FOR_CELLS
 from tests.rollout.test_drains_end import kill_for_good
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_schedules import deploy_on
@@ -127,10 +128,12 @@ def test_the_entries_of_a_flips_hand_overs_are_reserved():
         assert new.placement.route_entries[host] >= GENERATIONS * len(entries[host])
 
 
-def with_a_relay(limit: int) -> Scenario:
-    """A register on p and q can reach r and s only through t, which its routes never cross."""
+def with_a_relay(limit: int, *, has_near_arbiters: bool = False) -> Scenario:
+    """A register on p and q can reach r and s only through t, which its packets never cross."""
     links = "pq99 pv99 qv99 vt99 tw99 wr99 ws99 rs99 tu99"
     made = fabric(links, "pqrsu", a_rack="pq", b_rack="rs", c_rack="t")
+    arbiters = {name: replace(made.switches[name], model=ONLY_FOR_CELLS) for name in "vw"}
+    made = replace(made, switches={**made.switches, **arbiters}) if has_near_arbiters else made
     cluster = Scenario(with_entries(made, t=limit))
     cluster.send_packets = lambda: None
     deploy_on(cluster, "pq", cluster.build("a", "X", blocks=9, racks=(0, 0)))
@@ -142,7 +145,7 @@ def move_across_the_relay(cluster: Scenario) -> Refusal | None:
 
 
 def test_a_hand_over_gives_back_the_entries_that_it_borrowed_on_a_relay():
-    cluster = with_a_relay(12)
+    cluster = with_a_relay(12, has_near_arbiters=True)
     deploy_on(cluster, "u", cluster.build("b", "x", blocks=9, racks=(2, 2, 2), copies=1))
     assert occupancy(cluster.situation, besides=None).route_entries["t"] == 12
     assert move_across_the_relay(cluster) is None

@@ -160,14 +160,14 @@ class Leader:
         for current in filter(None, map(self.state.current, self.state.deployments)):
             if not current.keepers or current.number in self._storing:
                 continue
-            pages = {}
+            found = {}
             for register, holders in custody.to_store(self.situation(self.world.now_s), current).items():
                 read = self._read_cells(register, holders)
                 if register in current.keepers and read.answered.issuperset(holders):
-                    pages[register] = read.pages
-            if pages:
+                    found[register] = read
+            if found:
                 self._storing.add(current.number)
-                store = partial(custody.store_cells, read_in=current, pages=pages)
+                store = partial(custody.store_cells, read_in=current, found=found)
                 self.ask(reconciler.Change(store), lambda _, done=current.number: self._storing.remove(done))
 
     def wake(self) -> None:
@@ -246,7 +246,8 @@ class Leader:
             return CellsRead()
         latest = max(machines.values(), key=lambda machine: machine.stamp(register))
         may_change = any(machine.may_write(register) for machine in machines.values())
-        return CellsRead((Page(0, 0, latest.cells(register).snapshot()),), frozenset(machines), may_change)
+        page = Page(0, 0, latest.cells(register).snapshot(), term=latest.stamp(register).term)
+        return CellsRead((page,), frozenset(machines), may_change, page.term)
 
     def _solve(self, job) -> object:
         if isinstance(job, ReadCellsJob):

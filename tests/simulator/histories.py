@@ -33,6 +33,9 @@ class Write:
     overwrote: int
     shown_at: float = math.inf
     """The moment when it was first shown. Moments put all showings and deaths in order."""
+    is_copied: bool = False
+    """Whether a second node has had it."""
+    was_shown_uncopied: bool = False
 
     def __repr__(self) -> str:
         return f"write {self.number} (on {self.switch} at {self.at_s:.1f})"
@@ -113,8 +116,15 @@ class Histories:
             self.trace(f"= {register}: {write} follows {parent or 'none'}; the last was {last or 'none'}")
         return write
 
+    def note_copy(self, cells) -> None:
+        """Notes that a node has been given these cells."""
+        write = self.latest_in(cells)
+        while write and not write.is_copied:
+            write.is_copied, write = True, write.parent
+
     def show(self, write: Write | None) -> None:
         if write:
+            write.was_shown_uncopied |= not write.is_copied
             write.shown_at = min(write.shown_at, next(self._moments))
             if write.number >= self.last_shown.get(write.register, write).number:
                 self.last_shown[write.register] = write

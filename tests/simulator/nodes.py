@@ -5,7 +5,6 @@ import random
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import partial
 
 from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
@@ -26,6 +25,7 @@ class Cells:
         self.values: dict[str, int] = {}
         self.changed: set[str] = set()
         self.taken_up_by = None
+        self.on_copy = lambda _: None
 
     def add_one(self, key: str) -> int:
         self.values[key] = self.values.get(key, 0) + 1
@@ -49,6 +49,7 @@ class Cells:
 
     def apply(self, data: bytes, replace: bool = False) -> None:
         self.values = ({} if replace else self.values) | json.loads(data or b"{}")
+        self.on_copy(self)
 
 
 @dataclass
@@ -76,7 +77,7 @@ class Process:
     def __init__(self, name: str, boot: str, fabric: Fabric, promises: Promises) -> None:
         self.name, self.boot, self.fabric, self.promises = name, boot, fabric, promises
         self.machine = NodeMachine(
-            name, fabric, segments=self._runner, new_cells=partial(Cells, name), new_loop=self._new_loop
+            name, fabric, segments=self._runner, new_cells=self._new_cells, new_loop=self._new_loop
         )
         self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
@@ -84,7 +85,7 @@ class Process:
         self.datagrams: list[bytes] = []
         self.paused = self.was_paused = False
         self.stirred = True
-        self.pipeline = Pipeline()
+        self.pipeline, self.stages = Pipeline(), ()
         self.arbiter = Arbiter(device_id=1)
         self.routes: dict[int, NodeRoutes] = {}
         self.banks: frozenset[BankKey] = frozenset()
@@ -92,6 +93,11 @@ class Process:
         self.revision = self._sequence = 0
         self._last_report: tuple = ()
         self.inherited_notes: tuple[BufferNote, ...] = ()
+
+    def _new_cells(self, width_bits: int, size: int) -> Cells:
+        cells = Cells(self.name, width_bits, size)
+        cells.on_copy = self.promises.histories.note_copy
+        return cells
 
     def _new_loop(self, budget_bytes: int) -> WatchedLoop:
         self.loop = WatchedLoop(budget_bytes)
@@ -107,7 +113,7 @@ class Process:
     def reprogram(self, config: DeviceConfig, now_s: float) -> None:
         require_current(self.name, self.boot, self.revision, config)
         switch = self.fabric.switches[self.name]
-        self.promises.check_pipeline(switch, config.pipeline)
+        self.stages = self.promises.check_pipeline(switch, config.pipeline)
         self.machine.reset()
         self.pipeline, self.routes, self.banks = config.pipeline, {}, frozenset()
         self.loading, self.stirred = now_s + switch.model.reprogram_ms / 1000, True
@@ -118,7 +124,7 @@ class Process:
         routes = routes_after(change, self.routes, self.name, self.fabric.neighbours[self.name])
         self.banks = self.banks - change.remove_banks | frozenset(change.add_banks)
         self.promises.check_routes(switch, list(routes.values()), self.banks)
-        check_room(self.name, switch and switch.model, routes.values())
+        check_room(self.name, switch and switch.model, routes.values(), self.stages)
         apply_routes(self.machine, change, self.routes, routes)
         self.routes, self.revision, self.stirred = routes, change.revision, True
 
@@ -138,6 +144,7 @@ class Process:
             self.revision,
             pipeline=self.pipeline.number,
             reprogramming=bool(self.loading),
+            stages=() if self.loading else self.stages,
             generations=content[2],
             counts=content[3],
             probed=content[4],

@@ -196,8 +196,9 @@ class ReturningWorld(World):
         """
         stamps = {name: process.machine.stamp(register) for name, process in self.wiring.processes.items()}
         latest = max(stamps.values())
-        has_won = latest.is_of_a_lone_holder and any(stamps[name] == latest for name in stamps.keys() - out)
         voters = self._voters.get((register, latest.generation), ())
+        holders_left = stamps.keys() - out - set(voters[2:])
+        has_won = latest.is_unpaired and any(stamps[name] == latest for name in holders_left)
         has_a_silent_holder = any(name in out and name in stamps for name in voters[:2])
         return not has_won and has_a_silent_holder and len(out.intersection(voters)) >= 2
 

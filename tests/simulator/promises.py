@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from tasuki.fabric import Fabric, Port, Switch, overuse, stage_use
+from tasuki.fabric import Fabric, Port, StageUse, Switch, overuse, stage_use
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, Binding, NodeRoutes, Pipeline
 from tasuki.forwarding.packets import MARKER, Records, record, split_records
 from tasuki.rollout import Build, Deployment, Generation, Stage, State, packet_counts
@@ -182,9 +182,10 @@ class Promises:
         loaded = any(segment.id == binding.segment for segment in pipeline.segments)
         expect(loaded, ONE_VERSION, f"{switch} is to run {binding.segment}, which it lacks")
 
-    def check_pipeline(self, switch: Switch, pipeline: Pipeline) -> None:
+    def check_pipeline(self, switch: Switch, pipeline: Pipeline) -> tuple[StageUse, ...]:
         use = stage_use((segment.layout, self._segments[segment.id][0]) for segment in pipeline.segments)
         expect(not (faults := overuse(switch.model, use)), WITHIN_LIMITS, f"{switch.name}: {faults}")
+        return use
 
     def check_routes(self, switch: Switch | None, shares: list[NodeRoutes], held: frozenset[BankKey]) -> None:
         needed = {(binding.segment, binding.bank) for share in shares for binding in share.bindings.values()}

@@ -5,10 +5,10 @@ import pytest
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.custody import holder
 from tasuki.forwarding.machine.custody.gates import Gates
-from tasuki.forwarding.machine.custody.relays import Voter
+from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.messages import Broken
-from tasuki.forwarding.terms import Conclusion, Vote
+from tasuki.forwarding.terms import Conclusion, ReplicaSet, Vote
 from tasuki.rollout.counts import accounts
 from tasuki.rollout.routing import custody
 from tests.simulator.promises import BrokenPromiseError
@@ -16,13 +16,32 @@ from tests.simulator.registers import RegisterWorld
 from tests.simulator.verdicts import FORK, REORDER, UNDONE
 
 
+def _needs_no_receipt(patch, when):
+    add_lot = Gates.add_lot
+
+    def lets_it_out(self, gate, stamp, *rest):
+        add_lot(self, gate, stamp, *rest)
+        if when(stamp):
+            self.let_out(gate, stamp)
+
+    patch.setattr(Gates, "add_lot", lets_it_out)
+
+
 def has_no_gate(patch):
-    set_open = Gates.set_open
-    patch.setattr(Gates, "set_open", lambda self, gate, *, is_open: set_open(self, gate, is_open=True))
+    _needs_no_receipt(patch, when=lambda stamp: True)
+
+
+def goes_on_alone_after_a_vote(patch):
+    _needs_no_receipt(patch, when=lambda stamp: stamp.is_unpaired)
 
 
 def has_no_arbiter(patch):
+    goes_on_alone_after_a_vote(patch)
     patch.setattr(holder.Holder, "_has_won", property(lambda self: self.end_in_use is None))
+
+
+def recovers_without_the_arbiter(patch):
+    patch.setattr(ReplicaSet, "members", property(lambda self: self.switches))
 
 
 def votes_twice(patch):
@@ -58,6 +77,8 @@ def leaves_the_marks_behind(patch):
 
 MUTANTS = {
     has_no_gate: {FORK, UNDONE},
+    goes_on_alone_after_a_vote: {FORK, UNDONE},
+    recovers_without_the_arbiter: {UNDONE},
     has_no_arbiter: {FORK, UNDONE},
     votes_twice: {FORK, UNDONE},
     begins_before_the_last_generation_has_ended: {FORK, UNDONE},

@@ -5,7 +5,7 @@ It must excuse only the losses that the promises allow.
 
 import pytest
 
-from tests.simulator.histories import Histories, LossReport
+from tests.simulator.histories import Death, Histories, LossReport
 from tests.simulator.nodes import Cells
 from tests.simulator.verdicts import FORK, REORDER, TORN, UNDONE, Judge
 
@@ -13,23 +13,31 @@ REGISTER, FLOW = "a:r", ("rack", 7, 0, 1)
 
 
 class Record:
-    """Switches `a`, `b` and `c` each have cells. `a` has run one packet, and `b` has its write."""
+    """Switches `a`, `b` and `c` each have cells. `a` has run one packet, and `b` has its write.
+
+    The arbiter `x` follows whichever of them runs a packet.
+    """
 
     def __init__(self) -> None:
         self.histories, self._sent = Histories(), 0
-        self.cells = {name: Cells(name, 32, 8) for name in "abc"}
+        self.cells = {name: Cells(name, 32, 8) for name in "abcx"}
         self.run("a")
         self.copy("a", "b")
 
-    def run(self, switch: str, *, is_delivered: bool = True, serial: int | None = None) -> None:
+    def run(
+        self, switch: str, *, is_delivered: bool = True, serial: int | None = None, is_followed: bool = True
+    ) -> None:
         self.histories.now_s += 1
         self._sent += 10
         write = self.histories.write(REGISTER, self.cells[switch], FLOW, serial or self._sent)
+        if is_followed:
+            self.copy(switch, "x")
         if is_delivered:
             self.histories.show(write)
 
     def copy(self, source: str, target: str) -> None:
         self.cells[target].values = dict(self.cells[source].values)
+        self.histories.note_copy(self.cells[target])
 
     def read(self, switch: str) -> None:
         self.histories.answer(self.histories.begin_read(REGISTER, self.cells[switch]))
@@ -37,10 +45,16 @@ class Record:
     def cut(self) -> None:
         self.histories.note_failure()
 
-    def kill(self, switch: str) -> None:
+    def kill(self, *switches: str) -> None:
         self.histories.note_failure()
-        self.histories.note_death(switch, lambda _: self.cells[switch])
-        self.cells[switch] = Cells(switch, 32, 8)
+        for switch in switches:
+            self.histories.note_death(switch, lambda _, switch=switch: self.cells[switch])
+            self.cells[switch] = Cells(switch, 32, 8)
+
+    def give_up_with_the_arbiter(self, switch: str) -> Death:
+        self.cut()
+        self.histories.note_death("x", lambda _: self.cells["x"], is_given_up=True)
+        return self.histories.note_death(switch, lambda _: self.cells[switch], is_given_up=True)
 
     def report(self, *holders: str) -> None:
         kept = {name: self.histories.latest_in(self.cells[name]) for name in holders}
@@ -57,10 +71,10 @@ def record() -> Record:
     return Record()
 
 
-def lose_a_lone_owner(record: Record) -> None:
+def lose_an_owner_and_its_arbiter(record: Record) -> None:
     record.cut()
     record.run("a")
-    record.kill("a")
+    record.kill("a", "x")
 
 
 def test_a_write_that_nothing_has_shown_may_be_lost_in_silence(record):
@@ -99,17 +113,33 @@ def test_a_report_excuses_no_fork_between_living_holders(record):
 
 
 @pytest.mark.parametrize(("has_one_copy", "broken"), [(False, {UNDONE}), (True, set())])
-def test_one_crash_may_cost_writes_only_where_there_is_one_copy(record, has_one_copy, broken):
+def test_a_write_may_be_shown_from_one_switch_only_where_there_is_one_copy(record, has_one_copy, broken):
+    record.run("a", is_followed=False)
+    assert record.broken(has_one_copy=has_one_copy) == broken
+
+
+def test_a_cut_does_not_excuse_the_writes_that_one_switchs_crash_takes(record):
+    record.cut()
     record.run("a")
     record.kill("a")
+    record.report("b")
+    record.run("b")
+    assert record.broken() == {UNDONE}
+
+
+@pytest.mark.parametrize("killed", ["a", "ax"])
+@pytest.mark.parametrize(("has_one_copy", "broken"), [(False, {UNDONE}), (True, set())])
+def test_one_crash_may_cost_writes_only_where_there_is_one_copy(record, has_one_copy, broken, killed):
+    record.run("a")
+    record.kill(*killed)
     record.report("b")
     record.run("b")
     assert record.broken(has_one_copy=has_one_copy) == broken
 
 
 @pytest.mark.parametrize(("is_reported", "broken"), [(False, {UNDONE}), (True, set())])
-def test_a_lone_owners_writes_may_die_with_it_if_that_is_reported(record, is_reported, broken):
-    lose_a_lone_owner(record)
+def test_writes_may_die_with_an_owner_and_its_arbiter_if_that_is_reported(record, is_reported, broken):
+    lose_an_owner_and_its_arbiter(record)
     if is_reported:
         record.report("b")
     record.run("b")
@@ -121,7 +151,7 @@ def test_a_recovery_may_go_on_from_writes_that_were_not_shown_beside_the_lost_on
     record, was_delivered, broken
 ):
     record.run("b", is_delivered=was_delivered)
-    lose_a_lone_owner(record)
+    lose_an_owner_and_its_arbiter(record)
     record.report("b")
     record.run("b")
     assert record.broken() == broken
@@ -129,7 +159,7 @@ def test_a_recovery_may_go_on_from_writes_that_were_not_shown_beside_the_lost_on
 
 def test_a_failure_excuses_no_write_that_was_shown_before_it_with_one_copy_of_the_cells(record):
     record.run("a")
-    lose_a_lone_owner(record)
+    lose_an_owner_and_its_arbiter(record)
     record.report("b")
     record.run("b")
     assert record.broken() == {UNDONE}
@@ -144,17 +174,17 @@ def test_writes_may_die_with_two_holders_that_are_killed_in_turn(record):
 
 
 def test_one_report_excuses_one_loss(record):
-    lose_a_lone_owner(record)
+    lose_an_owner_and_its_arbiter(record)
     record.report("b")
     record.copy("b", "c")
     record.run("b")
-    record.kill("b")
+    record.kill("b", "x")
     record.run("c")
     assert record.broken() == {UNDONE}
 
 
 def test_a_recovery_may_not_lose_what_a_living_holder_has(record):
-    lose_a_lone_owner(record)
+    lose_an_owner_and_its_arbiter(record)
     record.report("b")
     record.run("c")
     assert record.broken() == {UNDONE}
@@ -162,8 +192,7 @@ def test_a_recovery_may_not_lose_what_a_living_holder_has(record):
 
 @pytest.mark.parametrize(("packets_after_its_return", "broken"), [(1, set()), (5, {FORK})])
 def test_a_holder_that_was_given_up_must_stop_once_it_is_back(record, packets_after_its_return, broken):
-    record.cut()
-    death = record.histories.note_death("a", lambda _: record.cells["a"], is_given_up=True)
+    death = record.give_up_with_the_arbiter("a")
     record.report("a", "b")
     for switch in "abab":
         record.run(switch)
@@ -181,8 +210,7 @@ def test_a_holder_that_was_given_up_may_serve_again_only_with_new_cells(
     record, has_new_cells, is_given_up_again, broken
 ):
     def give_up():
-        record.cut()
-        death = record.histories.note_death("a", lambda _: record.cells["a"], is_given_up=True)
+        death = record.give_up_with_the_arbiter("a")
         record.report("b")
         death.returned_s = record.histories.now_s
 
@@ -216,7 +244,7 @@ def test_a_standby_that_is_killed_later_excuses_only_the_writes_that_it_had(reco
     if was_cut_off:
         record.cut()
     record.run("a")
-    record.kill("a")
+    record.kill("a", "x")
     record.kill("b")
     record.report()
     record.run("c")

@@ -4,13 +4,13 @@
    branch is a *fork* if packets showed both branches by turns, and else an *undone write*.
 2. **Order.** Along every branch, each flow's packets come in the order in which they were sent.
 3. An answer has every write that was shown before it was asked for, and cells are never partly old.
+4. With several copies, no write is shown before a second node has had it.
 
 A branch may be lost only if all of this holds:
 
 - A switch that had its last write was killed or given up, before the other branch was first shown.
-- With several copies, a second failure explains why no other switch has the writes. Either that failure began
-  before any of the writes was shown, or it killed another switch that had some of them. Both failures came
-  since the fabric was last at rest.
+- With several copies, so was a second switch. One failure may have taken both only if another had begun
+  before any of the writes was shown, since the fabric was last at rest.
 - The leader reported the loss afterwards, and that report excuses no other loss.
 - No living holder had any of the lost writes.
 - A holder that was given up added nothing to the branch once it was back.
@@ -63,6 +63,9 @@ class Judge:
         yield from self._branches()
         yield from self._orders_and_cells()
         yield from self._reads()
+        uncopied = (write for write in reversed(self._last_shown) if write.was_shown_uncopied)
+        if not self._has_one_copy and (first := next(uncopied, None)):
+            yield Verdict(UNDONE, f"{self._register}: {first} was shown while only that switch had it")
 
     def _branches(self) -> Iterator[Verdict]:
         losses = []
@@ -107,6 +110,8 @@ class Judge:
         deaths = [death for death in before if self._took(death, last)]
         if not deaths:
             return "no switch that had it was killed or given up"
+        if not self._has_one_copy and sum(each in deaths or each.is_given_up for each in before) < 2:
+            return f"only {deaths[0].switch} was lost with it"
         if not any(each.is_given_up or self._may_cost(each, lost, before) for each in deaths):
             return f"only the failure that killed {deaths[-1].switch} explains it"
         for death in deaths:

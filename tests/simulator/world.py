@@ -375,13 +375,15 @@ class World:
             if not before or before.stage is not generation.stage:
                 parts = [f"= generation {number} of {generation.deployment}: {generation.stage.name.lower()}"]
                 parts += [f"{name} on {'+'.join(row)}" for name, row in generation.routing.holders.items()]
+                parts += [f"{name}'s arbiter is {each}" for name, each in generation.routing.arbiters.items()]
                 histories.trace("; ".join(parts))
 
     def _kept(self, register: str) -> dict[str, Write | None]:
-        """Returns the last write on each living switch that the leader names as a holder or a keeper."""
+        """Returns the last write on each living switch that the leader names as a member or a keeper."""
         current = self.stored.current(register.partition(":")[0])
         names = {switch for switch, kept in custody.keepers_of(self.stored).items() if register in kept}
         names.update(current.routing.holders.get(register, ()) if current else ())
+        names.add(current and current.routing.arbiters.get(register))
         machines = {
             name: self.wiring.processes[name].machine for name in names & self.wiring.processes.keys()
         }

@@ -64,7 +64,7 @@ class Graph:
         registers = self._binding.registers
         hop = self.add(path[-1], Import(registers, purpose), watched=True)
         for node in reversed(path[1:-1]):
-            action = Arbiter(tuple(each.id for each in registers)) if node == arbiter else Forward()
+            action = Arbiter(registers) if node == arbiter else Forward()
             hop = self.add(node, action, {0: (hop,)}, watched=True)
         self.add(path[0], Export(registers, purpose), {0: (hop,)}, watched=True)
 

@@ -175,6 +175,13 @@ def _undo_a_write_and_report_it(record: Record) -> None:
     last_pulse_row(record)["register_losses"] += 1
 
 
+def _undo_a_write_beside_a_pause(record: Record) -> None:
+    """The other holder was paused when the first crashed."""
+    _undo_a_write_and_report_it(record)
+    crash = record.notes["fault"][-1]
+    record.notes["fault"].append(crash | {"how": "pause", "names": switch_names(record)[1:2]})
+
+
 LIES: dict[str, list[Lie]] = {
     "registers_keep_count": [
         _repeat_count(0),
@@ -184,7 +191,7 @@ LIES: dict[str, list[Lie]] = {
         _swap_counts_in_a_crash,
         _swap_counts_after_a_loss,
     ],
-    "one_failure_undoes_no_write": [_undo_a_write_and_report_it],
+    "one_failure_undoes_no_write": [_undo_a_write_and_report_it, _undo_a_write_beside_a_pause],
     "lost_writes_are_reported": [
         _repeat_count(1),
         _report_a_loss_with_no_event,

@@ -171,10 +171,17 @@ class Excuses:
         return {s for f in crashes for s in self.hosts(name, f, stateful=True).intersection(f["names"])}
 
     def is_one_failure(self, name: str, crash: Note) -> bool:
-        """Whether it took one node or one machine, while the deployment had got over every other failure."""
-        others = self.failures_around(crash["at"], _due_back(crash["at"], self.silences))
-        is_one_unit = len(crash["names"]) == 1 or "cut" in crash
-        return is_one_unit and not any(other is not crash and self.hits(name, other) for other in others)
+        """Whether it took one node or one machine, while the deployment had got over every other crash.
+
+        No pause or cut excuses a node's crash. It takes two to leave both copies of a write on one machine:
+        the first puts two members there, and the second hides the third.
+        """
+        span = crash["at"], _due_back(crash["at"], self.silences)
+        crashes, failures = (
+            sum(other is not crash and self.hits(name, other) for other in around(*span))
+            for around in (self.crashes_around, self.failures_around)
+        )
+        return not crashes and (len(crash["names"]) == 1 or ("cut" in crash and failures < 2))
 
     def may_lose_of(self, name: str, start: float, end: float) -> bool:
         """Whether a failure in this span hit the deployment, or all nodes were stopped."""

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from tasuki.fabric.cost import array_blocks
 from tasuki.forwarding.pages import Shape
 
 TO_STANDBY = 0xFFFF
@@ -34,6 +35,10 @@ class Register:
     @property
     def shape(self) -> Shape:
         return Shape(self.width_bits, self.size, self.is_signed)
+
+    @property
+    def sram_blocks(self) -> int:
+        return array_blocks(self.size, self.width_bits)
 
 
 # Entries are msgspec structs because there are very many, and their union crosses the wire.
@@ -96,9 +101,9 @@ class Purpose(enum.IntEnum):
     WRITES = 0
     """From a segment's owner to its standby."""
     WITNESS = 1
-    """A second route between the two holders, by way of their arbiter.
+    """A second route between the two holders, by way of their arbiter if they have one.
 
-    It carries cells if the first route has broken.
+    It carries cells if the first route has broken, and to the arbiter if a holder is lost.
     """
     HAND_OVER = 2
     """From a holder of an earlier generation to a holder of this generation."""
@@ -112,16 +117,17 @@ class Export(_Action, frozen=True):
 
 
 class Import(_Action, frozen=True):
-    """Ends a stream. A standby that has no `Run` only keeps the cells."""
+    """Ends a stream. A standby that `is_cells_only` has no `Run`, and keeps the cells beside its pipeline."""
 
     registers: tuple[Register, ...]
     purpose: Purpose = Purpose.WRITES
+    is_cells_only: bool = False
 
 
 class Arbiter(_Action, frozen=True):
-    """Passes a witness's messages on, and decides which holder of these registers may go on alone."""
+    """Passes a witness's messages on, and keeps the cells for a holder that has lost the other."""
 
-    registers: tuple[str, ...]
+    registers: tuple[Register, ...]
 
 
 Action = Ingress | Forward | Run | Deliver | Resume | Export | Import | Arbiter
@@ -140,6 +146,15 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     groups: Mapping[int, tuple[Hop, ...]]
     sources: tuple[str, ...]
     watched: bool = False
+
+
+def blocks_beside_the_pipeline(entries: Iterable[Entry]) -> dict[str, int]:
+    """Gives, by register, the SRAM blocks that a node takes as an arbiter or a cells-only standby."""
+    blocks: dict[str, int] = {}
+    for action in (entry.action for entry in entries if entry.watched):
+        if isinstance(action, Arbiter) or (isinstance(action, Import) and action.is_cells_only):
+            blocks.update((r.id, max(r.sram_blocks, blocks.get(r.id, 0))) for r in action.registers)
+    return blocks
 
 
 def ordered_groups(

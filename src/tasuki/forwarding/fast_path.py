@@ -1,5 +1,6 @@
 """What a node's machine asks of a datapath that serves steady registers. See `machine/custody/offload.py`."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
@@ -32,7 +33,7 @@ class SteadyCopy(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class SteadyHolder:
-    """A holder that awaits no receipt. `records` and `origins` are the packets at its gate.
+    """A holder or an arbiter that awaits no receipt. `records` and `origins` are the packets at its gate.
 
     What it sends along its `way` `goes_back` or not. `bytes_per_s` is the speed of its stream's slowest link.
     It `is_shared` while another generation names its registers. Its exports then cost their receivers more.
@@ -44,9 +45,9 @@ class SteadyHolder:
     is_running: bool
     stamp: Stamp
     copies: Sequence[SteadyCopy]
-    records: bytes
-    origins: bytes
-    bytes_per_s: float
+    records: bytes = b""
+    origins: bytes = b""
+    bytes_per_s: float = math.inf
     is_shared: bool = False
     subscribers: Sequence[Subscriber] = ()
 

@@ -148,7 +148,7 @@ class Writes(_OnAStream, frozen=True):
 
 
 class Receipt(_OnAStream, frozen=True):
-    """The other holder has cells of this stamp. `bytes_per_s` is the speed of the slowest link so far."""
+    """Another member has cells of this stamp. `bytes_per_s` is the speed of the slowest link so far."""
 
     stamp: Stamp
     bytes_per_s: float = math.inf
@@ -165,16 +165,16 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
 class Pair(msgspec.Struct, frozen=True, array_like=True):
     """What a holder tells the other, and the arbiter.
 
-    It `asks` for the vote of its `round`. If it `was_alone` before this generation, it is to get the vote
-    even if the other holder is in touch. A holder that `has_won` the vote, or a standby that `wants_to_run`
-    its packets, begins once it has the stamp that the other has `yielded_at`. With `closed_at`, a holder will
-    run no packet again. A holder that `is_stuck` runs no packet and sends no receipt.
+    It `asks` for the vote of its `round`. A holder that `has_won` the vote, or a standby that `wants_to_run`
+    its packets, begins once it has the stamp that the other has `yielded_at`. A holder that was left behind
+    names the odd round that it has `caught_up_in`. With `closed_at`, a holder will run no packet again. A
+    holder that `is_stuck` runs no packet and sends no receipt.
     """
 
     round: int
     has_base: bool
     asks: bool
-    was_alone: bool
+    caught_up_in: int | None
     has_won: bool
     wants_to_run: bool
     yielded_at: Stamp | None
@@ -208,7 +208,7 @@ class Status(_OnAStream, frozen=True):
 
 
 class Grant(_OnAStream, frozen=True):
-    """The arbiter's answer to a holder that has asked for its vote."""
+    """The arbiter's answer to a holder that has asked for its vote, or has won it."""
 
     vote: Vote
 

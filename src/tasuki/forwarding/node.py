@@ -330,3 +330,5 @@ class NodeReport(msgspec.Struct, frozen=True):
     """By name, the queues that the node keeps only until the store has them. They do not count as queued."""
     inherited_queues_of: str = ""
     """The boot of this rack that left its queues to this one."""
+    kept_sram_blocks: int = 0
+    """The SRAM that its routes take beside its pipeline, for an arbiter's or a cells-only standby's cells."""

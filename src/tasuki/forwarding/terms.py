@@ -1,20 +1,23 @@
 """The rules by which a register has one history. Nodes and the leader both use them.
 
-A generation gives a segment's registers an *owner*, a *standby* and an *arbiter*. Its time is divided into
-rounds, and a generation's round is a *term*. In an even round the two holders are paired: one runs packets,
-and these leave only once the other has sent a receipt for their writes. In an odd round one holder is alone.
-It gets there by the arbiter's vote, of which each even round has one.
+A generation gives a segment's registers three *members*: two *holders*, which are the *owner* and the
+*standby*, and an *arbiter*. Its time is divided into rounds, and a generation's round is a *term*. In an even
+round the holders are paired: one runs packets, and the other follows its writes. In an odd round the arbiter
+follows in the other holder's place. A holder gets there by the arbiter's vote, of which each even round has
+one. A write is *visible* once a packet, a digest or an answer that shows it has left, and those leave only on
+a follower's receipt. So:
 
-Only one node writes at a time in a term, so a `Stamp` names a copy's contents. A write is *visible* once a
-packet, a digest or an answer that shows it has left. The invariant is:
+    **A write is visible only once two members have it.**
+
+Only one node writes at a time in a term, so a `Stamp` names a copy's contents. The second invariant is:
 
     **A copy has every visible write whose stamp is not above its own.**
 
 So any node may replace its copy with one of a higher stamp, from anywhere and at any time. Within a
-generation the invariant holds because both holders have each visible write of a paired round, and only one
-can leave that round alone. It holds across generations because a new generation begins only once each earlier
-one is `concluded`: no write can become visible there any more, and the new holder has every write that has
-become visible. No rule here reads a clock.
+generation that holds because both holders have each visible write of a paired round, and only one can win
+that round's vote. It holds across generations because a new generation begins only once each earlier one is
+`concluded`: no write can become visible there any more, and the new holder has every write that has become
+visible. No rule here reads a clock.
 """
 
 import enum
@@ -33,20 +36,25 @@ class Stamp(NamedTuple):
         return self.generation, self.round
 
     @property
-    def is_of_a_lone_holder(self) -> bool:
+    def is_unpaired(self) -> bool:
         return self.round % 2 == 1
 
 
 UNUSED = Stamp(0, 0, 0)
 RESTORED = Stamp(0, 0, 1)
-"""The stamp of cells from the store. Two copies with this stamp may differ."""
+"""The stamp of stored cells whose term is unknown. Two copies with this stamp may differ."""
+
+
+def stamp_of_stored(term: tuple[int, int]) -> Stamp:
+    """Rank stored cells above every copy of an earlier term, and below every copy of their own."""
+    return max(RESTORED, Stamp(*term, serial=-1))
 
 
 @dataclass(frozen=True, slots=True)
 class Standing:
-    """Where a holder stands in one generation. `round` is the last paired one that it was part of.
+    """Where a member stands in one generation. `round` is the last paired one that a holder was part of.
 
-    A holder that `is_over` will never again run a packet or send a receipt in that generation. A holder that
+    A member that `is_over` will never again run a packet or send a receipt in that generation. A holder that
     `is_decisive` has all of the generation's visible writes, and the other holder can add none without it.
     """
 
@@ -72,6 +80,10 @@ class Vote:
         return self.winner == holder or self.round < standing.round
 
 
+NO_VOTE = Vote(is_final=True)
+"""Stands for an arbiter that has sent no receipt and never will, so that both holders have every write."""
+
+
 @dataclass(frozen=True, slots=True)
 class Holding:
     """What a node reports of one register: the generation of its cells' stamp, and its part in each."""
@@ -83,12 +95,10 @@ class Holding:
 
 @dataclass(frozen=True, slots=True)
 class ReplicaSet:
-    """A register's holders in one generation, the owner first.
+    """A register's members in one generation. The `switches` are its holders, the owner first.
 
-    The leader writes off a holder that is dead, or that the operator has given up. That holder is then not
-    among the `switches`, and the set `is_short`. Once the `arbiter` can vote no more, its last `vote`
-    replaces it. A set that `is_a_learner` has one switch, of a generation that was never committed. Nodes are
-    told only of a set that `is_awaited`, as a learner is from the moment that a recovery needs it.
+    The leader writes off a member that is dead, or that the operator has given up, and leaves it out. A set
+    that has lost a holder so `is_short`. `vote` is the arbiter's last, once there can be no other.
     """
 
     switches: tuple[str, ...]
@@ -96,23 +106,30 @@ class ReplicaSet:
     arbiter: str | None = None
     vote: Vote | None = None
     is_short: bool = False
-    is_a_learner: bool = False
-    is_awaited: bool = True
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return (*self.switches, self.arbiter) if self.arbiter else self.switches
 
 
 class Conclusion(enum.IntEnum):
     OPEN = enum.auto()
     RECOVERED = enum.auto()
-    """The holder that was written off may have had later writes. That must be reported."""
+    """The members that were written off may have had later writes. That must be reported."""
     WHOLE = enum.auto()
 
 
 def concluded(replicas: ReplicaSet, standings: Mapping[str, Standing]) -> Conclusion:
-    """Judge an earlier generation, for a node whose copy is at least as new as those of these holders."""
-    over = {holder: each for holder, each in standings.items() if each.is_over}
-    for holder, standing in over.items():
-        if standing.is_decisive or (replicas.vote and replicas.vote.spares(holder, standing)):
+    """Judge an earlier generation, for a node whose copy is at least as new as those of these members.
+
+    Any two members between them have every visible write, and the third can show none without them.
+    """
+    over = {member: each for member, each in standings.items() if each.is_over}
+    if len(over) >= 2:
+        return Conclusion.WHOLE
+    for holder in over.keys() & replicas.switches:
+        if over[holder].is_decisive or (replicas.vote and replicas.vote.spares(holder, over[holder])):
             return Conclusion.WHOLE
-    if not over.keys() >= set(replicas.switches):
+    if not over.keys() >= set(replicas.members):
         return Conclusion.OPEN
     return Conclusion.RECOVERED if replicas.is_short else Conclusion.WHOLE

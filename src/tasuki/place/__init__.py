@@ -32,13 +32,13 @@ from tasuki.place.model import (
     Witness,
     each_copy,
     most_route_entries,
-    register_blocks,
     single_failures,
 )
 from tasuki.place.network import FAR, Network
 from tasuki.place.placing import likely_copies, place, thorough_ms
 from tasuki.place.routes import route
 from tasuki.place.routes.reasons import pairs_without_an_endpoint
+from tasuki.place.routes.sram import SpareSram, SramLedger
 
 __all__ = [
     "FAR",
@@ -62,6 +62,8 @@ __all__ = [
     "Route",
     "Routing",
     "SidePaths",
+    "SpareSram",
+    "SramLedger",
     "Witness",
     "each_copy",
     "first_limits",
@@ -77,7 +79,6 @@ __all__ = [
     "pinned_by",
     "place",
     "refusal_of",
-    "register_blocks",
     "room_faults",
     "roomier_limits",
     "route",

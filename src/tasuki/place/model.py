@@ -18,7 +18,6 @@ from tasuki.fabric import (
     stage_use,
     sum_stage_use,
 )
-from tasuki.fabric.cost import array_blocks
 from tasuki.forwarding import Deliver, Entry, Import, Purpose, Register, Resume, Run
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
@@ -52,11 +51,6 @@ def most_route_entries(fabric: Fabric, node: str) -> int:
     return min(switch.model.route_entries, TAGS) if switch else TAGS
 
 
-def register_blocks(register: Register) -> int:
-    """How many SRAM blocks a register's cells take."""
-    return array_blocks(register.size, register.width_bits)
-
-
 @dataclass(frozen=True, slots=True)
 class ChainSegment:
     """Two segments with one `id` are the same tables: a copy of one serves as a copy of the other."""
@@ -67,7 +61,12 @@ class ChainSegment:
 
     @property
     def register_blocks(self) -> int:
-        return sum(map(register_blocks, self.registers))
+        return sum(register.sram_blocks for register in self.registers)
+
+    @property
+    def has_tenants_registers(self) -> bool:
+        """Whether it has cells that are worth stopping a packet for. Meters' buckets and stashes are not."""
+        return not all(is_added(register.name) for register in self.registers)
 
     @property
     def makes_copies(self) -> bool:
@@ -103,11 +102,7 @@ class Chain:
     @property
     def stateful_segments(self) -> frozenset[int]:
         """The segments with a register of the tenant's, which each flow's packets must meet in order."""
-        return frozenset(
-            index
-            for index, segment in enumerate(self.segments)
-            if not all(is_added(register.name) for register in segment.registers)
-        )
+        return frozenset(index for index, each in enumerate(self.segments) if each.has_tenants_registers)
 
     @property
     def reserved_bytes(self) -> int:
@@ -186,7 +181,8 @@ class Witness:
     """The second route from a segment's owner to its standby, by way of its arbiter.
 
     It may visit a node more than once, holders included, so the arbiter is given by its place on the path.
-    The arbiter is never a holder. It is the only node of the path that may be an endpoint.
+    That node is never a holder, and is the only one that may be an endpoint. It is a plain relay unless it is
+    a switch with room for the cells.
     """
 
     path: tuple[str, ...]
@@ -419,6 +415,15 @@ class Routing:
     copiers: frozenset[str] = frozenset()
     side_paths: SidePaths = field(default_factory=SidePaths)
     arbiters: Mapping[str, str] = field(default_factory=dict)
-    """The arbiter of each register that has a standby."""
+    """The arbiter of each of the tenant's registers that has a standby, where a third switch has room."""
     cells_only: Mapping[str, str] = field(default_factory=dict)
     """The standby of each register, where it keeps the cells but has no copy of their segment."""
+    lacked_sram: Mapping[int, frozenset[str]] = field(default_factory=dict)
+    """By segment that has no arbiter, the switches that were too full to keep its cells."""
+    awaited_standbys: tuple[str, ...] = ()
+    """The holders out of reach for which a register has no owner, since nothing else could be its standby."""
+
+    @property
+    def beside_pipelines(self) -> set[str]:
+        """The nodes that keep cells outside any segment."""
+        return {*self.arbiters.values(), *self.cells_only.values()}

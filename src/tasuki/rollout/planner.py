@@ -20,7 +20,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import restoring, stopping
-from tasuki.rollout.routing import custody, drain_plan, generations, links, routes
+from tasuki.rollout.routing import drain_plan, generations, links, routes
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.routing.routes import Need
@@ -134,7 +134,7 @@ def _admit_boot(situation: Situation, name: str, boot: str) -> None:
     situation.update_node(name, boot=boot, pipeline=Pipeline(), blocked=())
     for generation in state.generations.on(name):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
-            custody.abandon(state, generation)
+            del state.generations[generation.number]
         elif name in generation.routing.copiers or name in situation.endpoints_of(generation):
             restarted = generation.restarted | {name} if before.boot else generation.restarted
             situation.update_generation(generation, invited=generation.invited - {name}, restarted=restarted)

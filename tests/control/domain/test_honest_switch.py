@@ -7,7 +7,7 @@ import pytest
 
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Layout
-from tasuki.forwarding import Deliver, Entry, Forward, Hop, Phase, Pipeline
+from tasuki.forwarding import Deliver, Entry, Forward, Hop, Import, Phase, Pipeline, Register
 from tasuki.wire.p4runtime.externs import RegisterQuery
 from tests.control.domain.rig import BLOBS, MODEL, NODES, SEEN, bank, keep, line_routes, segment
 from tests.support.waiting import until
@@ -128,6 +128,20 @@ async def test_a_write_that_breaks_a_limit_changes_nothing(leader, hosts, added,
     }
     assert await leader.configure("s0", routes=held, commits={"marker": (1,)}) is None
     assert await hosts.pass_through() == [11]
+
+
+async def test_cells_beside_the_pipeline_are_reported_and_must_fit_its_free_sram(leader, hosts):
+    def keeping(generation, blocks):
+        cells = Register(f"other:{generation}", "cells", 32, 4096 * blocks)
+        entry = Entry(Import((cells,), is_cells_only=True), {}, ("left",), watched=True)
+        return routes_on_s0(generation, bank(11), entries=(entry,))
+
+    await leader.deploy(1, bank(11), hosts.address)
+    free = MODEL.totals.sram_blocks - sum(stage.sram_blocks for stage in leader["s0"].stages)
+    full = (*leader.configs["s0"].routes, keeping(2, free))
+    assert await leader.configure("s0", routes=full) is None
+    await until(lambda: leader["s0"].kept_sram_blocks == free)
+    assert f"has {free} free" in await leader.configure("s0", routes=(*full, keeping(3, 1)))
 
 
 async def test_a_write_whose_routes_are_refused_removes_nothing(leader, hosts):

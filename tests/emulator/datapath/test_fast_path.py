@@ -258,6 +258,22 @@ def test_steady_traffic_takes_no_message_to_python():
         assert (len(scene.delivered), scene.heard) == (52, {})
 
 
+@pytest.mark.parametrize("lost", "bd")
+def test_steady_writes_to_the_arbiter_take_no_message_to_python(lost):
+    with steady_scene() as scene:
+        scene.kill(lost)
+        for _ in range(4):
+            scene.run()
+            scene.send_one()
+        scene.run()
+        scene.heard.clear()
+        scene.traffic(50)
+        scene.run()
+        assert (len(scene.delivered), scene.heard) == (56, {})
+        assert sum(scene.nodes["c"].cells(COUNT.id).nonzero().values()) == 56
+        assert scene.nodes["c"].stamp(COUNT.id) == scene.nodes["bd".replace(lost, "")].stamp(COUNT.id)
+
+
 def test_packets_wait_unrun_once_a_receipt_is_overdue():
     with steady_scene(pacing=ALWAYS_TICKING._replace(most_ticks=50)) as scene:
         send_with_the_standby_paused(scene)

@@ -22,7 +22,25 @@ def _keep_the_sound_splits(tables: Tables) -> None:
             build["compiler"] = 3
 
 
+def _drop_votes_and_learners(tables: Tables) -> None:
+    """Make a plain relay of each arbiter, which named no cells, and forget the holders of abandoned routes.
+
+    No node holds these routes after an upgrade.
+    """
+    for generation in tables["generations"].values():
+        for action, *_ in (
+            entry for of_node in generation["routing"]["entries"].values() for entry in of_node
+        ):
+            if action[0] == "Arbiter":
+                action[:] = ["Forward"]
+        for kept in generation.get("keepers", {}).values():
+            kept[:] = [replicas for replicas in kept if not replicas.pop("is_a_learner", False)]
+            for replicas in kept:
+                replicas.pop("is_awaited", None)
+
+
 STEPS_TO_6: list[Callable[[Tables], None]] = [
     _keep_the_sound_splits,
+    _drop_votes_and_learners,
 ]
 """They run in this order."""

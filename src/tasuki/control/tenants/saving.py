@@ -6,6 +6,8 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 
+from msgspec import structs
+
 from tasuki.batching import in_batches
 from tasuki.control.domain import Fleet
 from tasuki.control.tenants.gates import Gates
@@ -63,12 +65,12 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
         page = firsts[switch].page
         try:
             while page:
-                pages.append(page)
+                pages.append(structs.replace(page, term=firsts[switch].stamp.term))
                 page = (await fleet.read_page(switch, RegisterQuery(register, page.stop))).page
         except TasukiError:
             del firsts[switch]
         else:
-            return CellsRead(tuple(pages), frozenset(firsts), may_change)
+            return CellsRead(tuple(pages), frozenset(firsts), may_change, firsts[switch].stamp.term)
     return CellsRead()
 
 
@@ -152,15 +154,15 @@ class Checkpoints:
     ) -> float:
         """Store the changed cells. Return when the next store is due, if `sharing` deployments take turns."""
         found = await read_cells(self._fleet, holders)
-        pages = {each: read.pages for each, read in found.items() if read.answered.issuperset(holders[each])}
+        found = {each: read for each, read in found.items() if read.answered.issuperset(holders[each])}
         saved = self._situation().state.saved_cells
-        changed = [new for register, new in pages.items() if new and new != saved.get(register)]
-        cost_s = sum(map(len, pages.values())) / _PAGES_PER_S
-        if changed or not pages.keys().isdisjoint(current.keepers):
+        changed = [read.pages for register, read in found.items() if read.pages != saved.get(register, ())]
+        cost_s = sum(len(read.pages) for read in found.values()) / _PAGES_PER_S
+        if changed or not found.keys().isdisjoint(current.keepers):
             size_bytes = sum(len(page.packed) for new in changed for page in new)
             cost_s += 1 / _COMMITS_PER_S + size_bytes / _STORED_BYTES_PER_S
             with contextlib.suppress(TasukiError):
-                await self._change(partial(custody.store_cells, read_in=current, pages=pages))
+                await self._change(partial(custody.store_cells, read_in=current, found=found))
         return time.monotonic() + max(_STORE_LONE_CELLS_EVERY_S, cost_s * sharing)
 
     async def follow_returns(self) -> None:

@@ -58,7 +58,7 @@ def _used(report: NodeReport) -> dict[api.Resource, int]:
     used: dict[api.Resource, int] = {
         "stages": len(stages),
         "table_slots": sum(stage.tables for stage in stages),
-        "sram_blocks": sum(stage.sram_blocks for stage in stages),
+        "sram_blocks": sum(stage.sram_blocks for stage in stages) + report.kept_sram_blocks,
         "tcam_blocks": sum(stage.tcam_blocks for stage in stages),
         "registers": sum(stage.arrays for stage in stages),
         "route_entries": report.route_entries,
@@ -121,6 +121,7 @@ def _switch(
         resources={
             "stages": api.Use(used=sum(stage != _EMPTY for stage in report.stages), limit=model.stages),
             **_stage_use(model, report.stages, model.stages),
+            "sram_blocks": api.Use(used=_used(report).get("sram_blocks", 0), limit=model.totals.sram_blocks),
             "route_entries": api.Use(used=report.route_entries, limit=model.route_entries),
         },
         deployments=tuple(sorted(guests.get(name, ()))),

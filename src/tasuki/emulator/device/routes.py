@@ -1,12 +1,13 @@
 """Decides which changes and routes a node accepts, and whether it has room for them. No I/O."""
 
 import itertools
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Protocol
 
 from tasuki.errors import ConflictError, InputError
-from tasuki.fabric import TAG_BYTES, SwitchModel
+from tasuki.fabric import TAG_BYTES, StageUse, SwitchModel
 from tasuki.forwarding import NodeRoutes, check_routes
+from tasuki.forwarding.entries import blocks_beside_the_pipeline
 from tasuki.forwarding.packets import TAGS
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, unpack
 
@@ -71,8 +72,19 @@ def apply_routes(
         forwarder.forget(deployment)
 
 
-def check_room(node: str, model: SwitchModel | None, held: Collection[NodeRoutes]) -> None:
-    """Raises `InputError` unless the generations fit the node together."""
+def kept_sram_blocks(held: Iterable[NodeRoutes]) -> int:
+    """Adds up the SRAM that a node's generations take for cells beside its pipeline."""
+    return sum(blocks_beside_the_pipeline(entry for routes in held for entry in routes.entries).values())
+
+
+def check_room(
+    node: str, model: SwitchModel | None, held: Collection[NodeRoutes], stages: Iterable[StageUse]
+) -> None:
+    """Raises `InputError` unless the generations fit the node together, beside its pipeline's `stages`."""
+    if model is not None:
+        blocks, free = kept_sram_blocks(held), model.totals.sram_blocks - sum(s.sram_blocks for s in stages)
+        if blocks > free:
+            raise InputError(f"The routes keep cells in {blocks} SRAM blocks, and {node} has {free} free.")
     needed = sum(len(routes.entries) for routes in held)
     if model is not None and needed > model.route_entries:
         raise InputError(f"The routes need {needed} entries, and {node} has {model.route_entries}.")

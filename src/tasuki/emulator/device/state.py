@@ -23,7 +23,13 @@ from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.loader_slots import LoaderSlots
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
-from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
+from tasuki.emulator.device.routes import (
+    apply_routes,
+    check_room,
+    kept_sram_blocks,
+    require_current,
+    routes_after,
+)
 from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
@@ -174,6 +180,7 @@ class Device:
             reprogram_count=self._reprogram_count,
             stages=self.tables.stages,
             route_entries=sum(len(routes.entries) for routes in self.routes.values()),
+            kept_sram_blocks=kept_sram_blocks(self.routes.values()),
             generations=self._progress(),
             counts=self.node.counts(),
             idle_counters={name: held for name, held in self._idle_counters.items() if any(held.values())},
@@ -395,7 +402,7 @@ class Device:
         for routes in held.values():
             for binding in routes.bindings.values():
                 tables.check_binding(binding)
-        check_room(self.name, self._model, held.values())
+        check_room(self.name, self._model, held.values(), tables.stages)
 
     def _runner(self, binding: Binding, cells: Mapping[str, engine.Cells]) -> engine.Runner:
         self._idle_counters.pop(binding.segment, None)

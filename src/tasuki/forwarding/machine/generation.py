@@ -73,9 +73,9 @@ class Lot:
 
 @dataclass(eq=False, slots=True)
 class Gate:
-    """Where the packets of a holder's `runs` wait for the other holder. See `custody/gates.py`.
+    """Where the packets of a holder's `runs` wait for a receipt. See `custody/gates.py`.
 
-    `bytes_per_s` is the speed of the slowest link between the two, and `lag_ticks` how long receipts have
+    `bytes_per_s` is the speed of the slowest link to the follower, and `lag_ticks` how long receipts have
     lately taken.
     """
 
@@ -83,7 +83,6 @@ class Gate:
     bytes_per_s: float = math.inf
     unstamped: list[Batch] = field(default_factory=list)
     lots: deque[Lot] = field(default_factory=deque)
-    is_open: bool = False
     is_overdue: bool = False
     is_slow: bool = False
     lag_ticks: int = 0

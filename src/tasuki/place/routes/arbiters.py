@@ -1,11 +1,11 @@
 """Chooses the arbiter of a segment's registers, and the witness's route through it.
 
 Two routes join the holders: the direct one of the writes, and the witness's, which goes by the arbiter. A
-register goes on while the direct route is whole, or while either holder has its half of the witness's route.
-No choice made here can give a register two histories. A poor choice lets a single failure stop it.
+register goes on while either route is whole, or while either holder reaches an arbiter that has room for the
+cells. No choice made here can give a register two histories. A poor one lets a single failure stop it.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,12 +18,14 @@ from tasuki.place.routes.paths import Obstacles, Path, Pathfinder
 _SLACK_HOPS = 2
 _NEW_ARBITER_HOPS = 0.5
 
+HasRoom = Callable[[str], bool]
+
 
 class Exposure(NamedTuple):
     """The single failures that would trouble a register.
 
     Failures that `stop` it leave no holder that can go on. Failures that `divide` it break both routes
-    between living holders, so that one goes on alone, and packets that reach the other wait for a leader.
+    between living holders, so that only one goes on, and packets that reach the other wait for a leader.
     """
 
     stop: tuple[RiskGroup, ...]
@@ -36,12 +38,14 @@ class Exposure(NamedTuple):
         return switches, len(self.stop), with_standby, len(self.divide)
 
 
-def exposure(fabric: Fabric, writes: Path, witness: Witness) -> Exposure:
+def exposure(
+    fabric: Fabric, writes: Path, witness: Witness | None, *, has_an_arbiter: bool = True
+) -> Exposure:
     """Tries each failure that breaks the route of the writes."""
     stop, divide = [], []
     for group in fabric.risk_groups_of(writes):
-        whole_halves = sum(group.nodes.isdisjoint(half) for half in witness.halves)
-        if not whole_halves:
+        whole_halves = sum(group.nodes.isdisjoint(half) for half in witness.halves) if witness else 0
+        if whole_halves < (1 if has_an_arbiter else 2):
             stop.append(group)
         elif whole_halves == 1 and group.nodes.isdisjoint((writes[0], writes[-1])):
             divide.append(group)
@@ -49,18 +53,25 @@ def exposure(fabric: Fabric, writes: Path, witness: Witness) -> Exposure:
 
 
 def find_witness(
-    finder: Pathfinder, writes: Path, racks: Collection[str], known: Witness | None
+    finder: Pathfinder, writes: Path, racks: Collection[str], known: Witness | None, has_room: HasRoom
 ) -> Witness | None:
     """Finds the witness's route that the fewest single failures break together with that of the `writes`.
 
-    A `known` route is kept while it has no flaw. One of the `racks` is the arbiter only if no third switch is
-    in reach. There is no witness only if no rack is in reach either.
+    A `known` route is kept while it has no flaw. If no third switch `has_room` for the cells, the witness is
+    only a second route: by any switch, or else by one of the `racks`. There is none if no rack is in reach.
     """
     fabric = finder.view.network.fabric
-    for witness in _cheap_guesses(finder, writes, known):
-        if not any(exposure(fabric, writes, witness)):
-            return witness
-    return _by_a_switch(finder, writes) or _by_a_rack(finder, writes, racks)
+    for may_serve in (has_room, any_switch):
+        for witness in _cheap_guesses(finder, writes, known):
+            if may_serve(witness.arbiter) and not any(exposure(fabric, writes, witness)):
+                return witness
+        if found := _by_a_switch(finder, writes, may_serve):
+            return found
+    return _by_a_rack(finder, writes, racks)
+
+
+def any_switch(_switch: str) -> bool:
+    return True
 
 
 def _cheap_guesses(finder: Pathfinder, writes: Path, known: Witness | None) -> Iterator[Witness]:
@@ -102,13 +113,13 @@ def _wishes(fabric: Fabric, writes: Path) -> list[_Bans]:
     return against_stops + against_divisions
 
 
-def _by_a_switch(finder: Pathfinder, writes: Path) -> Witness | None:
+def _by_a_switch(finder: Pathfinder, writes: Path, may_serve: HasRoom) -> Witness | None:
     """Grants each wish in turn that still leaves some switch in reach of both holders."""
     ends, bans = (writes[0], writes[-1]), _Bans()
-    if (arbiter := _nearest_arbiter(finder, ends, bans)) is None:
+    if (arbiter := _nearest_arbiter(finder, ends, bans, may_serve)) is None:
         return None
     for wish in _wishes(finder.view.network.fabric, writes):
-        if other := _nearest_arbiter(finder, ends, bans.plus(wish)):
+        if other := _nearest_arbiter(finder, ends, bans.plus(wish), may_serve):
             arbiter, bans = other, bans.plus(wish)
     halves = []
     for holder, banned in zip(ends, bans, strict=True):
@@ -117,13 +128,16 @@ def _by_a_switch(finder: Pathfinder, writes: Path) -> Witness | None:
     return Witness.joining(*halves)
 
 
-def _nearest_arbiter(finder: Pathfinder, holders: Sequence[str], bans: _Bans) -> str | None:
+def _nearest_arbiter(
+    finder: Pathfinder, holders: Sequence[str], bans: _Bans, may_serve: HasRoom
+) -> str | None:
     network = finder.view.network
     hops = _NEW_ARBITER_HOPS * ~network.mask(finder.footprint)
     for holder, banned in zip(holders, bans, strict=True):
         hops += np.asarray(finder.view.distances(holder, banned))
     hops[[network.index[holder] for holder in holders]] = FAR
-    return network.switches[int(hops.argmin())] if hops.min() < FAR else None
+    nearest_first = np.argsort(hops, kind="stable")[: (hops < FAR).sum()].tolist()
+    return next(filter(may_serve, map(network.switches.__getitem__, nearest_first)), None)
 
 
 def _by_a_rack(finder: Pathfinder, writes: Path, racks: Collection[str]) -> Witness | None:

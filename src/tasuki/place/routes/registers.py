@@ -5,12 +5,13 @@ from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
+from typing import NamedTuple
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import TICK_S, Action, Arbiter, Export, Forward, Import, Purpose, Register, Run
 from tasuki.place.model import Chain, ChainSegment, Placed, Witness
 from tasuki.place.network import View
-from tasuki.place.routes.arbiters import Exposure, exposure, find_witness
+from tasuki.place.routes.arbiters import Exposure, HasRoom, exposure, find_witness
 from tasuki.place.routes.graph import Graph
 from tasuki.place.routes.paths import Ledger, Margin, Obstacles, Path, Pathfinder
 from tasuki.place.routes.traffic import Traffic
@@ -28,7 +29,7 @@ Holders = Mapping[str, tuple[str, ...]]
 class Hosts:
     """The copies of a segment that may run it. With registers, the owner is the only active one.
 
-    In place of a `standby` that is a copy, an owner may have a switch that keeps its `cells_only`.
+    In place of a `standby` that is a copy, an owner may have a node that keeps its `cells_only`.
     """
 
     active: tuple[str, ...]
@@ -50,12 +51,14 @@ class Stream:
     registers: tuple[Register, ...]
     purpose: Purpose
     arbiter_index: int | None = None
+    is_cells_only: bool = False
 
     def add_to(self, graph: Graph) -> None:
         actions: list[Action] = [Forward() for _ in self.path]
-        actions[0], actions[-1] = Export(self.registers, self.purpose), Import(self.registers, self.purpose)
+        actions[0] = Export(self.registers, self.purpose)
+        actions[-1] = Import(self.registers, self.purpose, self.is_cells_only)
         if self.arbiter_index is not None:
-            actions[self.arbiter_index] = Arbiter(tuple(register.id for register in self.registers))
+            actions[self.arbiter_index] = Arbiter(self.registers)
         graph.stream(self.path, actions)
 
 
@@ -67,7 +70,7 @@ def assign_hosts(
     The owner is the preferred copy if that is usable, and else the present holder of the cells.
     """
     alive = [[host for host in copies if host not in view.absent] for copies in hosts]
-    owners = [nodes[0] for nodes in holders.values() if nodes]
+    owners = [nodes[0] for nodes in holders.values() if nodes and nodes[0] in view.network.fabric.switches]
     has_registers = any(segment.registers for segment in chain.segments)
     island = _best_island(view, traffic, alive, owners) if has_registers else None
     assigned = []
@@ -81,11 +84,11 @@ def assign_hosts(
         standbys = (host for host in usable if host != owner and view.island(host) == view.island(owner))
         shared_risks = view.network.risks_shared_with([owner])
         standby = min(standbys, key=lambda host: shared_risks[view.network.index[host]], default=None)
-        assigned.append(Hosts((owner,), standby if _has_an_arbiter(view, traffic, owner, standby) else None))
+        assigned.append(Hosts((owner,), standby if _has_a_witness(view, traffic, owner, standby) else None))
     return assigned
 
 
-def _has_an_arbiter(view: View, traffic: Traffic, owner: str, standby: str | None) -> bool:
+def _has_a_witness(view: View, traffic: Traffic, owner: str, standby: str | None) -> bool:
     """Says whether two holders reach a third switch or a rack. If they do not, no packet reaches them."""
     if standby is None:
         return False
@@ -132,14 +135,30 @@ class Replication:
     """The two routes from a segment's owner to its standby. Only the `writes` have capacity reserved."""
 
     writes: Path
-    witness: Witness
+    witness: Witness | None = None
+    has_an_arbiter: bool = False
+    """Whether either holder can go on with the middle of the witness's route."""
 
     def exposure(self, fabric: Fabric) -> Exposure:
-        return exposure(fabric, self.writes, self.witness)
+        return exposure(fabric, self.writes, self.witness, has_an_arbiter=self.has_an_arbiter)
 
-    def streams(self, registers: tuple[Register, ...]) -> list[Stream]:
-        witness = Stream(self.witness.path, registers, Purpose.WITNESS, self.witness.arbiter_index)
-        return [Stream(self.writes, registers, Purpose.WRITES), witness]
+    def arbiter_of(self, segment: ChainSegment) -> str | None:
+        """Meters' buckets and stashes go on without a vote, so they have no arbiter."""
+        is_needed = self.has_an_arbiter and segment.has_tenants_registers
+        return self.witness.arbiter if self.witness and is_needed else None
+
+    def streams(self, segment: ChainSegment, hosts: Hosts) -> Iterator[Stream]:
+        yield Stream(self.writes, segment.registers, Purpose.WRITES, is_cells_only=bool(hosts.cells_only))
+        if self.witness:
+            arbiter_index = self.witness.arbiter_index if self.arbiter_of(segment) else None
+            yield Stream(self.witness.path, segment.registers, Purpose.WITNESS, arbiter_index)
+
+
+class Arbiters(NamedTuple):
+    """Tests of switches, for one segment. The witness goes by one that `is_preferred`, if it can."""
+
+    has_room: HasRoom
+    is_preferred: HasRoom
 
 
 def replicate(
@@ -148,9 +167,10 @@ def replicate(
     hosts: Hosts,
     mbps: float,
     racks: Collection[str],
+    arbiters: Arbiters,
     *,
-    known_writes: Path,
-    known_witness: Witness | None,
+    known_writes: Path = (),
+    known_witness: Witness | None = None,
 ) -> Replication | None:
     """Routes the owner's writes and the witness as far apart as can be. There are none without a standby.
 
@@ -161,8 +181,11 @@ def replicate(
     fabric, ends = finder.view.network.fabric, (hosts.active[0], standby)
 
     def beside(writes: Path | None) -> Replication | None:
-        witness = writes and find_witness(finder, writes, racks, known_witness)
-        return Replication(writes, witness) if writes and witness else None
+        witness = writes and find_witness(finder, writes, racks, known_witness, arbiters.is_preferred)
+        if not (writes and witness):
+            return None
+        middle = witness.arbiter
+        return Replication(writes, witness, middle in fabric.switches and arbiters.has_room(middle))
 
     if kept := finder.take_again(known_writes, *ends, ledger, mbps):
         return beside(kept)

@@ -2,12 +2,14 @@
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from itertools import pairwise
 
 from tasuki.fabric import Reason, RiskGroup
 from tasuki.place.model import (
     TOLERANCE_MBPS,
     Chain,
+    ChainSegment,
     Load,
     Occupancy,
     Outage,
@@ -20,14 +22,16 @@ from tasuki.place.model import (
 )
 from tasuki.place.network import Network, View
 from tasuki.place.routes import reasons, registers
+from tasuki.place.routes.arbiters import any_switch
 from tasuki.place.routes.backups import Protector
 from tasuki.place.routes.ecmp import EcmpRouter
 from tasuki.place.routes.failures import Failures, try_failures
 from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Ledger, Link, Loads, Margin, Path, Pathfinder, add_load, larger_load
 from tasuki.place.routes.pickups import pick_up
-from tasuki.place.routes.registers import Holders, Replication, Stream
-from tasuki.place.routes.standbys import find_cells_only_standby
+from tasuki.place.routes.registers import Arbiters, Holders, Replication, Stream
+from tasuki.place.routes.sram import SpareSram, SramLedger
+from tasuki.place.routes.standbys import find_cells_only_standby, find_standby_on_a_rack
 from tasuki.place.routes.traffic import (
     WRITES,
     EcmpPath,
@@ -52,7 +56,8 @@ def route(
     without_bypasses: frozenset[str] = frozenset(),
     reserved: Load | None = None,
     side_paths: SidePaths | None = None,
-    free_sram_blocks: Mapping[str, int] | None = None,
+    spare_sram: SpareSram | None = None,
+    seeks_arbiters: bool = True,
 ) -> Routing:
     """Keeps each primary path that is usable, and detours the rest. Its flaws are listed, never raised.
 
@@ -65,22 +70,26 @@ def route(
     Packets that need another pass go back within the placement's `reserved` load, if they can.
     They and the writes of registers keep to the `side_paths` that are usable, as packets do to `primary`.
 
-    With `free_sram_blocks`, an owner gets a cells-only standby if no other copy is as safe. A switch that is
-    not listed there has room for all the chain's registers.
+    With `spare_sram`, an owner gets a cells-only standby if no other copy is as safe. Without it, the room
+    for arbiters is only foreseen, and the routes must not be installed. Unless it `seeks_arbiters`, a
+    witness takes no longer route for the sake of a switch with room.
     """
     traffic = Traffic(chain)
     primary_paths = ecmp_paths_of(primary, traffic)
     view = network.without(outage)
     # A detour that fits beside the primary paths can be entered, and left, one port at a time.
-    draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
+    new_draft = partial(
+        _Draft, view, chain, hosts, occupancy, holders, reserved, spare_sram, seeks_arbiters=seeks_arbiters
+    )
+    draft = new_draft()
     draft.lay(
         primary_paths, known=primary_paths, before=loads_by_port(primary_paths, traffic), side=side_paths
     )
     if draft.is_overloaded and draft.ecmp_paths != primary_paths:
-        draft = _Draft(view, chain, hosts, occupancy, holders, reserved)
+        draft = new_draft()
         draft.lay(primary_paths, known=primary_paths, before={}, side=side_paths)
-    if free_sram_blocks is not None:
-        draft.add_cells_only_standbys(free_sram_blocks)
+    if spare_sram:
+        draft.add_cells_only_standbys(spare_sram, side_paths or SidePaths())
     return draft.finish(outage, pickups, with_backups=with_backups, without_bypasses=without_bypasses)
 
 
@@ -107,9 +116,14 @@ def lay_primary(
     # Register writes are routed first, and must leave the given paths their room.
     for port, load in loads_by_port(given, Traffic(chain)).items():
         before[port] = larger_load(load, before.get(port, {}))
-    draft = _Draft(view, chain, hosts, occupancy, registers.holders_at_rest(serving))
-    draft.lay(given, known=known, before=before, max_hops=chain.service.max_hops)
-    routing = draft.finish(Outage(), (), without_bypasses=without_bypasses)
+    for seeks_arbiters in (True, False):
+        draft = _Draft(
+            view, chain, hosts, occupancy, registers.holders_at_rest(serving), seeks_arbiters=seeks_arbiters
+        )
+        draft.lay(given, known=known, before=before, max_hops=chain.service.max_hops)
+        routing = draft.finish(Outage(), (), without_bypasses=without_bypasses)
+        if not draft.overfills_a_witness(routing):
+            break
     # Whether the cells can be handed over is for the rehearsal to say, which knows who has them.
     return replace(routing, warnings=tuple(each for each in routing.warnings if each.code != "no_path"))
 
@@ -123,9 +137,19 @@ class _Draft:
         occupancy: Occupancy,
         holders: Holders,
         reserved: Load | None = None,
+        spare_sram: SpareSram | None = None,
+        *,
+        seeks_arbiters: bool,
     ) -> None:
         self._view = view
         self._reserved = reserved
+        self._spare_sram = spare_sram
+        self._seeks_arbiters = seeks_arbiters
+        self._sram = (
+            SramLedger.of(spare_sram)
+            if spare_sram
+            else SramLedger.foreseen(view.network.fabric, occupancy, chain, hosts)
+        )
         self._chain = chain
         self._occupancy = occupancy
         self._holders = holders
@@ -142,6 +166,12 @@ class _Draft:
     @property
     def is_overloaded(self) -> bool:
         return any(reasons.overloads(self._capacity_mbps, self._occupancy, self._load))
+
+    def overfills_a_witness(self, routing: Routing) -> bool:
+        """Says whether a witness has passed over a full switch, and crosses one that lacks entries."""
+        crossed = {node for each in routing.side_paths.witnesses if each for node in each.path}
+        switches = crossed & self._view.network.fabric.switches.keys() if self._sram.has_refused else ()
+        return any(len(routing.entries[each]) > self._finder.most_entries(each) for each in switches)
 
     def lay(
         self,
@@ -222,10 +252,12 @@ class _Draft:
                 hosts,
                 mbps,
                 racks,
+                self._arbiters_for(segment),
                 known_writes=next(known_writes, ()),
                 known_witness=next(known_witnesses, None),
             )
             self._replications.append(found)
+            self._take_sram(len(self._replications) - 1)
             writes_load: Loads = {}
             add_load(writes_load, found.writes if found else (), mbps)
             self._charge(writes_load)
@@ -234,31 +266,67 @@ class _Draft:
             ledger.add(load, -1)
         ledger.add({link: max(0.0, mbps - self._load.get(link, 0.0)) for link, mbps in writes_before.items()})
 
-    def add_cells_only_standbys(self, free_sram_blocks: Mapping[str, int]) -> None:
+    def _arbiters_for(self, segment: ChainSegment) -> Arbiters:
+        has_room = partial(self._sram.fits, segment) if segment.has_tenants_registers else any_switch
+        return Arbiters(has_room, has_room if self._seeks_arbiters else any_switch)
+
+    def _take_sram(self, index: int, ledger: SramLedger | None = None) -> None:
+        segment, found = self._chain.segments[index], self._replications[index]
+        for node in filter(
+            None, (self._hosts[index].cells_only, found.arbiter_of(segment) if found else None)
+        ):
+            (ledger or self._sram).take(segment, node)
+
+    def add_cells_only_standbys(self, spare: SpareSram, known: SidePaths) -> None:
         """Adds cells-only standbys.
 
         Their writes take only what other loads leave, and are reserved like backups.
         """
-        ledger, free = Ledger(self._capacity_mbps, self._occupancy), dict(free_sram_blocks)
+        ledger, finder = Ledger(self._capacity_mbps, self._occupancy), self._finder
         ledger.add(self._load)
+        switches = self._view.network.fabric.switches
         for index in sorted(self._chain.stateful_segments):
             segment, hosts = self._chain.segments[index], self._hosts[index]
-            found = find_cells_only_standby(
-                self._finder, ledger, self._traffic, segment, hosts, self._holders, free
-            )
+            mbps, arbiters = registers.writes_mbps(segment, self._traffic), self._arbiters_for(segment)
+            usual = {each.arbiter for each in known.witnesses[index : index + 1] if each} & switches.keys()
+            found = None
+            if spare.is_for_standbys:
+                found = find_cells_only_standby(
+                    finder, ledger, self._traffic, segment, hosts, self._holders, arbiters, usual
+                )
+            if found is None and len(hosts.holders()) == 1:
+                found = find_standby_on_a_rack(finder, ledger, mbps, hosts.active[0], spare.racks)
             if found is None:
                 continue
             self._hosts[index], self._replications[index] = found
-            writes, mbps = found[1].writes, registers.writes_mbps(segment, self._traffic)
-            add_load(self._cells_only_load, writes, mbps)
-            ledger.add(dict.fromkeys(pairwise(writes), mbps))
-            if writes[-1] in free:
-                free[writes[-1]] -= segment.register_blocks
+            add_load(self._cells_only_load, found[1].writes, mbps)
+            ledger.add(dict.fromkeys(pairwise(found[1].writes), mbps))
+            self._take_sram(index)
+
+    def _lacked_sram(self) -> dict[int, frozenset[str]]:
+        """Lists, for each segment with no arbiter, the switches that are too full to keep its cells."""
+        if self._spare_sram is None:
+            return {}
+        left, lacked = SramLedger.of(self._spare_sram), {}
+        switches = self._view.network.fabric.switches
+        for index in self._chain.stateful_segments:
+            self._take_sram(index, left)
+        for index in sorted(self._chain.stateful_segments):
+            segment, found = self._chain.segments[index], self._replications[index]
+            if not (found and found.has_an_arbiter):
+                full = (each for each in self._spare_sram.free_blocks if not left.fits(segment, each))
+                blocks = segment.register_blocks
+                lacked[index] = frozenset(
+                    each for each in full if switches[each].model.totals.sram_blocks >= blocks
+                )
+        return {index: full for index, full in lacked.items() if full}
 
     def _charge(self, load: Load) -> None:
-        for link, mbps in load.items():
-            if link in self._capacity_mbps:
-                self._load[link] = self._load.get(link, 0.0) + mbps
+        for link, mbps in self._between_switches(load).items():
+            self._load[link] = self._load.get(link, 0.0) + mbps
+
+    def _between_switches(self, load: Load) -> Load:
+        return {link: mbps for link, mbps in load.items() if link in self._capacity_mbps}
 
     def finish(
         self,
@@ -276,8 +344,8 @@ class _Draft:
         }
         failures = Failures({}, {}, (), frozenset())
         # Streams go first, so that bypasses can tell which switches have no entry left.
-        for segment, found in zip(self._chain.segments, self._replications, strict=True):
-            for stream in found.streams(segment.registers) if found else ():
+        for segment, hosts, found in zip(self._chain.segments, self._hosts, self._replications, strict=True):
+            for stream in found.streams(segment, hosts) if found else ():
                 stream.add_to(graph)
         if with_backups:
             failures = self._protect(graph, ecmp_paths, without_bypasses)
@@ -305,7 +373,7 @@ class _Draft:
                 *failures.backups,
             ),
             load=self._load,
-            spare_load=added(failures.spare_load, self._cells_only_load),
+            spare_load=added(failures.spare_load, self._between_switches(self._cells_only_load)),
             stranded=(
                 *reasons.stranded_pairs(self._view, self._chain, self._hosts, ecmp_paths),
                 *self._missing_ways_back(),
@@ -320,11 +388,12 @@ class _Draft:
                 for register in segment.registers
             },
             arbiters={
-                register.id: found.witness.arbiter
+                register.id: arbiter
                 for segment, found in zip(self._chain.segments, self._replications, strict=True)
-                if found
+                if found and (arbiter := found.arbiter_of(segment))
                 for register in segment.registers
             },
+            lacked_sram=self._lacked_sram(),
         )
 
     def _side_paths(self) -> SidePaths:

@@ -4,16 +4,20 @@ Such a switch keeps the cells in SRAM that its pipeline leaves free, and votes l
 the segment, so it gets no packets, and the owner's failure stops flows until a leader hands the cells to
 another copy. That costs only time, whereas two copies on one machine could lose writes, so a cells-only
 standby is preferred.
+
+Where an owner could have no switch at all as its standby, one of its racks keeps the cells. So a change that
+takes the only other switch with room need neither stop flows nor show writes that have one copy.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator
 from itertools import islice, pairwise
 
 import numpy as np
 
 from tasuki.place.model import ChainSegment
+from tasuki.place.routes.arbiters import HasRoom
 from tasuki.place.routes.paths import Ledger, Margin, Pathfinder
-from tasuki.place.routes.registers import Holders, Hosts, Replication, replicate, writes_mbps
+from tasuki.place.routes.registers import Arbiters, Holders, Hosts, Replication, replicate, writes_mbps
 from tasuki.place.routes.traffic import Traffic
 
 _MOST_TRIED = 8
@@ -23,6 +27,7 @@ _LEAST_ENTRIES = 4
 # Prices, in hops. Each kind outweighs all that follow.
 _SHARED_RISK = 1000.0
 _LACKING_THE_CELLS = 100.0
+_NO_ARBITER = 20.0  # Once a holder has failed, the arbiter has the cells too.
 _NEW_SWITCH = 0.5
 
 
@@ -33,18 +38,38 @@ def find_cells_only_standby(
     segment: ChainSegment,
     hosts: Hosts,
     holders: Holders,
-    free_sram_blocks: Mapping[str, int],
+    arbiters: Arbiters,
+    usual_arbiters: Collection[str],
 ) -> tuple[Hosts, Replication] | None:
     """Takes the best switch that has room for the cells, and a path with room for their writes."""
     if not hosts.active:
         return None
     mbps, racks = writes_mbps(segment, traffic), traffic.endpoints.values()
     has_room = ledger.admits(mbps, Margin(), {})
-    for switch in islice(_candidates(finder, segment, hosts, holders, free_sram_blocks), _MOST_TRIED):
+    for switch in islice(
+        _candidates(finder, segment, hosts, holders, arbiters.has_room, usual_arbiters), _MOST_TRIED
+    ):
         chosen = Hosts(hosts.active, cells_only=switch)
-        found = replicate(finder, ledger, chosen, mbps, racks, known_writes=(), known_witness=None)
+        found = replicate(finder, ledger, chosen, mbps, racks, arbiters)
         if found and (has_room is None or all(map(has_room, pairwise(found.writes)))):
             return chosen, found
+    return None
+
+
+def find_standby_on_a_rack(
+    finder: Pathfinder, ledger: Ledger, mbps: float, owner: str, racks: Collection[str]
+) -> tuple[Hosts, Replication] | None:
+    """Takes the rack that shares the fewest risks with the owner, and then the nearest.
+
+    Its writes get a path even if none has room. Late receipts then cost time, and a lone owner would cost
+    writes.
+    """
+    fabric = finder.view.network.fabric
+    for rack in sorted(
+        racks, key=lambda r: (len(fabric.risks_shared_by((owner, r))), finder.view.hops(owner, r))
+    ):
+        if writes := finder.find_with_room(owner, rack, ledger, mbps):
+            return Hosts((owner,), cells_only=rack), Replication(writes)
     return None
 
 
@@ -53,10 +78,10 @@ def _candidates(
     segment: ChainSegment,
     hosts: Hosts,
     holders: Holders,
-    free_sram_blocks: Mapping[str, int],
+    has_room: HasRoom,
+    usual_arbiters: Collection[str],
 ) -> Iterator[str]:
-    network, needed_blocks = finder.view.network, segment.register_blocks
-    owner = hosts.active[0]
+    network, owner = finder.view.network, hosts.active[0]
     shared_risks = network.risks_shared_with([owner])
     risks_to_beat = shared_risks[network.index[hosts.standby]] if hosts.standby else np.inf
     if not risks_to_beat:
@@ -67,8 +92,8 @@ def _candidates(
     prices += _LACKING_THE_CELLS * ~network.mask(have_the_cells) + _NEW_SWITCH * ~network.mask(
         finder.footprint
     )
+    prices += _NO_ARBITER * ~network.mask(usual_arbiters)
     for number in np.argsort(prices, kind="stable")[: np.isfinite(prices).sum()].tolist():
         switch = network.switches[number]
-        has_room = free_sram_blocks.get(switch, needed_blocks) >= needed_blocks
-        if switch != owner and has_room and finder.most_entries(switch) >= _LEAST_ENTRIES:
+        if switch != owner and has_room(switch) and finder.most_entries(switch) >= _LEAST_ENTRIES:
             yield switch

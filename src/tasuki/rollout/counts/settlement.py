@@ -33,11 +33,14 @@ def note_missing_counts(situation: Situation, closed: Generation) -> None:
     crashed = missing & (closed.restarted | situation.observed.dead)
     missing -= {node for node in crashed if _was_idle_backup(situation, node, closed)}
     late = (missing - crashed) | (closed.unheard - sources - situation.observed.dead)
-    if not (missing or late):
+    # A fenced switch that is back has removed the generation, and counted as dropped what its balance shows.
+    has_stale_balances = any(map(situation.up, closed.fenced))
+    if not (missing or late or has_stale_balances):
         return
     unsettled = state.totals.get(closed.deployment, Totals()).unsettled
     if unsettled is None:
-        _note_overestimate(situation, closed.deployment)
+        if not has_stale_balances:
+            _note_overestimate(situation, closed.deployment)
         unsettled = Unsettled()
     awaited = dict(unsettled.awaited)
     for node in sorted(late):

@@ -107,7 +107,7 @@ def _begin(given: Situation, author: str) -> State:
 
 def _call_off_pending_routes(state: State, deployment: Deployment) -> None:
     if pending := state.pending(deployment.id):
-        custody.abandon(state, pending)
+        del state.generations[pending.number]
 
 
 def _save_registers(now: Callable[[], Situation]) -> Procedure[bool]:
@@ -140,7 +140,7 @@ def _save_registers(now: Callable[[], Situation]) -> Procedure[bool]:
 
 def _keepers_in_reach(situation: Situation, empty: Generation, register: str) -> tuple[str, ...]:
     sets = custody.replica_sets(situation, empty, register)
-    return tuple(filter(situation.up, dict.fromkeys(switch for each in sets for switch in each.switches)))
+    return tuple(filter(situation.up, dict.fromkeys(switch for each in sets for switch in each.members)))
 
 
 def _count_cells(state: State, deployment: Deployment) -> int:
@@ -164,11 +164,10 @@ def _save_cells(situation: Situation, number: int, found: Mapping[str, CellsRead
         return
     whole = []
     for register in empty.keepers.keys() & found.keys():
-        pages, answered = found[register].pages, found[register].answered
+        answered = found[register].answered
         has_all = answered.issuperset(custody.with_latest_writes(situation, empty, register))
         is_whole = has_all and not found[register].may_change
-        if pages and (is_whole or pages != state.saved_cells.get(register)):
-            state.saved_cells[register] = pages
+        custody.save_unless_older(state, register, found[register])
         if is_whole:
             whole.append(register)
     custody.leave_to_the_store(situation, empty, whole)

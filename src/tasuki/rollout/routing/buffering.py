@@ -71,8 +71,8 @@ def would_overtake(situation: Situation, pending: Generation) -> bool:
         for group in _not_resumed(situation, generation, buffering_groups(situation, generation)):
             if release is None or group.node not in situation.fabric.switches:
                 continue
-            is_ordered = has_register_ahead(release, _goal(generation, group))
-            if is_ordered and not _resumes(pending, generation, group):
+            goal = _goal(generation, group)
+            if goal and has_register_ahead(release, goal) and not _resumes(pending, generation, group):
                 return True
     return False
 
@@ -252,7 +252,7 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
             groups += _owners_without_cells(situation, generation, begun)
         for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
             goal = _goal(generation, group)
-            can_finish = begun is not None and _can_finish(release, begun, goal)
+            can_finish = begun is not None and goal is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
             found.append(PickUp(group.node, resume, goal if can_finish else None))
     return tuple(found)
@@ -273,21 +273,24 @@ def _owners_without_cells(situation: Situation, generation: Generation, release:
                         yield _Group(owner, index, UNRUN)
 
 
-def _goal(generation: Generation, group: _Group) -> Run | Deliver:
-    """Find what was to happen next to the packets of a group."""
+def _goal(generation: Generation, group: _Group) -> Run | Deliver | None:
+    """Find what was to happen next to the packets of a group, unless all its ways cross retired nodes."""
     if wait := _wait_at(generation, group):
         return wait.goal
     entries = generation.routing.entries
-    hop = Hop(group.node, group.entry)
+    ahead = [Hop(group.node, group.entry)]
     if group.number != UNRUN:
-        hop = entries[group.node][group.entry].groups[group.number][0]
-    while True:
+        ahead = list(reversed(entries[group.node][group.entry].groups[group.number]))
+    while ahead:
+        if (hop := ahead.pop()).node not in entries:
+            continue
         entry = entries[hop.node][hop.entry]
         if isinstance(entry.action, Run):
             return replace(entry.action, standby=False, is_resumed=False)
         if isinstance(entry.action, Deliver):
             return entry.action
-        hop = entry.groups[0][0]
+        ahead += reversed(entry.groups[0])
+    return None
 
 
 def _can_finish(release: Release, begun: Release, goal: Run | Deliver) -> bool:
@@ -466,7 +469,7 @@ class _Outlook:
         self._network = situation.network
         self._chain = release.chain
         self._holders = routing.holders
-        self._keepers: list[tuple[str, ...]] = []
+        self._keepers: list[tuple[str, ...]] = [routing.awaited_standbys] if routing.awaited_standbys else []
         for segment in release.chain.segments:
             for register in (each.id for each in segment.registers if each.id not in routing.holders):
                 current = situation.state.current(owner_of(segment.id))

@@ -15,7 +15,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing.buffering import has_register_ahead
-from tasuki.rollout.routing.custody import earlier_holders, keepers_of
+from tasuki.rollout.routing.custody import keepers_of, may_need_stored_cells
 
 
 class NodeConfigs:
@@ -202,10 +202,12 @@ def _with_saved_cells(state: State, generation: Generation, node: str, share: No
     if not state.saved_cells or generation.stage is not Stage.PENDING:
         return share
     saved_cells, current = {}, state.current(generation.deployment)
-    is_as_it_was = current is not None and 0 < state.node(node).pipeline.number < current.number
     for register, holders in generation.routing.holders.items():
-        has_them = current and is_as_it_was and node in current.routing.holders.get(register, ())
-        if node in holders and register in state.saved_cells and not has_them:
+        if (
+            node in holders
+            and register in state.saved_cells
+            and may_need_stored_cells(current, generation, register)
+        ):
             saved_cells[register] = state.saved_cells[register]
     obsolete = set(saved_cells)
     if current:
@@ -246,7 +248,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         tenant_mtu_bytes=chain.tenant_mtu_bytes(fabric.mtu_bytes),
         waits=tuple((wait.entry, wait.group) for wait in waits if wait.node == node),
         earlier_holders={
-            register: earlier_holders(kept)
+            register: kept
             for register, kept in generation.keepers.items()
             if node in generation.routing.holders.get(register, ())
         },

@@ -3,30 +3,29 @@
 The nodes keep a register's history whole by themselves: see `forwarding/terms.py`. The leader's part is to
 tell each generation of all earlier ones that may have the latest writes. Those are its `keepers`.
 
-1. A keeper holds on to its cells, and an arbiter to its vote, whatever their routes are. Neither is
-   reprogrammed or called drained.
+1. A keeper holds on to its cells and its vote, whatever its routes are. It is neither reprogrammed nor called
+   drained.
 2. They are let go when both new holders have cells of their own generation. If the owner has no standby, or
    one failure could take both, the store takes the standby's place. So it does for a register that is still
    declared and no longer used.
-3. A holder is *written off* only if it is known to have lost its memory, or the operator has given it up.
+3. A member is *written off* only if it is known to have lost its memory, or the operator has given it up.
    Silence is not death. That is the one decision here on which a right answer depends.
-4. A holder of routes that were never committed is a *learner*. It may have the only copy of a lone owner's
-   writes. So it is a keeper until the writes have another copy, and a recovery asks it as it asks any earlier
-   holder.
+4. No pause or cut leaves an owner without a standby, for it would then show writes that have one copy.
 
 The rest only foresees what the nodes will find. A generation gets an owner if the owner is expected to
 conclude all earlier generations. Otherwise its flows wait, as for any silent switch.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, combinations
 
 from tasuki.fabric import Reason
-from tasuki.forwarding import Export, Import, Page, Phase, Purpose
-from tasuki.forwarding.terms import Conclusion, Holding, ReplicaSet, Standing, Vote, concluded
+from tasuki.forwarding import Export, Import, Phase, Purpose
+from tasuki.forwarding.terms import NO_VOTE, Conclusion, Holding, ReplicaSet, Standing, Vote, concluded
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 from tasuki.place import Routing
+from tasuki.place.network import FAR
 from tasuki.rollout.counts.accounts import book_lost_registers
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Stage
@@ -35,6 +34,7 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import early_routes
 from tasuki.rollout.view.giving_up import is_given_up
+from tasuki.rollout.view.jobs import CellsRead
 from tasuki.rollout.view.situation import Situation, in_words
 
 Hosts = tuple[tuple[str, ...], ...]
@@ -51,21 +51,26 @@ def replica_sets(situation: Situation, generation: Generation | None, register: 
 
 def _as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
     if generation and (holders := generation.routing.holders.get(register)):
-        yield ReplicaSet(holders, generation.number, generation.routing.arbiters.get(register))
+        arbiter = generation.routing.arbiters.get(register)
+        yield ReplicaSet(holders, generation.number, arbiter, None if arbiter else NO_VOTE)
     yield from generation.keepers.get(register, ()) if generation else ()
 
 
 def _as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> ReplicaSet:
-    """Write off the holders that are lost, and replace an arbiter that can vote no more by its vote."""
+    """Write off the members that are lost. Note the arbiter's last vote, and let it go if it has no cells."""
     number, arbiter = replicas.generation, replicas.arbiter
     survivors = tuple(each for each in replicas.switches if not _is_lost(situation, each, register, number))
     if survivors != replicas.switches:
         replicas = replace(replicas, switches=survivors, is_short=True)
-    if arbiter and (vote := _holding(situation, arbiter, register).votes.get(number)) and vote.is_final:
-        return replace(replicas, arbiter=None, vote=vote)
-    if arbiter and _is_lost(situation, arbiter, register, number):
+    if arbiter is None or _is_lost(situation, arbiter, register, number):
         return replace(replicas, arbiter=None)
-    return replicas
+    holding = _holding(situation, arbiter, register)
+    if not (vote := holding.votes.get(number, Vote())).is_final:
+        return replicas
+    has_followed = holding.cells_of >= number
+    return replace(
+        replicas, arbiter=arbiter if holding.cells_of else None, vote=vote if has_followed else NO_VOTE
+    )
 
 
 def _holding(situation: Situation, node: str, register: str) -> Holding:
@@ -78,7 +83,7 @@ def _is_lost(situation: Situation, node: str, register: str, generation: int) ->
     if node in situation.observed.dead or situation.state.node(node).pipeline.number > generation:
         return True
     report, holding = situation.observed.reports.get(node), _holding(situation, node, register)
-    if report and report.revision >= generation and generation not in (*holding.standings, *holding.votes):
+    if report and report.revision >= generation and generation not in holding.standings:
         return True
     return is_given_up(situation, node)
 
@@ -95,7 +100,7 @@ def _standings(situation: Situation, register: str, replicas: ReplicaSet) -> dic
 def _expected_to_conclude(situation: Situation, register: str, replicas: ReplicaSet) -> tuple[str, ...]:
     """List the holders that can each conclude a generation without the other, if nothing more fails."""
     standings, vote = _standings(situation, register, replicas), replicas.vote
-    if replicas.arbiter and situation.up(replicas.arbiter):
+    if vote is None and replicas.arbiter and situation.up(replicas.arbiter):
         vote = _holding(situation, replicas.arbiter, register).votes.get(replicas.generation, Vote())
     last_round = max((standing.round for standing in standings.values()), default=0)
     return tuple(
@@ -105,31 +110,39 @@ def _expected_to_conclude(situation: Situation, register: str, replicas: Replica
     )
 
 
+def _quorum(situation: Situation, register: str, replicas: ReplicaSet) -> list[tuple[str, ...]]:
+    """List the sets of members of which one each is needed to conclude a generation."""
+    either = _expected_to_conclude(situation, register, replicas)
+    holders = tuple(_standings(situation, register, replicas))
+    if any(map(situation.up, either)):
+        return [either]
+    in_reach = list(filter(situation.up, dict.fromkeys((*holders, *replicas.members))))
+    if len(in_reach) >= 2:
+        return [(each,) for each in in_reach[:2]]
+    if either:
+        return [either]
+    # Any two will do, or all that are left.
+    members = dict.fromkeys((*holders, *replicas.members))
+    return list(combinations(members, max(1, len(members) - 1)))
+
+
 def _latest(
     situation: Situation, generation: Generation | None, register: str
 ) -> Iterator[tuple[ReplicaSet, list[tuple[str, ...]]]]:
     """Yield the replica sets that may have the latest writes, each with the switches that are `needed`.
 
-    Cells of a set's own generation have all that the earlier sets had. Learners count only in a recovery.
+    Cells of a set's own generation have all that the earlier sets had.
     """
-    learners, is_a_recovery = [], False
     for replicas in replica_sets(situation, generation, register):
-        if replicas.is_a_learner:
-            learners += [replicas] if replicas.switches else []
-            continue
-        either = _expected_to_conclude(situation, register, replicas)
-        is_a_recovery |= replicas.is_short and not either
-        both: list[tuple[str, ...]] = [(each,) for each in _standings(situation, register, replicas)]
-        begun = tuple(
-            switch
-            for switch in either or replicas.switches
-            if _holding(situation, switch, register).cells_of >= replicas.generation
-        )
-        if begun and (not either or begun == either or any(map(situation.up, begun))):
-            yield replicas, [begun] if either else both
-            break
-        yield replicas, [either] if either else both
-    yield from ((each, [each.switches]) for each in learners if is_a_recovery or each.is_awaited)
+        rows = _quorum(situation, register, replicas)
+        for index, row in enumerate(rows):
+            begun = tuple(
+                each for each in row if _holding(situation, each, register).cells_of >= replicas.generation
+            )
+            if begun == row or any(map(situation.up, begun)):
+                yield replicas, [*rows[:index], begun, *rows[index + 1 :]]
+                return
+        yield replicas, rows
 
 
 def needed(situation: Situation, generation: Generation | None, register: str) -> list[tuple[str, ...]]:
@@ -146,22 +159,19 @@ def with_latest_writes(situation: Situation, generation: Generation, register: s
         certain = [
             switch
             for switch in filter(situation.up, chain(*rows))
-            if concluded(without_the_other, {switch: standings[switch]}) is Conclusion.WHOLE
+            if switch in standings
+            and concluded(without_the_other, {switch: standings[switch]}) is Conclusion.WHOLE
         ]
-        switches += certain[:1] or replicas.switches
+        in_reach = list(filter(situation.up, replicas.members))
+        switches += certain[:1] or (in_reach if len(in_reach) >= 2 else replicas.members)[:2]
     return tuple(dict.fromkeys(switches))
-
-
-def earlier_holders(keepers: Sequence[ReplicaSet]) -> tuple[ReplicaSet, ...]:
-    """Return the keepers whose generations a new holder must conclude."""
-    return tuple(each for each in keepers if each.is_awaited)
 
 
 def keepers_of(state: State) -> dict[str, set[str]]:
     """Return, by switch, the registers whose cells or votes it must keep."""
     kept: dict[str, set[str]] = {}
     for register, replicas in _all_kept(state):
-        for switch in _members(replicas):
+        for switch in replicas.members:
             kept.setdefault(switch, set()).add(register)
     return kept
 
@@ -169,7 +179,7 @@ def keepers_of(state: State) -> dict[str, set[str]]:
 def is_keeper(situation: Situation, switch: str) -> bool:
     """Say whether a switch must stay as it is, until newer holders have confirmed some cells."""
     return any(
-        switch in _members(replicas) and not _is_lost(situation, switch, register, replicas.generation)
+        switch in replicas.members and not _is_lost(situation, switch, register, replicas.generation)
         for register, replicas in _all_kept(situation.state)
     )
 
@@ -179,7 +189,7 @@ def held_for_silent_holders(situation: Situation, switch: str) -> tuple[Reason, 
     state, down = situation.state, situation.observed.down
     long_ago_s = situation.now_s - situation.policy.short_absence_s
     for register, replicas in _all_kept(state) if down else ():
-        if switch not in _members(replicas) or _is_lost(situation, switch, register, replicas.generation):
+        if switch not in replicas.members or _is_lost(situation, switch, register, replicas.generation):
             continue
         for awaited in needed(situation, state.current(owner_of(register)), register):
             if awaited and all(down.get(each, situation.now_s) < long_ago_s for each in awaited):
@@ -196,7 +206,7 @@ def held_for_want_of_an_owner(situation: Situation, switch: str) -> tuple[Reason
     """
     state, long_ago_s = situation.state, situation.now_s - situation.policy.short_absence_s
     for register, replicas in _all_kept(state):
-        if switch not in _members(replicas) or _is_lost(situation, switch, register, replicas.generation):
+        if switch not in replicas.members or _is_lost(situation, switch, register, replicas.generation):
             continue
         newest = state.generations_of(owner_of(register))[-1]
         release = state.release(newest.release)
@@ -205,10 +215,6 @@ def held_for_want_of_an_owner(situation: Situation, switch: str) -> tuple[Reason
             message = f"No other switch can take over the register {register} from {switch} yet."
             return (Reason("registers", message, subjects=(register,)),)
     return ()
-
-
-def _members(replicas: ReplicaSet) -> tuple[str, ...]:
-    return (*replicas.switches, replicas.arbiter) if replicas.arbiter else replicas.switches
 
 
 def _all_kept(state: State) -> Iterator[tuple[str, ReplicaSet]]:
@@ -232,42 +238,24 @@ def sources(situation: Situation, current: Generation | None, release: Release) 
 def keepers_for(situation: Situation, current: Generation | None, release: Release | None) -> Keepers:
     """Return the earlier holders of each of a release's registers, for the generation that is to follow."""
     return {
-        register.id: _to_keep(situation, current, register.id, replica_sets(situation, current, register.id))
+        register.id: tuple(each for each in replica_sets(situation, current, register.id) if each.members)
         for register in (release.build.registers if release else ())
     }
 
 
-def _to_keep(
-    situation: Situation, current: Generation | None, register: str, sets: Sequence[ReplicaSet]
-) -> tuple[ReplicaSet, ...]:
-    """Leave out the sets with no holder left. Await the learners that a recovery needs."""
-    if any(each.is_a_learner for each in sets):
-        latest = [each for each, _ in _latest(situation, current, register)]
-        sets = [replace(each, is_awaited=True) if each in latest else each for each in sets]
-    return tuple(each for each in sets if each.switches)
-
-
-def abandon(state: State, pending: Generation) -> None:
-    """Remove a pending generation, and make learners of the holders that it would have added.
-
-    A switch that had been written off counts as added, even if the current routes still name it.
-    """
-    del state.generations[pending.number]
-    if (current := state.current(pending.deployment)) is None:
-        return
-    keepers = dict(current.keepers)
-    for register, holders in pending.routing.holders.items():
-        earlier = pending.keepers.get(register, ())
-        known = {switch for each in earlier if each.generation == current.number for switch in each.switches}
-        learners = [
-            ReplicaSet((each,), pending.number, is_a_learner=True, is_awaited=False)
-            for each in holders
-            if each not in known
-        ]
-        if learners and earlier:
-            keepers[register] = (*learners, *keepers.get(register, ()))
-    if keepers != current.keepers:
-        state.generations[current.number] = replace(current, keepers=keepers)
+def awaited_standbys(
+    situation: Situation, current: Generation | None, routing: Routing
+) -> dict[str, set[str]]:
+    """Find the registers whose owner has no standby here, with the holders that it cannot reach."""
+    found = {}
+    for register, (owner, *standby) in routing.holders.items():
+        if not standby and _is_the_tenants(register):
+            view = situation.network.without(replace(situation.outage(), draining=frozenset()))
+            others = {node for each in replica_sets(situation, current, register) for node in each.switches}
+            found[register] = {
+                each for each in others - {owner} if not situation.up(each) or view.hops(owner, each) >= FAR
+            }
+    return {register: unreachable for register, unreachable in found.items() if unreachable}
 
 
 def usable_hosts(
@@ -299,18 +287,11 @@ def left_behind(situation: Situation, current: Generation | None, routing: Routi
 
 
 def is_outdated(situation: Situation, current: Generation | None, pending: Generation) -> bool:
-    """Say whether a pending generation would do without a holder that is needed, or is back after all.
-
-    It is also outdated if it would await a learner that is written off. Routes can be abandoned before their
-    holder has installed them, and that holder will never say that it has finished with them.
-    """
+    """Say whether a pending generation would do without a member that is needed, or is back after all."""
     for register, told in pending.keepers.items():
-        learners = (each for each in earlier_holders(told) if each.is_a_learner)
-        if any(_is_lost(situation, each.switches[0], register, each.generation) for each in learners):
-            return True
-        expected = {(each.generation, switch) for each in earlier_holders(told) for switch in each.switches}
+        expected = {(each.generation, switch) for each in told for switch in each.members}
         for replicas, _ in _latest(situation, current, register):
-            if not all((replicas.generation, switch) in expected for switch in replicas.switches):
+            if not all((replicas.generation, switch) in expected for switch in replicas.members):
                 return True
     return bool(left_behind(situation, current, pending.routing))
 
@@ -399,16 +380,16 @@ def pass_on(
 
 
 def _write_off(situation: Situation, current: Generation, registers: Collection[str]) -> None:
-    """Book the registers of which a generation has no holder left, and fence the holders that are given up.
+    """Book the registers of which a generation has no member left, and fence the members that are given up.
 
-    If one holder is left, the next owner finds out whether that has all writes, and reports it.
+    If one member is left, the next owner finds out whether that has all writes, and reports it.
     """
     lost, given_up = set(), set[str]()
     for register in registers:
-        if not all(replicas.switches for replicas, _ in _latest(situation, current, register)):
+        if not all(replicas.members for replicas, _ in _latest(situation, current, register)):
             lost.add(register)
-        holders = (switch for each in _as_stored(current, register) for switch in each.switches)
-        given_up.update(switch for switch in holders if is_given_up(situation, switch))
+        members = (switch for each in _as_stored(current, register) for switch in each.members)
+        given_up.update(switch for switch in members if is_given_up(situation, switch))
     book_lost_registers(situation, current, lost)
     for generation in situation.state.generations_of(current.deployment) if given_up else ():
         if news := given_up.intersection(generation.routing.entries) - generation.fenced:
@@ -428,7 +409,7 @@ def release_keepers(situation: Situation, current: Generation) -> None:
         kept = tuple(_as_it_is_now(situation, register, each) for each in stored)
         if kept != stored:
             _write_off(situation, current, [register])
-        kept = _to_keep(situation, current, register, kept)
+        kept = tuple(each for each in kept if each.members)
         if register in unused:
             is_wanted = bool(kept)
         else:
@@ -446,7 +427,7 @@ def leave_to_the_store(situation: Situation, current: Generation, registers: Col
     for register in stored.difference(current.routing.holders):
         for replicas, _ in _latest(situation, current, register):
             is_whole = concluded(replicas, _standings(situation, register, replicas)) is Conclusion.WHOLE
-            if replicas.is_short and not is_whole and _is_the_tenants(register):
+            if replicas.is_short and len(replicas.members) < 2 and not is_whole and _is_the_tenants(register):
                 doubtful.add(register)
     _write_off(situation, current, stored)
     book_lost_registers(situation, current, doubtful)
@@ -460,11 +441,9 @@ def _has_the_only_spare(
 ) -> bool:
     """Say whether a keeper has the only copy that would outlast a crash of a register's owner."""
     if not _needs_the_store(situation, current, register):
-        standings = _standings(situation, register, next(_as_stored(current, register))).values()
-        is_alone = any(each.is_decisive for each in standings) and _is_the_tenants(register)
-        return is_alone and any(each.is_a_learner for each in kept)
+        return False
     holders = current.routing.holders[register]
-    return any(set(replicas.switches).difference(holders) for replicas in kept)
+    return any(set(replicas.members).difference(holders) for replicas in kept)
 
 
 def _is_confirmed(situation: Situation, generation: Generation, register: str) -> bool:
@@ -507,10 +486,11 @@ def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, 
     """
     found: dict[str, tuple[str, ...]] = {}
     for register, holders in current.routing.holders.items():
-        if not (_needs_the_store(situation, current, register) and all(map(situation.up, holders))):
+        in_reach = tuple(filter(situation.up, holders))
+        if not (in_reach and _needs_the_store(situation, current, register)):
             continue
         if register not in current.keepers or _is_confirmed(situation, current, register):
-            found[register] = holders
+            found[register] = in_reach
     if situation.state.pending(current.deployment):
         return found
     for register in sorted(current.keepers.keys() & _unused(situation.state, current)):
@@ -528,20 +508,36 @@ def _has_finished(situation: Situation, switch: str, current: Generation) -> boo
     return situation.up(switch) and all(situation.reached(switch, old, Phase.CLOSED) for old in older)
 
 
-def store_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
+def save_unless_older(state: State, register: str, read: CellsRead) -> None:
+    """Store a register's cells, unless the store has a later term's. No pages means that none is written."""
+    saved = state.saved_cells.get(register, ())
+    if read.pages == saved or (saved and saved[0].term > read.term):
+        return
+    if read.pages:
+        state.saved_cells[register] = read.pages
+    elif read.term > saved[0].term:
+        del state.saved_cells[register]
+
+
+def may_need_stored_cells(current: Generation | None, pending: Generation, register: str) -> bool:
+    """Say whether the store could have better cells than any that a pending generation will be handed."""
+    kept = pending.keepers.get(register, ())
+    is_a_recovery = not kept or any(each.is_short and len(each.members) < 2 for each in kept)
+    return is_a_recovery or (current is not None and register in current.keepers)
+
+
+def store_cells(given: Situation, read_in: Generation, found: Mapping[str, CellsRead]) -> State:
     """Store cells in place of a standby, and let their keepers go.
 
-    Stored cells are used only if no switch has any, as after a planned stop. No pages means that no cell was
-    written.
+    Stored cells are used only if no switch has newer ones, as after a stop.
     """
     situation = given.draft()
     state, current = situation.state, given.state.current(read_in.deployment)
     if current is None or current.number != read_in.number:
         return state
-    for register, new in pages.items():
-        if new and new != state.saved_cells.get(register):
-            state.saved_cells[register] = new
-    stored = set(pages)
+    for register, read in found.items():
+        save_unless_older(state, register, read)
+    stored = set(found)
     if state.pending(
         current.deployment
     ):  # The pending generation may have been installed without the cells, expecting them from the keepers.

@@ -38,7 +38,7 @@ def advance(situation: Situation, deployment: Deployment) -> None:
         custody.release_keepers(situation, serving)
     if pending := state.pending(deployment.id):
         if _is_void(situation, deployment, pending):
-            custody.abandon(state, pending)
+            del state.generations[pending.number]
         elif _is_ready(situation, pending) and not _is_catching_up(situation, deployment, pending):
             _commit(situation, deployment, pending)
             if deployment.run_state is RunState.CLOSING:
@@ -118,7 +118,7 @@ def _commit(situation: Situation, deployment: Deployment, pending: Generation) -
     situation.update_generation(pending, stage=Stage.COMMITTED)
     interim = None if deployment.interim == pending.release else deployment.interim
     situation.update_deployment(deployment, serving=pending.release, interim=interim)
-    forget_saved_cells(situation.state, deployment, keeping=_exposed_registers(situation, pending))
+    forget_saved_cells(situation.state, deployment, keeping=_declared_registers(situation, pending))
     release = situation.state.release(pending.release)
     if release and pending.release != deployment.serving:
         outages_end_s = (
@@ -164,16 +164,16 @@ def empty_generation(situation: Situation, deployment: str) -> Generation:
 
 
 def forget_saved_cells(state: State, deployment: Deployment, *, keeping: Collection[str] = ()) -> None:
-    """Drop what a planned stop saved, once the switches have it or the deployment has no more use for it."""
+    """Drop the stored cells that a deployment has no more use for. The others stay for a recovery."""
     for register in list(state.saved_cells):
         if owner_of(register) == deployment.id and register not in keeping:
             del state.saved_cells[register]
 
 
-def _exposed_registers(situation: Situation, generation: Generation) -> set[str]:
+def _declared_registers(situation: Situation, generation: Generation) -> set[str]:
     release = situation.state.release(generation.release)
     registers = release.build.registers if release else ()
-    return {each.id for each in registers if custody.is_exposed(situation, generation, each.id)}
+    return {each.id for each in registers}
 
 
 def _note_how_far_live(

@@ -16,16 +16,21 @@ from tasuki.rollout.model.indexed import Stamp
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.room import wanted_by, wanted_segments
+from tasuki.rollout.model.state import link_ends
 from tasuki.rollout.view.jobs import Outcome, Procedure, until
 from tasuki.rollout.view.situation import Situation
 
 
 def what_is_back(situation: Situation, generation: Generation) -> set[str]:
-    """Return the nodes and links that a generation had to do without, and that have returned."""
+    """Return the nodes and links that a generation had to do without, and that have returned.
+
+    A link has not returned while one of its ends is down.
+    """
     state, observed = situation.state, situation.observed
     nodes = situation.fabric.neighbours.keys() & generation.missing
     back = (observed.reports.keys() & nodes).difference(observed.down).difference(state.nodes.out_of_service)
-    return back.union((generation.missing - nodes).difference(state.hold_downs))
+    links = (generation.missing - nodes).difference(state.hold_downs)
+    return back.union(link for link in links if link_ends(link).isdisjoint(observed.down))
 
 
 def are_routes_at_rest(situation: Situation, *, besides: str | None = None) -> bool:

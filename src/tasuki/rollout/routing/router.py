@@ -1,6 +1,6 @@
 """Works out a deployment's next generation: its routes, its tags, and what it has to do without."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import replace
 from functools import partial
 
@@ -198,18 +198,20 @@ class Router:
         if job.is_explicit and self._is_schedule_void(situation, deployment, routing):
             job = unscheduled
             routing = yield from self._route_with_cells(situation, release, job)
-        # Routes with fewer backups, or with no cells-only standby, are better than no routes, and better than
-        # leaving a later generation no entries.
+        # Routes with fewer backups, or with fewer members for a register, are better than no routes, and
+        # better than leaving a later generation no entries.
         lacked_entries = job.without_bypasses
         while True:
             first_tags = _allocate_tags(situation, deployment, routing)
             shortages = first_tags.reasons if isinstance(first_tags, Refusal) else ()
             shortages += unreserved_entries(situation, deployment, release, routing)
-            full = job.without_bypasses.union(reason.subjects[0] for reason in shortages)
-            if full != job.without_bypasses:
-                job = replace(job, without_bypasses=full)
-            elif shortages and routing.cells_only:
-                job = replace(job, without_bypasses=lacked_entries, free_sram_blocks=None)
+            full = {reason.subjects[0] for reason in shortages}
+            if not full <= job.without_bypasses:
+                job = replace(job, without_bypasses=job.without_bypasses | full)
+            elif less := _with_fewer_entries(
+                job, routing, routing.entries.keys() if isinstance(first_tags, Refusal) else full
+            ):
+                job = replace(less, without_bypasses=lacked_entries)
             else:
                 break
             routing = yield from self._route_with_cells(situation, release, job)
@@ -263,7 +265,10 @@ class Router:
         return is_overloaded(routing) and not is_in_passing
 
     def _route_with_cells(self, situation: Situation, release: Release, job: RouteJob) -> Procedure[Routing]:
-        """Route a job. A register that could not be handed over stays where it is, or else gets no owner."""
+        """Route a job. A register that could not be handed over stays where it is, or else gets no owner.
+
+        Nor does it get one if its standby is out of reach, and there can be no other.
+        """
         current = situation.state.current(job.deployment)
         routing = yield from self._route(situation, job)
         while cut_off := custody.left_behind(situation, current, routing):
@@ -273,6 +278,12 @@ class Router:
             )
             routing = yield from self._route(situation, job)
             routing = replace(routing, warnings=tuple(dict.fromkeys((*routing.warnings, *unrouted))))
+        if job.spare_sram and (awaited := custody.awaited_standbys(situation, current, routing)):
+            rows = zip(release.chain.segments, job.hosts, strict=True)
+            hosts = tuple(() if any(r.id in awaited for r in each.registers) else row for each, row in rows)
+            routing = yield from self._route_with_cells(situation, release, replace(job, hosts=hosts))
+            silent = set(routing.awaited_standbys).union(*awaited.values())
+            routing = replace(routing, awaited_standbys=tuple(sorted(silent)))
         return routing
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:
@@ -288,6 +299,21 @@ class Router:
             return order.routing
         answers: Mapping[str, Routing] = yield ForJob(RouteBatch(charges, (job,)))
         return answers.get(job.deployment) or job.run(situation.network, charges)
+
+
+def _with_fewer_entries(job: RouteJob, routing: Routing, full: Set[str]) -> RouteJob | None:
+    """Take streams off full switches: those to far arbiters, then to cells-only standbys, then to racks."""
+    if (spare := job.spare_sram) is None:
+        return None
+    sides, placed = routing.side_paths, job.side_paths.witnesses if job.side_paths else ()
+    crossed = {node for each in sides.witnesses if each and each not in placed for node in each.path}
+    if job.seeks_arbiters and crossed & full:
+        return replace(job, seeks_arbiters=False)
+    crossed.update(*(path for path in sides.writes if path and path[-1] in routing.cells_only.values()))
+    if not (routing.cells_only and crossed & full):
+        return None
+    less = replace(spare, is_for_standbys=False) if spare.is_for_standbys else replace(spare, racks=())
+    return replace(job, spare_sram=less)
 
 
 def _may_outlast(
@@ -320,7 +346,6 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
     """Silent endpoints are routed as if they were there, so that they need no new routes on their return."""
     back = counted_on(situation, deployment, release)
     outage, current = early_routes.outage(situation, back), situation.state.current(deployment.id)
-    free_blocks = standbys.free_sram_blocks(situation, release)
     return RouteJob(
         deployment=deployment.id,
         chain=release.chain,
@@ -332,8 +357,7 @@ def route_job(situation: Situation, deployment: Deployment, release: Release) ->
         is_urgent=buffering.may_be_buffering(situation, deployment.id),
         reserved=release.reserved_for_passes,
         side_paths=release.placement.side_paths,
-        # A loading switch has yet to say what its pipeline leaves free.
-        free_sram_blocks=None if free_blocks is None else {**free_blocks, **dict.fromkeys(back, 0)},
+        spare_sram=standbys.spare_sram(situation, release, back),
     )
 
 

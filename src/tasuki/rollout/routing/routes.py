@@ -17,11 +17,12 @@ from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import buffering, custody, drain_plan, rest, schedule
+from tasuki.rollout.routing import buffering, custody, drain_plan, rest, schedule, standbys
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_stranded, worsened_links
 from tasuki.rollout.routing.phases import note_detour
 from tasuki.rollout.routing.router import Router, route_job, usual_nodes
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import Procedure
 from tasuki.rollout.view.misfits import is_outdated
 from tasuki.rollout.view.situation import Situation, in_words
@@ -59,6 +60,8 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         has_lost_a_part(situation, current)
         or custody.usable_hosts(situation, current, release) != current.hosts
         or is_outdated(state, current)
+        or any(is_gone(situation, each) for each in current.routing.awaited_standbys)
+        or standbys.has_room_come_free(situation, current, release)
         or _gains_from_what_is_back(situation, current, release)
     )
     if has_changed:
@@ -378,5 +381,5 @@ def _recall_switches(
 def install(state: State, generation: Generation) -> None:
     """Make a generation the pending one of its deployment."""
     if pending := state.pending(generation.deployment):
-        custody.abandon(state, pending)
+        del state.generations[pending.number]
     state.generations[generation.number] = generation

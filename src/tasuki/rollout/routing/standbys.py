@@ -1,38 +1,61 @@
-"""Make before break: no planned change leaves a register's owner alone, if any switch could keep its cells.
+"""Make before break: no change leaves a register's owner without a standby, or needlessly without an arbiter.
 
 The routes that avoid a switch give each register another standby, and `custody.py` keeps the old one until
 the new one has the cells. Where no other copy of the segment will do, the new standby keeps only the cells.
-It takes SRAM that the switch's pipeline leaves free. A switch is drained before it gets another pipeline, so
-those cells need no reservation, and are in no placement's way.
+This module finds the room for those, and for arbiters' cells: see `place/routes/sram.py`.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Mapping
 
-from tasuki.fabric import Fabric, Reason
-from tasuki.place import Network, Routing, register_blocks
+from tasuki.fabric import Fabric, Reason, stage_use
+from tasuki.forwarding.entries import blocks_beside_the_pipeline
+from tasuki.place import Network, Routing, SpareSram, SramLedger
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation
-from tasuki.rollout.model.indexed import cached_while_alive
+from tasuki.rollout.model.indexed import cached_while_alive, inverted, mapped
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
 
+Blocks = Mapping[str, int]
+"""SRAM blocks by register."""
 
-def free_sram_blocks(situation: Situation, release: Release) -> Mapping[str, int] | None:
-    """Give the free blocks of each switch that lacks room for all of a release's registers together.
+
+def spare_sram(situation: Situation, release: Release, loading: Collection[str] = ()) -> SpareSram | None:
+    """Find the room for a release's cells, once some switches have done `loading`.
 
     Return None if the release is to have no standby.
     """
-    chain = release.chain
+    chain, state = release.chain, situation.state
     if chain.service.copies == 1 or not chain.stateful_segments:
         return None
+    free = dict(_beside_the_pipelines(situation.network, situation.observed.sram_blocks))
+    free.update((switch, _beside_its_next_pipeline(situation, release, switch)) for switch in loading)
+    kept = _cells_kept(state)
+    for switch in kept.keys() & free.keys():
+        free[switch] -= sum(kept[switch].values())
     needed_blocks = sum(segment.register_blocks for segment in chain.segments)
-    beside = _beside_the_pipelines(situation.network, situation.observed.sram_blocks)
-    free = {switch: blocks for switch, blocks in beside.items() if blocks < needed_blocks}
-    own = {register.id for segment in chain.segments for register in segment.registers}
-    for (switch, register), blocks in dict(_cells_kept(situation.state)).items():
-        if register not in own:
-            free[switch] = free.get(switch, beside.get(switch, 0)) - blocks
-    return {switch: blocks for switch, blocks in free.items() if blocks < needed_blocks}
+    short = {switch: blocks for switch, blocks in free.items() if blocks < needed_blocks}
+    own = {register.id for register in release.build.registers}
+    # A switch that is overdrawn has got another pipeline since, and no longer has those cells.
+    keeping = (each for each in kept.keys() & short.keys() if short[each] >= 0 and own & kept[each].keys())
+    return SpareSram(
+        free_blocks=short,
+        kept_blocks={each: {r: kept[each][r] for r in own & kept[each].keys()} for each in keeping},
+        racks=tuple(sorted(filter(situation.up, {port.endpoint for port in chain.service.ports}))),
+    )
+
+
+def has_room_come_free(situation: Situation, current: Generation, release: Release) -> bool:
+    """Say whether a switch that was too full could now keep the cells of a segment that has no arbiter."""
+    if not current.routing.lacked_sram or (spare := spare_sram(situation, release)) is None:
+        return False
+    ledger = SramLedger.of(spare)
+    return any(
+        situation.in_service(switch) and ledger.fits(release.chain.segments[index], switch)
+        for index, switches in current.routing.lacked_sram.items()
+        for switch in switches & situation.fabric.switches.keys()
+    )
 
 
 @cached_while_alive
@@ -42,26 +65,48 @@ def _beside_the_pipelines(network: Network, used_blocks: Mapping[str, int]) -> M
 
 @cached_while_alive
 def _all_blocks(network: Network) -> Mapping[str, int]:
-    switches = network.fabric.switches.items()
-    return {name: each.model.stages * each.model.sram_blocks_per_stage for name, each in switches}
+    return {name: each.model.totals.sram_blocks for name, each in network.fabric.switches.items()}
 
 
-def _cells_kept(state: State) -> Iterator[tuple[tuple[str, str], int]]:
-    """Yield a switch and a register, with its blocks, wherever the cells may lie outside any pipeline."""
+def _beside_its_next_pipeline(situation: Situation, release: Release, switch: str) -> int:
+    """A switch that is loading a segment of no stored release has no room that can be counted on."""
+    releases = (release, *situation.state.releases.values())
+    needs = {segment.id: segment.needs for each in releases for segment in each.chain.segments}
+    segments = situation.state.node(switch).pipeline.segments
+    if not all(segment.id in needs for segment in segments):
+        return 0
+    stages = stage_use((segment.layout, needs[segment.id]) for segment in segments)
+    return _all_blocks(situation.network)[switch] - sum(stage.sram_blocks for stage in stages)
+
+
+@inverted
+def _kept_by_routes(generation: Generation) -> Mapping[str, Blocks]:
+    entries = generation.routing.entries
+    return {
+        node: blocks_beside_the_pipeline(entries[node])
+        for node in generation.routing.beside_pipelines & entries.keys()
+    }
+
+
+def _largest(parts: Mapping[int, Blocks]) -> Blocks:
+    """A node has one copy of a register, whichever generations name it."""
+    return dict(sorted(each for part in parts.values() for each in part.items()))
+
+
+_largest_of_each = mapped(_largest)
+
+
+def _cells_kept(state: State) -> Mapping[str, Blocks]:
+    """List, by node, the cells that routes keep beside its pipeline, and those that it has as a keeper."""
+    by_routes = _largest_of_each(_kept_by_routes(state.generations))
+    by_keepers = defaultdict[str, dict[str, int]](dict)
     for generation in state.generations.unusual:
-        release = (
-            state.release(generation.release) if generation.routing.cells_only or generation.keepers else None
-        )
+        release = state.release(generation.release) if generation.keepers else None
         for register in release.build.registers if release else ():
-            for switch in _outside_pipelines(generation, register.id):
-                yield (switch, register.id), register_blocks(register)
-
-
-def _outside_pipelines(generation: Generation, register: str) -> Iterator[str]:
-    if standby := generation.routing.cells_only.get(register):
-        yield standby
-    for replicas in generation.keepers.get(register, ()):
-        yield from replicas.switches
+            for node in (each for kept in generation.keepers.get(register.id, ()) for each in kept.members):
+                known = (each.get(node, {}).get(register.id, 0) for each in (by_routes, by_keepers))
+                by_keepers[node][register.id] = max(register.sram_blocks, *known)
+    return {**by_routes, **{node: {**by_routes.get(node, {}), **kept} for node, kept in by_keepers.items()}}
 
 
 def lost_standbys(

@@ -166,12 +166,14 @@ class ReadCellsJob:
 class CellsRead:
     """The `pages` have every write that any of the switches which `answered` had.
 
-    The cells `may_change` if one of those switches could still run packets on them.
+    The cells `may_change` if one of those switches could still run packets on them. `term` is that of the
+    copy that was read.
     """
 
     pages: tuple[Page, ...] = ()
     answered: frozenset[str] = frozenset()
     may_change: bool = False
+    term: tuple[int, int] = (0, 0)
 
 
 @dataclass(frozen=True, slots=True)

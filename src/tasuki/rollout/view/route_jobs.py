@@ -13,6 +13,7 @@ from tasuki.place import (
     Route,
     Routing,
     SidePaths,
+    SpareSram,
     is_overloaded,
     route,
     spread,
@@ -40,7 +41,8 @@ class RouteJob:
     reserved: Load | None = None
     side_paths: SidePaths | None = None
     is_explicit: bool = False
-    free_sram_blocks: Mapping[str, int] | None = None
+    spare_sram: SpareSram | None = None
+    seeks_arbiters: bool = True
 
     def run(self, network: Network, charges: Charges) -> Routing:
         others = others_of(charges, self.deployment)
@@ -59,7 +61,8 @@ class RouteJob:
                 without_bypasses=self.without_bypasses,
                 reserved=self.reserved,
                 side_paths=self.side_paths,
-                free_sram_blocks=self.free_sram_blocks,
+                spare_sram=self.spare_sram,
+                seeks_arbiters=self.seeks_arbiters,
             )
 
         routing = route_along(self.primary)

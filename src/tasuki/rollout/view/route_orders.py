@@ -55,16 +55,18 @@ class Order:
         routing, old, new = self.routing, self.job.outage, job.outage
         if routing is None or self.is_in_vain or old.links != new.links:
             return False
-        if replace(self.job, outage=new, free_sram_blocks=job.free_sram_blocks) != job:
+        if replace(self.job, outage=new, spare_sram=job.spare_sram) != job:
             return False
         is_anything_back = not old.nodes | old.draining <= new.nodes | new.draining
-        lacks_a_standby = job.chain.service.copies > 1 and 1 in map(len, routing.holders.values())
+        lacks_a_standby = job.chain.service.copies > 1 and (
+            bool(routing.cells_only) or 1 in map(len, routing.holders.values())
+        )
         if is_anything_back and (
             lacks_a_standby or self.release.is_flawed_on(routing, self.inevitable_failures)
         ):
             return False
-        free_then, free_now = self.job.free_sram_blocks or {}, job.free_sram_blocks or {}
-        if any(free_now.get(each) != free_then.get(each) for each in routing.cells_only.values()):
+        then, now = self.job.spare_sram, job.spare_sram
+        if then and now and any(then.on(each) != now.on(each) for each in routing.beside_pipelines):
             return False
         return routing.entries.keys().isdisjoint((new.nodes - old.nodes) | (new.draining - old.draining))
 

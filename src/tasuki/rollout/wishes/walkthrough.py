@@ -640,7 +640,7 @@ def draining(job: RouteJob, switches: Collection[str]) -> RouteJob:
     """Return a job that also keeps off these switches. Judging harm needs no backups, which take longest."""
     hosts = tuple(tuple(host for host in row if host not in switches) for row in job.hosts)
     outage = replace(job.outage, draining=job.outage.draining.union(switches))
-    return replace(job, hosts=hosts, outage=outage, pickups=(), with_backups=False, free_sram_blocks=None)
+    return replace(job, hosts=hosts, outage=outage, pickups=(), with_backups=False, spare_sram=None)
 
 
 def _age(release: Release) -> tuple[bool, int]:

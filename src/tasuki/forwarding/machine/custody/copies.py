@@ -1,7 +1,7 @@
 """A node's copies of registers: their cells, their stamps, and how long it keeps them."""
 
-from collections.abc import Callable, Collection, Iterable
-from typing import Protocol
+from collections.abc import Callable, Collection, Iterable, Mapping
+from typing import NamedTuple, Protocol
 
 from tasuki.forwarding.entries import Register
 from tasuki.forwarding.fast_path import SteadyCopy
@@ -9,7 +9,7 @@ from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.messages import Order, Update
 from tasuki.forwarding.pages import Page
-from tasuki.forwarding.terms import RESTORED, UNUSED, Stamp, Standing
+from tasuki.forwarding.terms import RESTORED, UNUSED, Stamp, Standing, stamp_of_stored
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 
 ORDERS_LAST_S = 50.0
@@ -31,7 +31,7 @@ NewCells = Callable[[int, int], Cells]
 
 
 class Copy:
-    """One register on one node. `standings` has the node's part as a holder, by generation."""
+    """One register on one node. `standings` has the node's part as a member, by generation."""
 
     def __init__(self, register: Register, cells: Cells, marks: Marks) -> None:
         self.id = register.id
@@ -44,8 +44,8 @@ class Copy:
         self.generations: set[int] = set()  # The installed ones that name it.
         self._orders: dict[str, float] = {}  # The recent ones whose writes are in the cells, oldest first.
 
-    def start_from(self, saved: Cells) -> None:
-        self.cells, self.stamp, self._orders = saved, RESTORED, {}
+    def start_from(self, saved: Cells, stamp: Stamp) -> None:
+        self.cells, self.stamp, self._orders = saved, stamp, {}
 
     def advance(self, stamp: Stamp, orders: tuple[Order, ...] = ()) -> Update:
         """Give the present cells a new stamp, and return what has changed since the last."""
@@ -92,33 +92,58 @@ class Copy:
                 del self._orders[oldest]
 
 
+def apply_together(copies: Mapping[str, Copy], updates: Iterable[Update]) -> bool:
+    """Apply all that is new or nothing, so that a packet's writes stay together. Say if it was all."""
+    news = [each for each in updates if each.register in copies and copies[each.register].stamp < each.stamp]
+    if not all(copies[update.register].can_apply(update) for update in news):
+        return False
+    for update in news:
+        copies[update.register].apply(update)
+    return True
+
+
+def have_one_user(copies: Iterable[Copy]) -> bool:
+    """Say whether only one generation on this node names these copies."""
+    return all(len(copy.generations) == 1 for copy in copies)
+
+
+class _Saved(NamedTuple):
+    """The stored cells that have come so far, and the generation that is to bring them into use."""
+
+    generation: int
+    stamp: Stamp
+    cells: Cells
+
+
 class Copies:
     """A copy lasts while a generation names it, or while the leader has this node keep it."""
 
     def __init__(self, new_cells: NewCells, new_buckets: NewCells, marks: Marks) -> None:
         self.by_id: dict[str, Copy] = {}
         self._new_cells, self._new_buckets, self._marks = new_cells, new_buckets, marks
-        # The saved cells that have come so far, each with the generation that is to bring them into use.
-        self._restoring: dict[str, tuple[int, Cells]] = {}
+        self._restoring: dict[str, _Saved] = {}
 
     def restore(self, register: Register, generation: int, page: Page) -> None:
         """Take a page of saved cells, for a generation that is about to be installed.
 
         Even if the node has the register now, it may drop that with the very same change.
         """
-        if self._restoring.get(register.id, (None,))[0] != generation:
-            self._restoring[register.id] = generation, self._cells_for(register)
-        self._restoring[register.id][1].restore(page)
+        if (saved := self._restoring.get(register.id)) is None or saved.generation != generation:
+            saved = _Saved(generation, stamp_of_stored(page.term), self._cells_for(register))
+            self._restoring[register.id] = saved
+        saved.cells.restore(page)
 
     def attach(self, register: Register, generation: Generation) -> Copy:
-        """Return the copy that a new generation names."""
-        number, restored = self._restoring.pop(register.id, (None, None))
-        saved = restored if number == generation.number else None
+        """Return the copy that a new generation names. It takes any stored cells that are newer."""
+        saved = self._restoring.pop(register.id, None)
         if is_new := register.id not in self.by_id:
-            self.by_id[register.id] = Copy(register, saved or self._cells_for(register), self._marks)
+            self.by_id[register.id] = Copy(register, self._cells_for(register), self._marks)
         copy = self.by_id[register.id]
-        if saved and (is_new or register.id in generation.routes.obsolete_registers):
-            copy.start_from(saved)
+        if saved and saved.generation == generation.number:
+            if is_new or register.id in generation.routes.obsolete_registers:
+                copy.start_from(saved.cells, saved.stamp)
+            elif copy.stamp < saved.stamp:
+                copy.apply(Update(register.id, None, saved.stamp, saved.cells.snapshot()))
         copy.generations.add(generation.number)
         return copy
 

@@ -11,12 +11,13 @@ import msgspec
 
 from tasuki.forwarding.entries import Arbiter, Export, Import, Purpose, Run
 from tasuki.forwarding.fast_path import FastPath
-from tasuki.forwarding.machine.custody.copies import Cells, Copies
+from tasuki.forwarding.machine.custody.copies import Cells, Copies, have_one_user
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.holder import Holder, Role
 from tasuki.forwarding.machine.custody.offload import Offload
-from tasuki.forwarding.machine.custody.relays import Address, Relay, Voter
+from tasuki.forwarding.machine.custody.relays import Address, Relay
 from tasuki.forwarding.machine.custody.transfers import End, Transfers
+from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import Broken, Grant, Order, Receipt, Status, StreamMessage, Writes
@@ -55,6 +56,7 @@ class Custody:
 
     def add(self, generation: Generation) -> None:
         self.offload.reclaim(generation.routes.deployment)
+        self.account()
         share, runs = _Share(generation), dict[str, list[Vertex]]()
         for vertex in generation.vertices:
             if vertex.entry.watched:
@@ -77,10 +79,11 @@ class Custody:
             copies = {each.id: self._copies.attach(each, generation) for each in action.registers}
             self._transfers.add(end := End(vertex, action, self._traffic, copies))
             return end
-        # An invited endpoint may be offered a generation twice, and would have forgotten its vote.
-        if isinstance(action, Arbiter) and not generation.is_by_invitation:
-            voter = Voter(vertex, self._traffic)
-            self._voters.update(((register, generation.number), voter) for register in action.registers)
+        if isinstance(action, Arbiter):
+            voter = Voter(
+                vertex, self._traffic, [self._copies.attach(r, generation) for r in action.registers]
+            )
+            self._voters.update(((copy.id, generation.number), voter) for copy in voter.copies)
             return voter
         return Relay(vertex, self._traffic)
 
@@ -117,6 +120,10 @@ class Custody:
         if share := self._shares.pop(generation.number, None):
             for holder in share.holders:
                 holder.resign()
+            for station in share.stations.values():
+                if isinstance(station, Voter):
+                    station.resign()
+                    self._has_news = True
             for end in share.ends:
                 self._transfers.remove(end)
                 self._to_ping.pop(end, None)
@@ -164,23 +171,36 @@ class Custody:
         if isinstance(station, End):
             self._receive_at_end(share, station, message)
             self._review_all()  # A holder that must stop does so before another packet can run.
+        elif isinstance(station, Voter):
+            self._receive_at_arbiter(station, message)
         else:
-            vote = station.vote if isinstance(station, Voter) else None
             station.take(message)
-            self._has_news |= isinstance(station, Voter) and station.vote is not vote
-            if isinstance(message, Writes | Receipt) and not isinstance(station, Voter):
+            if isinstance(message, Writes | Receipt):
                 self.offload.offload_relay(station, goes_back=message.goes_back)
+
+    def _receive_at_arbiter(self, voter: Voter, message: StreamMessage) -> None:
+        self.offload.reclaim(voter.generation.routes.deployment)
+        self.account()
+        before = voter.vote, voter.stamp.term
+        voter.take(message)
+        self._has_news |= before != (voter.vote, voter.stamp.term)
+        if voter.follows(message) and have_one_user(voter.copies):
+            self.offload.note_steady_step(voter)
+        elif voter.follows(message):
+            self.review(voter.generation)
+            self._review_all()  # This node may be a holder of the same copies in another generation.
 
     def _receive_at_end(self, share: _Share, end: End, message: StreamMessage) -> None:
         self.offload.reclaim(share.generation.routes.deployment)
         holder = _holder_at(share, end)
         is_steady = False
-        if end.is_broken and not isinstance(message, Broken | Grant):
+        if end.is_broken and _is_from_the_far_end(message):
             end.note_repair()
             self.review(share.generation)
         if isinstance(message, Broken):
             end.note_break(message)
         elif isinstance(message, Grant):
+            end.note_grant()
             if holder and message.vote.round > holder.vote.round:
                 holder.vote = message.vote
         elif isinstance(message, Status):
@@ -201,7 +221,7 @@ class Custody:
         is_of_the_same_term = holder.receipt.term == receipt.stamp.term
         holder.bytes_per_s = receipt.bytes_per_s
         holder.take_receipt(receipt.stamp)
-        return is_of_the_same_term and holder.role is Role.RUNNING
+        return is_of_the_same_term and holder.is_running
 
     def _follows_steadily(self, holder: Holder) -> bool:
         """If some writes can change no role here, send their receipt. Say whether it was sent."""
@@ -235,8 +255,7 @@ class Custody:
 
     def tick(self) -> None:
         self.account()
-        for gate in self.gates.tick():
-            self.review(gate.runs[0].generation)
+        self.gates.tick()
 
     # Reviews
 
@@ -353,11 +372,11 @@ class Custody:
     def holdings(self) -> dict[str, Holding]:
         votes: dict[str, dict[int, Vote]] = {}
         for (register, number), voter in self._voters.items():
-            votes.setdefault(register, {})[number] = replace(voter.vote, is_final=number not in self._shares)
-        holdings = {register: Holding(votes=of_register) for register, of_register in votes.items()}
-        for copy in self._copies.by_id.values():
-            holdings[copy.id] = Holding(copy.stamp.generation, dict(copy.standings), votes.get(copy.id, {}))
-        return holdings
+            votes.setdefault(register, {})[number] = voter.vote
+        return {
+            copy.id: Holding(copy.stamp.generation, dict(copy.standings), votes.get(copy.id, {}))
+            for copy in self._copies.by_id.values()
+        }
 
     def may_write(self, register_id: str) -> bool:
         """Say whether packets of the committed generations could yet be run on a register's cells here."""
@@ -394,6 +413,13 @@ class Custody:
 def _holder_at(share: _Share, end: End) -> Holder | None:
     """Return the holder that an end joins to its partner. The end of a hand-over has no such holder."""
     return None if end.purpose is Purpose.HAND_OVER else share.holder_of[next(iter(end.copies))]
+
+
+def _is_from_the_far_end(message: StreamMessage) -> bool:
+    """Say whether a message proves that its stream is whole. An odd round's receipt may be the arbiter's."""
+    return not (
+        isinstance(message, Broken | Grant) or (isinstance(message, Receipt) and message.stamp.is_unpaired)
+    )
 
 
 def _receivers(share: _Share, end: End) -> Iterator[Holder]:

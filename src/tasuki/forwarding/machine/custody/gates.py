@@ -1,9 +1,9 @@
-"""Keeps the packets that a holder has run until the other holder has their writes.
+"""Keeps the packets that a holder has run until another member has their writes.
 
-A holder that is cut off, or that wakes from a pause, runs packets for a while before it learns that the other
-has gone on alone. So packets, their digests and a controller's answers wait at a *gate*, in *lots* that each
-have one stamp. A lot leaves on a receipt for its stamp, or when its holder goes on alone. Otherwise it is
-dropped, as if it had been on the link that died. This is an output commit.
+A holder may crash, or be replaced while it is cut off or paused. So packets, their digests and a controller's
+answers wait at a *gate*, in *lots* that each have one stamp. A lot leaves only on a receipt for its stamp,
+from the other holder or the arbiter. Otherwise it is dropped, as if it had been on the link that died. This
+is an output commit.
 
 The timers here affect only how many packets are lost: while receipts are overdue, packets are held without
 being run.
@@ -78,34 +78,30 @@ class Gates:
         self._note_lag(gate, reclaimed.lag_ticks)
         self._review(gate)
 
-    def empty(self, gate: Gate, *, is_safe: bool) -> None:
-        """Let out all lots, or else drop them."""
+    def carry_over(self, gate: Gate, last: Stamp, first: Stamp) -> None:
+        """Have the lots of a holder's `last` round await the `first` stamp of the round that it begins."""
+        for lot in gate.lots:
+            if lot.stamp.term == last.term:
+                lot.stamp, lot.ticks = first, 0
+        self._review(gate)
+
+    def drop_all(self, gate: Gate) -> None:
         if gate.lots:
             while gate.lots:
-                self._end(gate.lots.popleft(), is_safe=is_safe)
+                self._end(gate.lots.popleft(), is_safe=False)
             self._review(gate)
 
-    def set_open(self, gate: Gate, *, is_open: bool) -> None:
-        if gate.is_open != is_open:
-            gate.is_open = is_open
-            self._set_rules(gate)
-
-    def tick(self) -> list[Gate]:
-        """Return the gates whose receipts have just become overdue."""
-        overdue = []
+    def tick(self) -> None:
         for gate in list(self._lagging | self._traffic.busy_gates):
             for lot in gate.lots:
                 lot.ticks += 1
-            gate.lag_ticks, was_overdue = max(gate.lag_ticks - 1, 0), gate.is_overdue
+            gate.lag_ticks = max(gate.lag_ticks - 1, 0)
             if not gate.lag_ticks:
                 self._lagging.pop(gate, None)
             self._review(gate)
-            if gate.is_overdue and not was_overdue:
-                overdue.append(gate)
-        return overdue
 
     def forget(self, gate: Gate) -> None:
-        self.empty(gate, is_safe=False)
+        self.drop_all(gate)
         self._lagging.pop(gate, None)
 
     def _end(self, lot: Lot, *, is_safe: bool) -> None:

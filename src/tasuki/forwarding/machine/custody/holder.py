@@ -1,11 +1,12 @@
 """What one of a segment's two holders may do with its registers, in one generation.
 
-`terms.py` has the invariant. A holder keeps it by four rules:
+`terms.py` has the invariants. A holder keeps them by four rules:
 
 1. It begins only on a *base*: cells of this generation, or cells that conclude all earlier generations.
 2. In a paired round only one holder runs packets, behind its gate. It is the holder that began the round,
    until it *yields* to the other, which must have all its writes.
-3. It goes on alone only with the arbiter's vote for its own round.
+3. It goes on without the other only with the arbiter's vote for its own round. It then writes to the arbiter,
+   whose receipts open its gate.
 4. It stops as soon as it hears of a later term, and sends no receipt once its term is over.
 
 Which routes are thought broken decides only who asks for the vote, and whether packets are held or buffered.
@@ -21,7 +22,7 @@ from typing import cast
 
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder, Subscriber
-from tasuki.forwarding.machine.custody.copies import Copy
+from tasuki.forwarding.machine.custody.copies import Copy, have_one_user
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
 from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
@@ -31,22 +32,22 @@ from tasuki.forwarding.terms import UNUSED, Conclusion, ReplicaSet, Stamp, Stand
 
 class Role(enum.Enum):
     WAITING = "it has no base yet"
-    RUNNING = "it runs packets behind its gate"
+    RUNNING = "it runs packets, and the other holder follows"
     FOLLOWING = "it applies the other holder's writes, and sends receipts"
-    ALONE = "it runs packets with its gate open"
+    UNPAIRED = "it runs packets without the other holder, behind its gate if it has one"
     BEHIND = "the other holder, or a later generation, has gone on without it"
     OVER = "it will never run a packet or send a receipt again"
 
 
 MOVES: Mapping[Role, frozenset[Role]] = {
-    Role.WAITING: frozenset({Role.RUNNING, Role.FOLLOWING, Role.ALONE, Role.BEHIND, Role.OVER}),
-    Role.RUNNING: frozenset({Role.FOLLOWING, Role.ALONE, Role.BEHIND, Role.OVER}),
-    Role.FOLLOWING: frozenset({Role.RUNNING, Role.ALONE, Role.BEHIND, Role.OVER}),
-    Role.ALONE: frozenset({Role.RUNNING, Role.FOLLOWING, Role.BEHIND, Role.OVER}),
-    Role.BEHIND: frozenset({Role.FOLLOWING, Role.ALONE, Role.OVER}),
+    Role.WAITING: frozenset({Role.RUNNING, Role.FOLLOWING, Role.UNPAIRED, Role.BEHIND, Role.OVER}),
+    Role.RUNNING: frozenset({Role.FOLLOWING, Role.UNPAIRED, Role.BEHIND, Role.OVER}),
+    Role.FOLLOWING: frozenset({Role.RUNNING, Role.UNPAIRED, Role.BEHIND, Role.OVER}),
+    Role.UNPAIRED: frozenset({Role.RUNNING, Role.FOLLOWING, Role.BEHIND, Role.OVER}),
+    Role.BEHIND: frozenset({Role.FOLLOWING, Role.UNPAIRED, Role.OVER}),
     Role.OVER: frozenset(),
 }
-"""Only a holder that needs no vote goes from `BEHIND` to `ALONE`, or from `ALONE` to `FOLLOWING`."""
+"""Only a holder that needs no vote goes from `BEHIND` to `UNPAIRED`, or from `UNPAIRED` to `FOLLOWING`."""
 
 _PAIRED = (Role.WAITING, Role.RUNNING, Role.FOLLOWING)
 
@@ -78,18 +79,18 @@ class Holder:
         self.has_base = self.is_offloaded = False
         self.vote = Vote()
         self.receipt = UNUSED
-        self.bytes_per_s = math.inf  # The speed of the slowest link to the other holder, by the last receipt.
+        self.bytes_per_s = math.inf  # The speed of the slowest link to its follower, by the last receipt.
         self._node, self._gates, self._transfers = node, gates, transfers
         self._needs_votes = any(copy.is_the_tenants for copy in copies)
         self.gate = Gate(list(runs)) if self._needs_votes and ends and runs else None
         self._round = 0
         self._written = UNUSED
-        self._was_alone = False
         self._yielded_at: Stamp | None = None
         self._closed_at: Stamp | None = None
         self._unreceipted: list[list[Update]] = []
         self._route: tuple[End, int] | None = None  # The one in use, and how often it had been repaired.
         self._receipted = UNUSED
+        self._arbiter_fed_at: tuple[int, int] | None = None  # Its round, and how often the way had broken.
 
     # What it knows
 
@@ -99,20 +100,27 @@ class Holder:
 
     @property
     def is_running(self) -> bool:
-        return self.role in (Role.RUNNING, Role.ALONE)
+        return self.role in (Role.RUNNING, Role.UNPAIRED)
 
     @property
     def is_the_only_user(self) -> bool:
         """Whether no other generation on this node names its registers."""
-        return all(len(copy.generations) == 1 for copy in self.copies)
+        return have_one_user(self.copies)
 
     @property
     def awaits_first_receipt(self) -> bool:
-        return self.role is Role.RUNNING and self.gate is not None and self.receipt.term != self.stamp.term
+        return self.is_running and self.gate is not None and self.receipt.term != self.stamp.term
 
     @property
     def end_in_use(self) -> End | None:
         return next((end for end in self.ends if not end.is_broken), None)
+
+    @property
+    def _end_to_the_arbiter(self) -> End | None:
+        """The witness's end, while the arbiter is to follow this holder's writes and is in reach."""
+        if self.role is not Role.UNPAIRED or self.gate is None:
+            return None
+        return None if (witness := self.ends[-1]).reach is Reach.NOWHERE else witness
 
     @property
     def is_replaced(self) -> bool:
@@ -127,11 +135,13 @@ class Holder:
     @property
     def pair(self) -> Pair:
         """What the other holder and the arbiter are to know."""
+        own = self.stamp
+        has_caught_up = self.role is Role.BEHIND and own.generation == self.generation.number
         return Pair(
             round=self._round,
             has_base=self.has_base,
             asks=self.asks,
-            was_alone=self._insists,
+            caught_up_in=own.round if has_caught_up else None,
             has_won=self._has_won and bool(self.runs),
             wants_to_run=self.role is Role.FOLLOWING and any(run.held for run in self.runs),
             yielded_at=self._yielded_at,
@@ -142,7 +152,7 @@ class Holder:
     @property
     def duty(self) -> Duty:
         """What is to become of its packets now."""
-        if self.role is Role.ALONE:
+        if self.role is Role.UNPAIRED and (self.gate is None or self._end_to_the_arbiter):
             return Duty.RUN
         if self.is_replaced or self._waits_in_vain or any(pair.is_stuck for pair in self._partners()):
             return Duty.BUFFER
@@ -155,7 +165,7 @@ class Holder:
             return Duty.HOLD if self._awaits_a_vote and not has_refused else Duty.BUFFER
         if self.end_in_use is None:
             return Duty.HOLD
-        if self.role is Role.RUNNING:
+        if self.is_running:
             return Duty.RUN
         if self.is_owner:
             return Duty.PASS
@@ -189,18 +199,12 @@ class Holder:
         return last.generation < self.generation.number or last <= self.stamp
 
     @property
-    def _insists(self) -> bool:
-        """Whether a new standby is slow to catch up. To go on without it risks no more than before."""
-        is_first = self.receipt.generation < self.generation.number
-        return self._was_alone and is_first and self.gate is not None and self.gate.is_overdue
-
-    @property
     def asks(self) -> bool:
         """A standby that no packet can reach asks only to conclude the generation, or it would stop them."""
         has_a_use = self.is_owner or self.generation.superseded or any(run.entry.sources for run in self.runs)
         is_undecided = self.role in _PAIRED or (self.role is Role.OVER and not self.standing.is_decisive)
         may_ask = self._needs_votes and has_a_use and self.generation.awake and is_undecided
-        return may_ask and (self.end_in_use is None or self._insists)
+        return may_ask and self.end_in_use is None
 
     @property
     def _awaits_a_vote(self) -> bool:
@@ -220,8 +224,8 @@ class Holder:
 
         def judge(replicas: ReplicaSet) -> Conclusion:
             number = replicas.generation
-            holders = (each for each in replicas.switches if number in known.get(each, ()))
-            return concluded(replicas, {holder: known[holder][number] for holder in holders})
+            members = (each for each in replicas.members if number in known.get(each, ()))
+            return concluded(replicas, {member: known[member][number] for member in members})
 
         earlier = self.generation.routes.earlier_holders.get(copy.id, ())
         verdicts = (judge(each) for each in earlier if each.generation >= copy.stamp.generation)
@@ -231,17 +235,24 @@ class Holder:
         return Conclusion.WHOLE
 
     def _expects_more_of(self, copy: Copy) -> bool:
-        """Say whether an earlier holder that is in touch has yet to finish, or to send its cells."""
-        number = self.generation.number
-        standings = [copy.standings]
+        """Say whether an earlier member that is in touch has yet to finish, or to send its cells.
+
+        An arbiter is of use only beside a holder.
+        """
+        known: dict[str, Mapping[int, Standing]] = {self._node: copy.standings}
         for end in self.sources:
             if end.is_broken or copy.id not in end.copies:
                 continue
             if end.peer is None or end.lacks(copy.id):
                 return True
-            standings.append(dict(end.peer.offers[copy.id].standings))
-        earlier = {each.generation for each in self.generation.routes.earlier_holders.get(copy.id, ())}
-        return any(n in earlier and n < number and not row[n].is_over for row in standings for n in row)
+            known.setdefault(end.peer.sender, end.peer.offers[copy.id].standings)
+        for replicas in self.generation.routes.earlier_holders.get(copy.id, ()):
+            heard = {
+                node: row[replicas.generation] for node, row in known.items() if replicas.generation in row
+            }
+            if heard.keys() - {replicas.arbiter} and not all(each.is_over for each in heard.values()):
+                return True
+        return False
 
     @property
     def _waits_in_vain(self) -> bool:
@@ -272,6 +283,7 @@ class Holder:
             if self.generation.awake:
                 self._begin()
                 self._change_places()
+                self._feed_the_arbiter()
                 self._finish()
         for copy in self.copies:
             copy.standings[self.generation.number] = self.standing
@@ -287,12 +299,10 @@ class Holder:
         if role is not self.role and role not in MOVES[self.role]:
             raise RuntimeError(f"A holder cannot go from {self.role.name} to {role.name}.")
         self.role = role
-        if role in (Role.ALONE, Role.BEHIND, Role.OVER):
+        if role in (Role.UNPAIRED, Role.BEHIND, Role.OVER):
             self._unreceipted.clear()
-            if self.gate:
-                self._gates.empty(self.gate, is_safe=role is Role.ALONE)
-        if self.gate:
-            self._gates.set_open(self.gate, is_open=role is Role.ALONE)
+        if self.gate and role in (Role.BEHIND, Role.OVER):
+            self._gates.drop_all(self.gate)
 
     def _follow_other_writers(self) -> None:
         own, newest, number = self.stamp, self._newest, self.generation.number
@@ -301,8 +311,8 @@ class Holder:
             self._become(Role.BEHIND)
         elif own.generation == number and own != self._written:
             self.take_receipt(own)  # The holder that wrote this stamp had all earlier writes.
-            self._become(Role.BEHIND if own.is_of_a_lone_holder else Role.FOLLOWING)
-            self._round = self._round if own.is_of_a_lone_holder else own.round
+            self._become(Role.BEHIND if own.is_unpaired else Role.FOLLOWING)
+            self._round = self._round if own.is_unpaired else own.round
 
     def _follow_routes(self) -> None:
         """Repeat what a broken route may have lost."""
@@ -313,12 +323,18 @@ class Holder:
                 end.write(updates)
         self.send_receipt()
 
+    def _feed_the_arbiter(self) -> None:
+        """Send the cells whole at the start of an odd round, and again whenever some writes may be lost."""
+        end = self._end_to_the_arbiter
+        if end and self._arbiter_fed_at != (now := (self._round, end.breaks_before_the_arbiter)):
+            self._arbiter_fed_at = now
+            end.write([copy.whole() for copy in self.copies])
+
     def _begin(self) -> None:
         if self.role is not Role.WAITING:
             return
         self._look_for_a_base()
         if self.has_base and self.is_owner and not self._has_won:
-            self._was_alone = all(copy.stamp.is_of_a_lone_holder for copy in self.copies)
             self._start_running(Role.RUNNING, Stamp(self.generation.number, 0, 0))
         elif self.has_base:
             self._become(Role.FOLLOWING)
@@ -332,13 +348,14 @@ class Holder:
         if self._has_won and self.role is Role.FOLLOWING and self._hears_of_a_runner and not is_its_turn:
             return  # The vote has crossed a repair. To use it before the other yields would drop its packets.
         if self._has_won and self.role in (Role.RUNNING, Role.FOLLOWING):
-            self._start_running(Role.ALONE, Stamp(number, self._round + 1, 0))
+            self._start_running(Role.UNPAIRED, Stamp(number, self._round + 1, 0))
         elif self._takes_over_without_a_vote:
             # If both do, the standby's round is the later one, since the owner can pass its packets on.
             last = self._newest.round if self._newest.generation == number else 0
-            self._start_running(Role.ALONE, Stamp(number, (last + 1 | 1) + 2 * (not self.is_owner), 0))
-        elif self.role is Role.ALONE:
-            if self.receipt.term == own.term and self.end_in_use and not self.generation.superseded:
+            self._start_running(Role.UNPAIRED, Stamp(number, (last + 1 | 1) + 2 * (not self.is_owner), 0))
+        elif self.role is Role.UNPAIRED:
+            is_back = any(pair.caught_up_in == own.round for pair in self._partners())
+            if is_back and not self.generation.superseded:
                 self._round = own.round + 1
                 self._start_running(Role.RUNNING, Stamp(number, self._round, 0))
         elif self.role is Role.RUNNING and any(
@@ -358,12 +375,14 @@ class Holder:
 
     @property
     def _takes_over_without_a_vote(self) -> bool:
-        if self._needs_votes or self.end_in_use or self.role is Role.ALONE:
+        if self._needs_votes or self.end_in_use or self.role is Role.UNPAIRED:
             return False
         return self.role is Role.RUNNING or any(run.held for run in self.runs)
 
     def _start_running(self, role: Role, stamp: Stamp) -> None:
         self._become(role)
+        if self.gate:
+            self._gates.carry_over(self.gate, self.stamp, stamp)
         if runner := self.runs[0].runner:
             runner.take_up_registers()
         self._publish(stamp, {}, None)
@@ -373,12 +392,12 @@ class Holder:
         if not self.generation.superseded:
             return
         if self.gate and self.duty is Duty.BUFFER and not self._awaits_a_vote:
-            self._gates.empty(self.gate, is_safe=False)
+            self._gates.drop_all(self.gate)
         if not all(run.closed for run in self.runs):
             return
         self._closed_at = self._closed_at or max(copy.stamp for copy in self.copies)
         is_cut_off = self.end_in_use is None and not self._awaits_a_vote
-        if self.role is Role.ALONE or self._partner_closed_at or is_cut_off or self.is_replaced:
+        if self.role is Role.UNPAIRED or self._partner_closed_at or is_cut_off or self.is_replaced:
             self._become(Role.OVER)
 
     # Writes and receipts
@@ -399,13 +418,14 @@ class Holder:
         updates = [
             copy.advance(stamp, (orders[copy.id],) if copy.id in orders else ()) for copy in self.copies
         ]
-        if end := self.end_in_use:
+        ends = dict.fromkeys(filter(None, (self.end_in_use, self._end_to_the_arbiter)))
+        for end in ends:
             end.write(updates)
         if self.role is Role.RUNNING:
             self._unreceipted.append(updates)
         self._transfers.feed_later_holders(updates, self.generation.number)
-        if self.gate and not self.gate.is_open:
-            self.gate.bytes_per_s = min(self.bytes_per_s, end.bytes_per_s if end else math.inf)
+        if self.gate:
+            self.gate.bytes_per_s = min([self.bytes_per_s, *(end.bytes_per_s for end in ends)])
             self._gates.add_lot(self.gate, stamp, sum(len(each.cells) for each in updates), on_outcome)
         elif on_outcome:
             on_outcome(True)
@@ -429,22 +449,26 @@ class Holder:
     @property
     def _is_steady(self) -> bool:
         """Whether it awaits nothing, and more writes and receipts could change nothing but its serial."""
-        generation, is_running = self.generation, self.role is Role.RUNNING
+        generation, is_running = self.generation, self.is_running
         last = self._written if is_running else self._receipted
         return (
-            self.role in (Role.RUNNING, Role.FOLLOWING)
-            and (is_running or self.is_the_only_user)
+            (is_running or (self.role is Role.FOLLOWING and self.is_the_only_user))
             and not (generation.superseded or generation.loading)
             and not (self._unreceipted or (self.gate and self.gate.lots))
             and not any(run.is_open and cast(Run, run.entry.action).is_resumed for run in self.runs)
             and (is_running or not any(run.held or run.gated_packets for run in self.runs))
-            and last.term == (generation.number, self._round)
+            and last.term == (generation.number, self._round + (self.role is Role.UNPAIRED))
             and all(copy.stamp == last for copy in self.copies)
         )
 
     def hand_to_fast_path(self) -> SteadyHolder | None:
         """Give up the packets at its gate and describe itself, or return None if it is not steady."""
-        if (end := self.end_in_use) is None or not self._is_steady:
+        end = self.end_in_use
+        if (
+            self.role is Role.UNPAIRED
+        ):  # A fast path has one follower, and the other holder may be catching up.
+            end = None if end else self._end_to_the_arbiter
+        if end is None or not self._is_steady:
             return None
         fed, *of_others = (self._transfers.subscribed_to(c.id, self.generation.number) for c in self.copies)
         if any(each != fed for each in of_others) or any(each.is_loading for each in fed):

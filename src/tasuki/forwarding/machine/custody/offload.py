@@ -1,8 +1,8 @@
 """Leaves steady holders and relays to the datapath, and takes them back before anything is decided.
 
-A paired holder spends nearly all its life repeating one step. The running holder exports its writes under the
-next serial, and lets a lot out on its receipt. The following holder applies the next writes, and sends the
-receipt. Neither step changes a role, a term or a route, so neither needs a review.
+A holder spends nearly all its life repeating one step. The running holder exports its writes under the next
+serial, and lets a lot out on its receipt. The follower, which is the other holder or the arbiter, applies the
+next writes, and sends the receipt. Neither step changes a role, a term or a route, so neither needs a review.
 
     **The machine reclaims a deployment's holders before it reads their stamps or changes any of them.**
 
@@ -18,6 +18,7 @@ from collections import defaultdict
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.machine.custody.holder import Holder
 from tasuki.forwarding.machine.custody.relays import Relay
+from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.traffic import Traffic
 
 
@@ -25,13 +26,13 @@ class Offload:
     """With no `fast_path`, nothing is offloaded."""
 
     def __init__(self, traffic: Traffic, fast_path: FastPath | None) -> None:
-        self._holders: dict[Holder, None] = {}
+        self._holders: dict[Holder | Voter, None] = {}
         self._traffic, self._fast_path = traffic, fast_path
-        self._candidates: dict[Holder, None] = {}
+        self._candidates: dict[Holder | Voter, None] = {}
         self._unpublished: dict[Holder, None] = {}
         self._relays: defaultdict[int, set[tuple[Relay, bool]]] = defaultdict(set)  # By generation.
 
-    def note_steady_step(self, holder: Holder) -> None:
+    def note_steady_step(self, holder: Holder | Voter) -> None:
         if self._fast_path:
             self._candidates[holder] = None
 
@@ -42,7 +43,8 @@ class Offload:
             if steady := holder.hand_to_fast_path():
                 self._fast_path.offload(steady)
                 self._holders[holder] = None
-                self._unpublished.pop(holder, None)
+                if isinstance(holder, Holder):
+                    self._unpublished.pop(holder, None)
 
     def reclaim(self, deployment: str) -> None:
         holders = [each for each in self._holders if each.generation.routes.deployment == deployment]
@@ -51,7 +53,7 @@ class Offload:
         for holder in holders:
             del self._holders[holder]
             holder.take_from_fast_path(reclaimed := self._fast_path.reclaim(holder.number))
-            if reclaimed.has_run:
+            if reclaimed.has_run and isinstance(holder, Holder):
                 self._unpublished[holder], self._traffic.books.unstamped = None, True
         # Otherwise packets that the gate releases next could overtake the packets in outlets.
         self._traffic.sort_output()

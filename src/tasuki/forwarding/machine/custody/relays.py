@@ -1,4 +1,4 @@
-"""Carries messages both ways along a stream, and casts the arbiter's vote.
+"""Carries messages both ways along a stream.
 
 A *stream* is a route between two nodes that have cells. Its messages need no open edge: each names its
 generation, whose number is never reused, and a node that has restarted never holds that generation again.
@@ -12,8 +12,7 @@ from msgspec.structs import replace
 from tasuki.forwarding.fast_path import Way
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, Grant, Status, StreamMessage
-from tasuki.forwarding.terms import Vote
+from tasuki.forwarding.messages import Broken, StreamMessage
 
 Address = tuple[str, int, bool]
 """The neighbour that a message comes from, its tag, and whether it goes back."""
@@ -65,30 +64,3 @@ class Relay(Station):
         if broken.goes_back not in self._told:
             self._told.add(broken.goes_back)
             self.take(broken)
-
-
-class Voter(Relay):
-    """The arbiter. It lets one holder go on alone in each round, which is all that safety needs.
-
-    It does so only if it has lost the other holder too, so that it never chooses the one that is cut off.
-    """
-
-    def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
-        super().__init__(vertex, traffic)
-        self.vote = Vote()
-        self._has_lost = {False: False, True: False}  # By whether that holder's messages go back.
-
-    def take(self, message: StreamMessage) -> None:
-        if all(self._has_lost.values()) and not isinstance(message, Broken):
-            # It may have been cut off itself, so it tries again.
-            self._has_lost[not message.goes_back] = False
-        self._has_lost[message.goes_back] = isinstance(message, Broken)
-        if isinstance(message, Broken):
-            message = replace(message, is_past_the_arbiter=True)
-        elif isinstance(message, Status) and message.pair:
-            pair, back = message.pair, not message.goes_back
-            if pair.asks and pair.round > self.vote.round and (pair.was_alone or self._has_lost[back]):
-                self.vote = Vote(pair.round, message.sender)
-            if pair.round <= self.vote.round and (pair.asks or message.sender == self.vote.winner):
-                self.send(Grant(0, message.generation, back, self.vote))
-        super().take(message)

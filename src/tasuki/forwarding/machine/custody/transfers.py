@@ -15,7 +15,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from msgspec.structs import replace
 
 from tasuki.forwarding.entries import Export, Import, Purpose
-from tasuki.forwarding.machine.custody.copies import Copy
+from tasuki.forwarding.machine.custody.copies import Copy, apply_together
 from tasuki.forwarding.machine.custody.relays import Station
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
@@ -42,6 +42,7 @@ class End(Station):
         self.copies = copies
         self.reach = Reach.FAR_END
         self.repairs = 0
+        self.breaks_before_the_arbiter = 0
         self.peer: Status | None = None
         self.offered: dict[str, Stamp] = dict.fromkeys(copies, UNUSED)
         # Whether the far end subscribes to this end, and this end to the far end.
@@ -69,7 +70,11 @@ class End(Station):
 
     def note_break(self, broken: Broken) -> None:
         self.reach = Reach.ARBITER if broken.is_past_the_arbiter else Reach.NOWHERE
+        self.breaks_before_the_arbiter += not broken.is_past_the_arbiter
         self.is_subscribed = self.has_subscribed = False
+
+    def note_grant(self) -> None:
+        self.reach = max(self.reach, Reach.ARBITER)
 
     def note_repair(self) -> None:
         """Take in that a message has come from the far end. What this end has said may have been lost."""
@@ -89,15 +94,11 @@ class End(Station):
             self.write([each.whole() for each in self.copies.values() if each.stamp > self.offered[each.id]])
 
     def take_writes(self, writes: Writes) -> bool:
-        """Apply all that is new or nothing, so that a packet's writes stay together. Say if it was all."""
-        updates = [update for update in writes.updates if update.register in self.copies]
-        self.offered.update((update.register, update.stamp) for update in updates)
-        news = [update for update in updates if self.lacks(update.register)]
-        if not all(self.copies[update.register].can_apply(update) for update in news):
-            return False
-        for update in news:
-            self.copies[update.register].apply(update)
-        return True
+        """Say whether the copies now have all of these writes."""
+        self.offered.update(
+            (each.register, each.stamp) for each in writes.updates if each.register in self.copies
+        )
+        return apply_together(self.copies, writes.updates)
 
     def write(self, updates: Sequence[Update]) -> None:
         if updates:

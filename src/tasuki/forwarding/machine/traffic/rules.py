@@ -128,7 +128,7 @@ class Rules:
                 exits[group] = Exit(NO_ROUTE_OUTLET, vertex.tag)
             else:
                 exits[group] = self.exit(vertex, group)
-        if vertex.gate and not vertex.gate.is_open:
+        if vertex.gate:
             return {
                 group: exit_
                 and Exit(GATE_OUTLETS + vertex.holder, vertex.tag, exit_.most_bytes, backup=exit_)

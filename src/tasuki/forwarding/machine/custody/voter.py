@@ -1,0 +1,99 @@
+"""The arbiter: a relay on the witness's stream, which takes the place of a holder that the other has lost.
+
+It votes for one holder in each round. It does so only if it has lost the other holder too, so that it never
+chooses the one that is cut off. The winner then sends it the cells whole, and each change after them. The
+arbiter answers with receipts, as a standby does, until its generation is removed. From then on it is over,
+and a later generation may fetch its cells. While the holders are paired it gets no writes.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder
+from tasuki.forwarding.machine.custody.copies import Copy, apply_together, have_one_user
+from tasuki.forwarding.machine.custody.relays import Relay
+from tasuki.forwarding.machine.generation import Vertex
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Broken, Grant, Pair, Receipt, Status, StreamMessage, Writes
+from tasuki.forwarding.terms import Stamp, Standing, Vote
+
+
+class Voter(Relay):
+    """`take` expects the deployment to be reclaimed, and all packets that have run to have been published."""
+
+    def __init__(self, vertex: Vertex, traffic: Traffic, copies: Sequence[Copy]) -> None:
+        super().__init__(vertex, traffic)
+        self.number, self.copies = vertex.tag, copies
+        self.vote = Vote()
+        self._has_lost = {False: False, True: False}  # By whether that holder's messages go back.
+        self._winner_goes_back = False
+        self._stand(Standing())
+
+    @property
+    def stamp(self) -> Stamp:
+        return min(copy.stamp for copy in self.copies)
+
+    def resign(self) -> None:
+        """End, since the generation is being removed."""
+        self._stand(Standing(is_over=True))
+        self.vote = Vote(self.vote.round, self.vote.winner, is_final=True)
+
+    def _stand(self, standing: Standing) -> None:
+        for copy in self.copies:
+            copy.standings[self.generation.number] = standing
+
+    def follows(self, message: StreamMessage) -> bool:
+        """Say whether a message has writes of the round that its vote has begun."""
+        if not (isinstance(message, Writes) and self.vote.winner):
+            return False
+        return all(each.stamp.term == self._term for each in message.updates)
+
+    @property
+    def _term(self) -> tuple[int, int]:
+        return self.generation.number, self.vote.round + 1
+
+    def take(self, message: StreamMessage) -> None:
+        onward = not message.goes_back
+        if all(self._has_lost.values()) and not isinstance(message, Broken):
+            # It may have been cut off itself, so it tries again.
+            self._has_lost[onward] = False
+        self._has_lost[message.goes_back] = isinstance(message, Broken)
+        if isinstance(message, Broken):
+            message = replace(message, is_past_the_arbiter=True)
+        elif isinstance(message, Status) and message.pair:
+            self._answer(message, message.pair)
+        elif isinstance(message, Writes) and self.follows(message):
+            self._keep(message)
+            if self._has_lost[onward]:
+                return
+        super().take(message)
+
+    def _answer(self, status: Status, pair: Pair) -> None:
+        back = not status.goes_back
+        if pair.asks and pair.round > self.vote.round and self._has_lost[back]:
+            self.vote, self._winner_goes_back = Vote(pair.round, status.sender), status.goes_back
+        if pair.round <= self.vote.round and (pair.asks or status.sender == self.vote.winner):
+            self.send(Grant(0, status.generation, back, self.vote))
+
+    def _keep(self, writes: Writes) -> None:
+        has_them = apply_together({copy.id: copy for copy in self.copies}, writes.updates)
+        if has_them and self.stamp.term == self._term:
+            self.send(Receipt(0, writes.generation, not writes.goes_back, self.stamp))
+
+    # The fast path: see `offload.py`
+
+    def hand_to_fast_path(self) -> SteadyHolder | None:
+        """Describe itself as a follower, or return None unless the winner's writes end here."""
+        stamp, goes_back = self.stamp, not self._winner_goes_back
+        is_current = stamp.term == self._term and all(copy.stamp == stamp for copy in self.copies)
+        is_in_use = not (self.generation.superseded or self.generation.loading or self.vote.is_final)
+        if not (is_current and is_in_use and self._has_lost[goes_back] and have_one_user(self.copies)):
+            return None
+        copies = [copy.for_fast_path() for copy in self.copies]
+        way = self.way(goes_back=goes_back)
+        return SteadyHolder(self.number, way, goes_back, is_running=False, stamp=stamp, copies=copies)
+
+    def take_from_fast_path(self, reclaimed: Reclaimed) -> None:
+        for copy in self.copies:
+            copy.stamp = copy.stamp._replace(serial=reclaimed.serial)

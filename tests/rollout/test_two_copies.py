@@ -1,0 +1,229 @@
+"""A shown write is on two members, so one crash beside pauses undoes none. A recovery takes the best copy."""
+
+from dataclasses import replace
+
+import pytest
+from msgspec import msgpack
+
+from tasuki.control.persistence import ledger, schema
+from tasuki.forwarding import Page
+from tasuki.forwarding.terms import ReplicaSet
+from tasuki.place import single_failures
+from tasuki.rollout import AdminState, CellsRead, State
+from tasuki.rollout.routing import custody
+from tasuki.rollout.wishes import intent
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_custody import REGISTER, holders, losses, stop
+from tests.rollout.test_dead_links import all_arrive
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_lone_holders import counting_on, expect_no_shown_write_lost, three_hosts, two_hosts
+from tests.rollout.test_partitions import cut_off
+from tests.rollout.test_stops import restart_all
+from tests.simulator.histories import Write, includes
+
+
+def arbiter(cluster: Scenario) -> str | None:
+    return cluster.leader.state.current("a").routing.arbiters.get(REGISTER)
+
+
+def last_shown(cluster: Scenario) -> Write:
+    return cluster.promises.histories.last_shown[REGISTER]
+
+
+def warned_of(cluster: Scenario) -> frozenset[str]:
+    return single_failures(cluster.leader.state.current("a").routing.warnings)
+
+
+@pytest.mark.parametrize("first_to_fail", [0, 1], ids=["owner", "standby"])
+@pytest.mark.parametrize("has_new_routes_pending", [False, True])
+def test_a_pause_of_one_holder_and_a_crash_of_the_other_undo_no_shown_write(
+    first_to_fail, has_new_routes_pending
+):
+    cluster = counting_on(three_hosts())
+    cluster.wait(1)
+    paused, killed = holders(cluster)[first_to_fail], holders(cluster)[1 - first_to_fail]
+    cluster.fail_node(paused, "pause", 8)
+    if has_new_routes_pending:
+        cluster.until(lambda: cluster.leader.state.pending("a"))
+    with cluster.stalled():
+        cluster.wait(3)
+        assert all_arrive(cluster)
+        cluster.fail_node(killed, "kill", 20)
+        cluster.wait(1)
+    cluster.wait(15)
+    assert last_shown(cluster).switch != killed
+    expect_no_shown_write_lost(cluster)
+
+
+def test_a_recovery_waits_for_a_silent_arbiter():
+    cluster = counting_on(three_hosts())
+    owner, standby = holders(cluster)
+    with cluster.stalled():
+        cluster.fail_node(standby, "pause", 4)
+        cluster.wait(3)
+        cluster.fail_node(arbiter(cluster), "pause", 10)
+        cluster.fail_node(owner, "kill", 1)
+    cluster.wait(15)
+    expect_no_shown_write_lost(cluster)
+
+
+@pytest.mark.parametrize("has_standby_restarted", [False, True])
+def test_a_register_whose_holders_crash_in_turn_goes_on_from_the_arbiters_cells(has_standby_restarted):
+    cluster = counting_on(three_hosts())
+    owner, standby = holders(cluster)
+    with cluster.stalled():
+        cluster.fail_node(standby, "kill", 1 if has_standby_restarted else 8)
+        cluster.wait(3)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    with cluster.stalled():
+        cluster.wait(1)
+        cluster.fail_node(owner, "kill", 30)
+        cluster.wait(1)
+    shown = last_shown(cluster)
+    cluster.wait(15)
+    assert last_shown(cluster).switch != owner
+    assert includes(last_shown(cluster), shown)
+    assert losses(cluster) == 1
+
+
+def test_flows_return_after_both_holders_crash_while_the_other_switches_are_out_of_reach():
+    cluster = Scenario(fabric("wa9 ae9 wb9 be9 wc9 ce9 wd9 de9", "abcd", from_rack="w", to_rack="e"))
+    for avoided in ("cd", "ab"):
+        build = cluster.build("a", "X", blocks=1, pps=1, entries=avoided)
+        cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(avoided)))
+        cluster.settle()
+        cluster.wait(0.5)
+    owner, standby = holders(cluster)
+    cluster.out_of_reach.update("ab")
+    cluster.fail_node(standby, "kill", 20)
+    cluster.until(lambda: cluster.leader.state.pending("a"))
+    cluster.fail_node(owner, "kill", 0.1)
+    cluster.wait(1)
+    cluster.out_of_reach.clear()
+    cluster.wait(3)
+    assert all_arrive(cluster)
+    cluster.settle()
+    assert losses(cluster)
+
+
+def stop_and_start(cluster: Scenario) -> None:
+    assert stop(cluster) == []
+    restart_all(cluster)
+    cluster.settle()
+
+
+def make_a_holder_the_arbiter(cluster: Scenario) -> None:
+    """The third switch is the standby during a drain, and keeps those cells when it is the arbiter again."""
+    usual, third = holders(cluster), arbiter(cluster)
+    cluster.change(intent.request_maintenance, "m", usual[1:], "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state(usual[1]) is AdminState.DRAINED)
+    assert holders(cluster)[1] == third
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.until(lambda: holders(cluster) == usual)
+    cluster.settle()
+
+
+def with_a_switch_for_cells(blocks: int = 50) -> Scenario:
+    """The switch h has SRAM, and no table slots."""
+    made = three_hosts()
+    model = replace(made.switches["h"].model, name="small", stages=1, tables_per_stage=0)
+    small = replace(made.switches["h"], model=replace(model, sram_blocks_per_stage=blocks))
+    return Scenario(replace(made, switches={**made.switches, "h": small}))
+
+
+@pytest.mark.parametrize(
+    "past",
+    [[stop_and_start], [make_a_holder_the_arbiter], [stop_and_start, make_a_holder_the_arbiter]],
+    ids=["store", "arbiter", "both"],
+)
+def test_a_register_whose_holders_crash_together_goes_on_from_the_newest_copy_that_is_left(past):
+    cluster = with_a_switch_for_cells()
+    cluster.deploy("a", "X", blocks=1, pps=1)
+    for leave_a_copy in past:
+        cluster.wait(1)
+        copied = last_shown(cluster)
+        leave_a_copy(cluster)
+    cluster.wait(1)
+    for switch in holders(cluster):
+        cluster.fail_node(switch, "kill", 1)
+    cluster.wait(10)
+    assert all_arrive(cluster)
+    assert includes(last_shown(cluster), copied)
+    assert losses(cluster) == 1
+
+
+def test_with_no_room_for_an_arbiter_flows_wait_for_a_silent_standby_and_the_warning_says_so():
+    cluster = counting_on(two_hosts())
+    assert {"switch d", "switch g"} <= warned_of(cluster)
+    assert warned_of(cluster) == single_failures(
+        cluster.stored.target(cluster.deployment("a")).placement.warnings
+    )
+    with cluster.stalled():
+        cluster.fail_node(holders(cluster)[1], "pause", 6)
+        cluster.wait(3)
+        assert not all_arrive(cluster)
+        cluster.wait(4)
+        assert all_arrive(cluster)
+    cluster.settle()
+    assert all(packet.delivered for packet in cluster.promises.packets)
+
+
+@pytest.mark.parametrize("ending", ["it wakes", "it dies"])
+def test_a_leader_leaves_no_owner_alone_beside_a_silent_standby(ending):
+    """Neither rack can keep the cells: the leader cannot reach one, and the owner cannot reach the other."""
+    cluster = counting_on(two_hosts())
+    owner, standby = holders(cluster)
+    cluster.out_of_reach.add("from_rack")
+    cluster.kill("e")
+    cluster.wait(3)
+    cluster.fail_node(standby, "pause", 8 if ending == "it wakes" else 100)
+    cluster.wait(5)
+    assert REGISTER not in cluster.leader.state.current("a").routing.holders
+    if ending == "it dies":
+        cluster.kill(standby)
+    cluster.until(lambda: owner in cluster.leader.state.current("a").routing.holders.get(REGISTER, ()), 10)
+
+
+def test_a_register_gets_its_arbiter_once_another_has_given_the_room_back():
+    cluster = with_a_switch_for_cells(blocks=1)
+    for name in "ba":
+        cluster.deploy(name, "X", blocks=1, pps=1)
+    [(lucky, unlucky)] = [pair for pair in ("ab", "ba") if cluster.stored.current(pair[0]).routing.arbiters]
+    assert "switch d" in single_failures(cluster.stored.current(unlucky).routing.warnings)
+    cluster.change(cluster.delete, cluster.leader, lucky)
+    cluster.until(lambda: cluster.stored.current(unlucky).routing.arbiters)
+    assert "switch d" not in single_failures(cluster.stored.current(unlucky).routing.warnings)
+    cluster.expect_nothing_lost()
+
+
+def test_a_reading_with_no_written_cell_replaces_the_cells_of_an_earlier_term():
+    state = State(saved_cells={REGISTER: (Page(0, 1, b"cells", term=(7, 0)),)})
+    custody.save_unless_older(state, REGISTER, CellsRead(term=(6, 0)))
+    assert state.saved_cells
+    custody.save_unless_older(state, REGISTER, CellsRead(term=(9, 0)))
+    assert not state.saved_cells
+
+
+def test_routes_are_not_laid_again_for_the_links_of_a_switch_that_is_still_silent():
+    cluster = counting_on(three_hosts())
+    cut_off(cluster, {holders(cluster)[1]})
+    cluster.wait(4)
+    repaired = cluster.stored.current("a").number
+    cluster.wait(3.5)
+    assert cluster.stored.current("a").number == repaired
+
+
+def test_a_store_of_schema_5_opens_although_its_routes_have_votes_and_learners():
+    cluster = counting_on(three_hosts())
+    stored = ledger.changes(State(), cluster.stored)
+    [key] = (each for each in stored if each.startswith("generations/"))
+    generation = msgpack.decode(stored[key])
+    [action] = (
+        each for each, *_ in generation["routing"]["entries"][arbiter(cluster)] if each[0] == "Arbiter"
+    )
+    action[1] = [REGISTER]
+    learner = {"switches": ["h"], "generation": 9, "is_a_learner": True, "is_awaited": False}
+    keeper = {"switches": ["d", "g"], "generation": 8, "is_a_learner": False, "is_awaited": True}
+    stored[key] = msgpack.encode(generation | {"keepers": {REGISTER: [learner, keeper]}})
+    opened = ledger.load_state(schema.migrated(stored | {schema.VERSION_KEY: b"5"}))
+    assert opened.current("a").keepers == {REGISTER: (ReplicaSet(("d", "g"), 8),)}
