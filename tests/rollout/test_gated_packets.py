@@ -1,19 +1,14 @@
 """What becomes of the packets that await a standby's receipt when that standby fails."""
 
-import pytest
-
 from tasuki.rollout import packet_counts
 from tasuki.rollout.wishes import intent
 from tests.rollout.test_custody import REGISTER, counting_cluster, holders, pause, wake
 from tests.rollout.test_failures import fail, lost_since
-from tests.rollout.test_lone_holders import counting_on, three_hosts
+from tests.rollout.test_lone_holders import counting_on, three_hosts, two_hosts
 from tests.rollout.test_partitions import idle
 from tests.rollout.test_silent_machines import skip
 
 
-@pytest.mark.xfail(
-    reason="An owner empties its gate before a recovery takes its cells.", raises=AssertionError, strict=True
-)
 def test_an_owner_that_outlives_its_standby_and_arbiter_delivers_the_packets_whose_writes_it_keeps():
     cluster = counting_cluster()
     _, standby = holders(cluster)
@@ -26,6 +21,13 @@ def test_an_owner_that_outlives_its_standby_and_arbiter_delivers_the_packets_who
     cluster.wait(0.6)
     fail(cluster, others, "kill")
     assert not lost_since(cluster, first)
+
+
+def test_an_owner_with_no_arbiter_delivers_the_packets_that_awaited_a_silent_standby():
+    cluster = counting_on(two_hosts())
+    cluster.fail_node(holders(cluster)[1], "pause", 10)
+    cluster.wait(5)
+    assert not lost_since(cluster, 0)
 
 
 def test_the_packets_at_the_gate_of_an_owner_that_was_given_up_and_returns_are_counted_once():

@@ -291,6 +291,8 @@ class Custody:
             while before != (before := [(holder.role, holder.stamp) for holder in holders]):
                 for holder in holders:
                     holder.review()
+            for holder in holders:
+                holder.leave_lots_to(holders)
             for share in shares:
                 self._act_on_review(share)
 

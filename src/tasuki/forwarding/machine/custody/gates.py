@@ -2,8 +2,8 @@
 
 A holder may crash, or be replaced while it is cut off or paused. So packets, their digests and a controller's
 answers wait at a *gate*, in *lots* that each have one stamp. A lot leaves only on a receipt for its stamp,
-from the other holder or the arbiter. Otherwise it is dropped, as if it had been on the link that died. This
-is an output commit.
+from the other holder or the arbiter, or for later cells that this node has made of it. Otherwise it is
+dropped, as if it had been on the link that died. This is an output commit.
 
 The timers here affect only how many packets are lost: while receipts are overdue, packets are held without
 being run.
@@ -85,10 +85,11 @@ class Gates:
                 lot.stamp, lot.ticks = first, 0
         self._review(gate)
 
-    def drop_all(self, gate: Gate) -> None:
+    def empty(self, gate: Gate, *, is_safe: bool) -> None:
+        """Let out all lots, or else drop them."""
         if gate.lots:
             while gate.lots:
-                self._end(gate.lots.popleft(), is_safe=False)
+                self._end(gate.lots.popleft(), is_safe=is_safe)
             self._review(gate)
 
     def tick(self) -> None:
@@ -101,7 +102,7 @@ class Gates:
             self._review(gate)
 
     def forget(self, gate: Gate) -> None:
-        self.drop_all(gate)
+        self.empty(gate, is_safe=False)
         self._lagging.pop(gate, None)
 
     def _end(self, lot: Lot, *, is_safe: bool) -> None:

@@ -77,6 +77,7 @@ class Holder:
         self.number = (runs[0] if runs else ends[0].vertex).tag
         self.role = Role.WAITING
         self.has_base = self.is_offloaded = False
+        self.began_on: set[tuple[str, Stamp]] = set()  # Each register's stamp, as an owner took it over.
         self.vote = Vote()
         self.receipt = UNUSED
         self.bytes_per_s = math.inf  # The speed of the slowest link to its follower, by the last receipt.
@@ -85,6 +86,7 @@ class Holder:
         self.gate = Gate(list(runs)) if self._needs_votes and ends and runs else None
         self._round = 0
         self._written = UNUSED
+        self._has_an_heir = False
         self._yielded_at: Stamp | None = None
         self._closed_at: Stamp | None = None
         self._unreceipted: list[list[Update]] = []
@@ -301,8 +303,8 @@ class Holder:
         self.role = role
         if role in (Role.UNPAIRED, Role.BEHIND, Role.OVER):
             self._unreceipted.clear()
-        if self.gate and role in (Role.BEHIND, Role.OVER):
-            self._gates.drop_all(self.gate)
+        if self.gate and role is Role.BEHIND:
+            self._gates.empty(self.gate, is_safe=False)
 
     def _follow_other_writers(self) -> None:
         own, newest, number = self.stamp, self._newest, self.generation.number
@@ -335,6 +337,7 @@ class Holder:
             return
         self._look_for_a_base()
         if self.has_base and self.is_owner and not self._has_won:
+            self.began_on = {(copy.id, copy.stamp) for copy in self.copies}
             self._start_running(Role.RUNNING, Stamp(self.generation.number, 0, 0))
         elif self.has_base:
             self._become(Role.FOLLOWING)
@@ -391,14 +394,30 @@ class Holder:
         """End a superseded holder once neither it nor the other can have another packet to run."""
         if not self.generation.superseded:
             return
-        if self.gate and self.duty is Duty.BUFFER and not self._awaits_a_vote:
-            self._gates.drop_all(self.gate)
-        if not all(run.closed for run in self.runs):
+        is_cut_off = self.end_in_use is None and not self._awaits_a_vote
+        is_stranded = self.duty is Duty.BUFFER and not self._awaits_a_vote
+        if self.gate and is_stranded and not is_cut_off:
+            self._gates.empty(self.gate, is_safe=False)
+        has_lots = is_stranded and self.gate is not None and bool(self.gate.lots)
+        if not all(run.closed or (has_lots and not run.has_input) for run in self.runs):
             return
         self._closed_at = self._closed_at or max(copy.stamp for copy in self.copies)
-        is_cut_off = self.end_in_use is None and not self._awaits_a_vote
         if self.role is Role.UNPAIRED or self._partner_closed_at or is_cut_off or self.is_replaced:
             self._become(Role.OVER)
+
+    def leave_lots_to(self, holders: Sequence["Holder"]) -> None:
+        """Once it is over, have its lots await the receipts of a later holder here that began on its cells.
+
+        With no such holder, nobody will tell it that their writes are safe, so they are dropped.
+        """
+        if self.role is not Role.OVER or not ((gate := self.gate) and gate.lots) or self._has_an_heir:
+            return
+        last = {(copy.id, self._written) for copy in self.copies}
+        if heir := next((each for each in holders if each.is_running and last <= each.began_on), None):
+            self._has_an_heir = True
+            heir.publish(on_outcome=lambda is_safe: self._gates.empty(gate, is_safe=is_safe))
+        else:
+            self._gates.empty(gate, is_safe=False)
 
     # Writes and receipts
 
