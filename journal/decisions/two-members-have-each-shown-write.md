@@ -49,3 +49,4 @@ any live copy of its own, and the ordinary rule picks the newest. They are sent 
 - That a longer way to an arbiter is always worth its entries. It had a deployment refused that used to fit, so placements and routes now fall back to the nearest witness.
 - That a rack leaves no owner alone. The simulator's new rule, that no write is shown uncopied, failed two of its fixed seeds. Their histories changed before they were traced.
   By reading, a rack is now tried when entries are short for a switch, and a standby that is cut off counts as a silent one does.
+  Two of 900 fresh seeds then showed an owner that reached no node at all, and answered a controller's writes. Such writes now wait.

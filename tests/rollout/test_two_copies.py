@@ -184,6 +184,17 @@ def test_a_leader_leaves_no_owner_alone_beside_a_silent_standby(ending):
     cluster.until(lambda: owner in cluster.leader.state.current("a").routing.holders.get(REGISTER, ()), 10)
 
 
+def test_an_owner_that_reaches_no_other_node_takes_no_write_from_a_controller():
+    cluster = counting_on(two_hosts())
+    owner, standby = holders(cluster)
+    for switch in (standby, "w", "e"):
+        cluster.fail_node(switch, "kill", 100)
+    cluster.wait(3)
+    machine, number = cluster.wiring.processes[owner].machine, cluster.stored.current("a").number
+    assert machine.owns(REGISTER, number)
+    assert machine.awaits_standby(REGISTER, number)
+
+
 def test_a_register_gets_its_arbiter_once_another_has_given_the_room_back():
     cluster = with_a_switch_for_cells(blocks=1)
     for name in "ba":

@@ -102,6 +102,8 @@ class NodeRoutes:
 
     Any cells that the node still has of them are replaced.
     """
+    needs_standbys: bool = False
+    """The deployment has several copies, so an owner with no standby takes no write from a controller."""
     earlier_holders: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """By register that this node is to hold, the generations that must be concluded before it may be used."""
     demand: tuple[Demand, ...] = ()

@@ -247,6 +247,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         ports=tuple(ports.values()),
         tenant_mtu_bytes=chain.tenant_mtu_bytes(fabric.mtu_bytes),
         waits=tuple((wait.entry, wait.group) for wait in waits if wait.node == node),
+        needs_standbys=bool(bindings) and chain.service.copies > 1,
         earlier_holders={
             register: kept
             for register, kept in generation.keepers.items()

@@ -111,7 +111,9 @@ class Holder:
 
     @property
     def awaits_first_receipt(self) -> bool:
-        return self.is_running and self.gate is not None and self.receipt.term != self.stamp.term
+        if self.gate is None:
+            return self._needs_votes and self.generation.routes.needs_standbys
+        return self.is_running and self.receipt.term != self.stamp.term
 
     @property
     def end_in_use(self) -> End | None:
