@@ -1,9 +1,11 @@
 """A controller's write of a register is made once, whichever switch owns the register when it is repeated."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
+from tasuki.errors import ConflictError
 from tasuki.forwarding import Phase
 from tasuki.forwarding.machine.custody.copies import ORDERS_LAST_S
 from tasuki.forwarding.terms import ReplicaSet
@@ -66,6 +68,15 @@ async def test_a_write_waits_unmade_while_the_standby_has_yet_to_get_the_cells(s
         assert (writing.done(), owner.cells(COUNT.id)[0]) == (False, 0)
     await writing
     assert rig.nodes["d"].cells(COUNT.id)[0] == 5
+
+
+async def test_an_owner_that_should_have_a_standby_and_has_none_makes_no_write(start_rig):
+    rig = await start_rig()
+    routes = alone(1, "b", deliver_to=rig.deliver_to)
+    await rig.flip(routes | {"b": replace(routes["b"], needs_standbys=True)})
+    with pytest.raises(ConflictError, match="no standby"):
+        await write(rig.nodes["b"], 1, 5)
+    assert await rig.nodes["b"].use_cells(COUNT.id, 1, lambda cells: cells[0]) == 0
 
 
 async def test_a_read_shows_no_write_before_the_standby_has_it(start_rig):

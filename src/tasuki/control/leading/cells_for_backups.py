@@ -9,8 +9,7 @@ from tasuki.control.leading.leader import Leader
 from tasuki.control.persistence.store_room import require_room
 from tasuki.control.tenants.saving import read_cells
 from tasuki.errors import QuotaError
-from tasuki.forwarding import Page
-from tasuki.rollout import Generation, Situation, State
+from tasuki.rollout import CellsRead, Generation, Situation, State
 from tasuki.rollout.routing import custody
 
 _DEPLOYMENTS_AT_ONCE = 8
@@ -46,19 +45,21 @@ async def _store_the_rest(leader: Leader, deployment: str, stored: set[str]) -> 
     sources = {each: custody.with_latest_writes(situation, current, each) for each in sorted(rest)}
     in_reach = {each: tuple(filter(situation.up, switches)) for each, switches in sources.items()}
     found = await read_cells(leader.fleet, in_reach)
-    pages = {each: read.pages for each, read in found.items() if read.answered}
-    if pages:
-        require_room(leader.term, None, sum(len(page.packed) for each in pages.values() for page in each))
-        await leader.change(partial(_with_cells, read_in=current, pages=pages))
+    found = {each: read for each, read in found.items() if read.answered}
+    if found:
+        require_room(
+            leader.term, None, sum(len(page.packed) for each in found.values() for page in each.pages)
+        )
+        await leader.change(partial(_with_cells, read_in=current, found=found))
         if (latest := leader.state.current(deployment)) and latest.number == current.number:
-            stored.update(pages)
+            stored.update(found)
     return rest <= stored
 
 
-def _with_cells(given: Situation, read_in: Generation, pages: Mapping[str, tuple[Page, ...]]) -> State:
+def _with_cells(given: Situation, read_in: Generation, found: Mapping[str, CellsRead]) -> State:
     """No keeper is let go. A stop may have stored later ones, so the routes must be the same."""
     state, current = given.state.draft(), given.state.current(read_in.deployment)
     if current and current.number == read_in.number:
-        on_switches = {*current.routing.holders, *current.keepers}
-        state.saved_cells.update({each: new for each, new in pages.items() if new and each in on_switches})
+        for register in found.keys() & {*current.routing.holders, *current.keepers}:
+            custody.save_unless_older(state, register, found[register])
     return state

@@ -352,6 +352,8 @@ class Node:
         """
 
         def carry_out(cells: Cells) -> None:
+            if self._machine.awaits_standby(register_id, generation):
+                raise ConflictError(f"{self.name} has no standby for {register_id} at present.")
             if not self._machine.has_carried_out(register_id, order):
                 write(cells)
                 self._machine.note_order(register_id, generation, order)

@@ -521,9 +521,14 @@ def save_unless_older(state: State, register: str, read: CellsRead) -> None:
 
 def may_need_stored_cells(current: Generation | None, pending: Generation, register: str) -> bool:
     """Say whether the store could have better cells than any that a pending generation will be handed."""
-    kept = pending.keepers.get(register, ())
-    is_a_recovery = not kept or any(each.is_short and len(each.members) < 2 for each in kept)
-    return is_a_recovery or (current is not None and register in current.keepers)
+
+    def is_a_recovery(kept: Collection[ReplicaSet]) -> bool:
+        return not kept or any(each.is_short and len(each.members) < 2 for each in kept)
+
+    unconfirmed = current.keepers.get(register) if current else None
+    return is_a_recovery(pending.keepers.get(register, ())) or (
+        unconfirmed is not None and is_a_recovery(unconfirmed)
+    )
 
 
 def store_cells(given: Situation, read_in: Generation, found: Mapping[str, CellsRead]) -> State:
