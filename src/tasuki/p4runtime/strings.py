@@ -3,12 +3,16 @@
 A switch knows only numbers, so each string is given one, and messages are translated as they come and go. A
 string in decimal is that number, which is how to name a port. Any other string gets the highest free number,
 and never 0, which a field has before it is set. A number that no string has is shown in decimal.
+
+Numbers are stored by type, but rows follow an edit by the names of their keys and parameters. So each field's
+type is stored too, and a field takes its strings along to whatever type another version gives it.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cached_property
-from typing import Any, NamedTuple
+from itertools import chain
+from typing import Any, Literal, NamedTuple
 
 from finsy.proto import p4r
 from google.protobuf.message import Message
@@ -26,6 +30,13 @@ _NO_ROOM = " Other strings have taken the room, in present entries or in those t
 
 Numbers = Mapping[str, Mapping[bytes, int]]
 """Each string's number, by the name of its type."""
+FieldTypes = Mapping[str, str]
+"""The name of each string field's type, by `field_name`."""
+
+
+def field_name(kind: Literal["key", "parameter", "metadata", "member"], owner: str, name: str) -> str:
+    """Name a field of a table, action, header or digest in a way that lasts through edits."""
+    return f"{kind} {owner} {name}"
 
 
 class StringType(NamedTuple):
@@ -57,6 +68,7 @@ class StringFields:
     parameters: Mapping[tuple[int, int], StringType] = field(default_factory=dict)
     metadata: Mapping[tuple[str, int], StringType] = field(default_factory=dict)
     members: Mapping[tuple[int, int], StringType] = field(default_factory=dict)
+    types: FieldTypes = field(default_factory=dict)
 
     def __bool__(self) -> bool:
         return bool(self.keys or self.parameters or self.metadata or self.members)
@@ -147,12 +159,39 @@ def _decimal(text: bytes, of: StringType) -> int | None:
     return int(text) if is_decimal and not int(text) >> min(of.bits, _MOST_NUMBER_BITS) else None
 
 
+def carried_over(numbers: Numbers, old: FieldTypes, new: FieldTypes) -> tuple[Numbers, FieldTypes]:
+    """Give each of a version's types the strings of the types that its fields had.
+
+    Return the numbers and the fields' types as they are then to be stored. Fields that the version lacks go
+    with the rest of their type, since an undo may bring their rows back.
+    """
+    if new.items() <= old.items():
+        return numbers, old
+    moves = sorted({(old[each], name) for each, name in new.items() if each in old})
+    heirs = dict(moves) | {before: after for before, after in moves if before == after}
+    carried = {name: each for name, each in numbers.items() if heirs.get(name, name) == name}
+    for before, after in moves:
+        if before != after and before in numbers:
+            carried[after] = _merged(carried[after], numbers[before]) if after in carried else numbers[before]
+    return carried, {**{each: heirs.get(name, name) for each, name in old.items()}, **new}
+
+
+def _merged(own: Mapping[bytes, int], added: Mapping[bytes, int]) -> dict[bytes, int]:
+    taken = set(own.values())
+    return {**{text: number for text, number in added.items() if number not in taken}, **own}
+
+
 def with_numbers_for(
-    wanted: Iterable[tuple[StringType, bytes]], numbers: Numbers, in_use: Mapping[str, Set[int]] | None = None
+    wanted: Iterable[tuple[StringType, bytes]],
+    numbers: Numbers,
+    in_use: Mapping[str, Set[int]],
+    *,
+    frees: bool = False,
 ) -> tuple[Numbers, bool]:
     """Number the `wanted` strings that have no number, as far as there is room. Say whether all got one.
 
-    If it is known which numbers of each type are `in_use`, the other strings are forgotten first.
+    A number that is `in_use` in an entry goes only to its own decimal string. With `frees`, the strings
+    whose numbers are not in use are forgotten first.
     A string gets a new number if its type has become too narrow for the old. No other string takes the old
     number, which an undo may bring back.
     """
@@ -162,12 +201,13 @@ def with_numbers_for(
         if (too_wide := new.get(of.name, {}).get(text, 0)) >> of.bits:
             del new[of.name][text]
             new[of.name].setdefault(_spelled(too_wide), too_wide)
-    if in_use is not None:
+    if frees:
         named = {(of.name, text) for of, text in wanted}
         for name, each in new.items():
             new[name] = {t: n for t, n in each.items() if n in in_use.get(name, ()) or (name, t) in named}
     taken = {name: set(each.values()) for name, each in new.items()}
     size_bytes = sum(len(text) + _BYTES_BESIDE_A_STRING for each in new.values() for text in each)
+    taken_by_any = set[int]().union(*taken.values())
     free: dict[StringType, Iterator[int]] = {}
     has_all = True
     for of, text in _decimals_first(wanted):
@@ -175,15 +215,30 @@ def with_numbers_for(
             continue
         used, number = taken.setdefault(of.name, set()), _decimal(text, of)
         if number is None:
-            unnamed = (in_use or {}).get(of.name, ())
-            candidates = free.setdefault(of, iter(range((1 << min(of.bits, _MOST_NUMBER_BITS)) - 1, 0, -1)))
+            unnamed, high = in_use.get(of.name, ()), _upper_half(of)
+            in_other_types = [each[text] for each in new.values() if each.get(text, 0) in high]
+            candidates = chain(in_other_types, free.setdefault(of, _candidates(of, taken_by_any)))
             number = next((each for each in candidates if each not in used and each not in unnamed), None)
         if number is None or number in used or size_bytes + len(text) > MOST_STRING_BYTES:
             has_all = False
             continue
         new[of.name][text], size_bytes = number, size_bytes + len(text) + _BYTES_BESIDE_A_STRING
         used.add(number)
+        taken_by_any.add(number)
     return new, has_all
+
+
+def _upper_half(of: StringType) -> range:
+    """A type's high numbers, from the highest down."""
+    count = 1 << min(of.bits, _MOST_NUMBER_BITS)
+    return range(count - 1, max(count // 2 - 1, 0), -1)
+
+
+def _candidates(of: StringType, taken_by_any: Set[int]) -> Iterator[int]:
+    """High numbers that no type has come first, so that two types agree if an edit merges them."""
+    high = _upper_half(of)
+    yield from (each for each in high if each not in taken_by_any)
+    yield from range(high.start, 0, -1)
 
 
 def _decimals_first(wanted: Sequence[tuple[StringType, bytes]]) -> list[tuple[StringType, bytes]]:

@@ -12,7 +12,7 @@ from tasuki import p4
 from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4runtime.digests import members_of
-from tasuki.p4runtime.strings import StringFields, StringType
+from tasuki.p4runtime.strings import StringFields, StringType, field_name
 
 Widths = Sequence[tuple[int, int]]
 """The id and the width of each field of a controller's header, in wire order."""
@@ -45,23 +45,33 @@ def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths
         return StringFields()
     actions = {action.preamble.id: action for action in info.actions}
     keys, parameters, metadata, members = {}, {}, {}, {}
+    field_types: dict[str, str] = {}
+
+    def noted(field: str, type_name: p4t.P4NamedType, bits: int) -> StringType:
+        field_types[field] = type_name.name
+        return StringType(type_name.name, bits)
+
     for table in info.tables:
         signature = schema.tables[table.preamble.name]
         for field, key in zip(table.match_fields, signature.keys, strict=True):
             if field.type_name.name in strings:
                 if field.match_type not in (field.EXACT, field.OPTIONAL):
                     raise InputError(f"key {key.name!r} is a string, and must be exact or optional")
-                keys[table.preamble.id, field.id] = StringType(field.type_name.name, key.bits)
+                name = field_name("key", signature.name, key.name)
+                keys[table.preamble.id, field.id] = noted(name, field.type_name, key.bits)
         for action in (actions[ref.id] for ref in table.action_refs):
             for given, own in zip(action.params, signature.actions[action.preamble.name], strict=True):
                 if given.type_name.name in strings:
-                    parameters[action.preamble.id, given.id] = StringType(given.type_name.name, own.bits)
+                    name = field_name("parameter", action.preamble.name, own.name)
+                    parameters[action.preamble.id, given.id] = noted(name, given.type_name, own.bits)
     for header in info.controller_packet_metadata:
         bits = dict(headers[header.preamble.name])
         for each in (each for each in header.metadata if each.type_name.name in strings):
-            metadata[header.preamble.name, each.id] = StringType(each.type_name.name, bits.get(each.id, 0))
+            name = field_name("metadata", header.preamble.name, each.name)
+            metadata[header.preamble.name, each.id] = noted(name, each.type_name, bits.get(each.id, 0))
     for digest in info.digests:
         for position, member in enumerate(members_of(digest.type_spec, types)):
             if member.new_type.name in strings:  # A digest is only ever sent, which needs no width.
-                members[digest.preamble.id, position] = StringType(member.new_type.name, 0)
-    return StringFields(keys, parameters, metadata, members)
+                name = field_name("member", digest.preamble.name, member.new_type.name)
+                members[digest.preamble.id, position] = noted(name, member.new_type, 0)
+    return StringFields(keys, parameters, metadata, members, field_types)

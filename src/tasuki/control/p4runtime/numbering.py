@@ -2,11 +2,12 @@
 
 Entries have only the numbers. So a string keeps its number for as long as any entry that has the number can
 be matched or read: in the latest version, in an older one that serves, or after an undo has brought it back.
+And no new string gets a number that such an entry has, even if the entry came from a file or over HTTP.
 """
 
 import contextlib
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import chain
 
@@ -19,8 +20,14 @@ from tasuki.entries import DefaultAction, Kind, Member, Schema, Space, TableEntr
 from tasuki.entries.merging import SetAside
 from tasuki.entries.updates import Entity
 from tasuki.errors import NotFoundError
-from tasuki.p4runtime.pipeline import Pipeline
-from tasuki.p4runtime.strings import Numbers, with_numbers_for
+from tasuki.p4runtime.strings import (
+    FieldTypes,
+    Numbers,
+    StringType,
+    carried_over,
+    field_name,
+    with_numbers_for,
+)
 from tasuki.rollout import Situation, State
 
 _Entries = tuple[Schema, Iterable[Entity]]
@@ -42,47 +49,88 @@ async def numbered(switch: Switch, updates: Iterable[p4r.Update]) -> AsyncIterat
             wanted += [(place.type, place.value) for place in pipeline.strings.places(update.entity)]
         await pace.step()
     async with switch.controllers.strings_turn:
-        before = switch.translator(pipeline).numbers
-        after, has_all = with_numbers_for(wanted, before)
-        if not has_all:
-            after, _ = with_numbers_for(wanted, before, await _numbers_in_use(switch))
-        if after != before:
-            await switch.leader.change(partial(_store, deployment=switch.found.id, numbers=after))
+        state, deployment = switch.leader.state, switch.found.id
+        numbers, types = stored = state.strings.get(deployment, {}), state.string_types.get(deployment, {})
+        if not pipeline.strings.types.items() <= types.items():
+            kept = await _types_in_kept_versions(switch, numbers, types)
+            numbers, types = carried_over(numbers, kept, pipeline.strings.types)
+            switch.controllers.numbers_in_use.clear()
+        if any(
+            text not in numbers.get(of.name, {}) or numbers[of.name][text] >> of.bits for of, text in wanted
+        ):
+            numbers = await _with_new_strings(switch, wanted, numbers, types)
+        if (numbers, types) != stored:
+            await switch.leader.change(partial(_store, deployment=deployment, numbers=numbers, types=types))
         yield
 
 
-async def _numbers_in_use(switch: Switch) -> dict[str, set[int]]:
+async def _types_in_kept_versions(switch: Switch, numbers: Numbers, stored: FieldTypes) -> FieldTypes:
+    """Return the stored types of the fields that any kept version has.
+
+    A field with no stored type has that of the latest version in which its type has strings.
+    """
+    types: dict[str, str] = {}
+    for number in sorted(each.number for each in switch.leader.state.versions.of(switch.found.id).values()):
+        # A version that is damaged in the store cannot be brought back by an undo.
+        with contextlib.suppress(NotFoundError, KeyError):
+            for field, name in (await switch.config(number)).pipeline.strings.types.items():
+                if name in numbers or field in stored:
+                    types[field] = stored.get(field, name)
+    return types
+
+
+async def _with_new_strings(
+    switch: Switch, wanted: Sequence[tuple[StringType, bytes]], numbers: Numbers, types: FieldTypes
+) -> Numbers:
+    """Only edits and HTTP writes add numbers that no string has, so a search holds until one is made."""
+    moment = switch.deployment.version, switch.leader.entries.documents_written[switch.found.id]
+    if (in_use := switch.controllers.numbers_in_use.get(moment)) is not None:
+        after, has_all = with_numbers_for(wanted, numbers, in_use)
+        if has_all:
+            return after
+    in_use = await _numbers_in_use(switch, types)
+    switch.controllers.numbers_in_use = {moment: in_use}
+    after, has_all = with_numbers_for(wanted, numbers, in_use)
+    return after if has_all else with_numbers_for(wanted, numbers, in_use, frees=True)[0]
+
+
+async def _numbers_in_use(switch: Switch, types: FieldTypes) -> dict[str, set[int]]:
     """Return, by type, the numbers in all entries that are present or that an undo can bring back.
 
     An edit moves entries between the two, so the search starts again if one was acknowledged meanwhile.
     """
     while True:
-        deployment, types = switch.deployment, _StringTypes()
+        deployment = switch.deployment
         kept = list(switch.leader.state.versions.of(deployment.id).values())
-        found = await switch.leader.entries.read_each(deployment, _present_entries)
+        found = await switch.leader.entries.read_each(deployment, partial(_present_entries, types))
         for version in kept:
-            # A version that is damaged in the store cannot be brought back by an undo.
-            with contextlib.suppress(NotFoundError):
+            with contextlib.suppress(NotFoundError):  # The version is damaged in the store.
                 if version.set_aside:
                     found.append(_discarded_entries(await switch.leader.blobs.get(version.set_aside)))
-            with contextlib.suppress(NotFoundError, KeyError):
-                types.add((await switch.config(version.number)).pipeline)
         if switch.deployment.version == deployment.version:
             break
     in_use, pace = defaultdict[str, set[int]](set), Pace()
     for schema, entities in found:
         for entity in entities:
-            for name, number in types.numbers_in(entity, schema):
-                in_use[name].add(number)
+            for field, number in _numbers_in(entity, schema):
+                if field in types:
+                    in_use[types[field]].add(number)
             await pace.step()
     return in_use
 
 
-def _present_entries(view: View) -> _Entries:
+def _present_entries(types: FieldTypes, view: View) -> _Entries:
     schema = view.schema
-    spaces = [Space(Kind.ROW, name) for name in schema.tables]
+    spaces = [Space(Kind.ROW, name) for name, table in schema.tables.items() if _has_strings(table, types)]
     spaces += [Space(Kind.MEMBER, name) for name in schema.profiles]
     return schema, chain(*map(view.all_in, spaces), [view.default_of(name) for name in schema.tables])
+
+
+def _has_strings(table: p4.TableSignature, types: FieldTypes) -> bool:
+    fields = [field_name("key", table.name, key.name) for key in table.keys]
+    for action, parameters in table.actions.items():
+        fields += [field_name("parameter", action, each.name) for each in parameters]
+    return not types.keys().isdisjoint(fields)
 
 
 def _discarded_entries(blob: bytes) -> _Entries:
@@ -92,44 +140,27 @@ def _discarded_entries(blob: bytes) -> _Entries:
     return aside.schema, (items.unpack(space, key, row.body, tables) for space, key, row in rows if row)
 
 
-class _StringTypes:
-    """The string types that some versions give to keys and parameters, which are matched by name."""
-
-    def __init__(self) -> None:
-        self._of_keys = defaultdict[tuple[str, str], set[str]](set)
-        self._of_parameters = defaultdict[tuple[str, str], set[str]](set)
-
-    def add(self, pipeline: Pipeline) -> None:
-        for table in pipeline.tables.values():
-            for field, key in zip(table.fields, table.signature.keys, strict=True):
-                if of := pipeline.strings.keys.get((table.id, field.id)):
-                    self._of_keys[table.name, key.name].add(of.name)
-            for action in table.actions.values():
-                for number, parameter in action.parameters.items():
-                    if of := pipeline.strings.parameters.get((action.id, number)):
-                        self._of_parameters[action.name, parameter.name].add(of.name)
-
-    def numbers_in(self, entity: Entity, schema: Schema) -> Iterator[tuple[str, int]]:
-        """Yield the name of a type, and a number of that type, for each string in an entity."""
-        match entity:
-            case TableEntry():
-                table, calls = schema.tables[entity.table], entity.calls
-                for key, part in zip(table.keys, entity.match, strict=True):
-                    if isinstance(part, p4.Masked):
-                        yield from ((name, part.value) for name in self._of_keys[table.name, key.name])
-            case DefaultAction(call=p4.Call() as call):
-                table, calls = schema.tables[entity.table], (call,)
-            case Member(call=p4.Call() as call):
-                table, calls = schema.tables[schema.profiles[entity.profile].tables[0]], (call,)
-            case _:
-                return
-        for call in calls:
-            for parameter, number in zip(table.actions.get(call.action, ()), call.arguments, strict=False):
-                yield from ((name, number) for name in self._of_parameters[call.action, parameter.name])
+def _numbers_in(entity: Entity, schema: Schema) -> Iterator[tuple[str, int]]:
+    """Yield the `field_name` and the value of each key and parameter of an entity."""
+    match entity:
+        case TableEntry():
+            table, calls = schema.tables[entity.table], entity.calls
+            for key, part in zip(table.keys, entity.match, strict=True):
+                if isinstance(part, p4.Masked):
+                    yield field_name("key", table.name, key.name), part.value
+        case DefaultAction(call=p4.Call() as call):
+            table, calls = schema.tables[entity.table], (call,)
+        case Member(call=p4.Call() as call):
+            table, calls = schema.tables[schema.profiles[entity.profile].tables[0]], (call,)
+        case _:
+            return
+    for call in calls:
+        for parameter, number in zip(table.actions.get(call.action, ()), call.arguments, strict=False):
+            yield field_name("parameter", call.action, parameter.name), number
 
 
-def _store(given: Situation, deployment: str, numbers: Numbers) -> State:
+def _store(given: Situation, deployment: str, numbers: Numbers, types: FieldTypes) -> State:
     state = given.draft().state
     if deployment in state.deployments:
-        state.strings[deployment] = numbers
+        state.strings[deployment], state.string_types[deployment] = numbers, types
     return state

@@ -27,7 +27,7 @@ from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.pipeline import Pipeline
-from tasuki.p4runtime.strings import Translator
+from tasuki.p4runtime.strings import Translator, carried_over
 from tasuki.rollout import Deployment, Generation, Release, version_key
 from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
@@ -82,6 +82,8 @@ class Controllers:
     cells_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     strings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    numbers_in_use: dict[tuple[int, int], dict[str, set[int]]] = field(default_factory=dict)
+    """The last search for strings' numbers, under the version and the count of HTTP writes that it saw."""
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
     inherited_until_s: float = 0.0
     awaited_until_s: float = 0.0
@@ -223,7 +225,9 @@ class Switch:
 
     def translator(self, pipeline: Pipeline) -> Translator:
         """Return what translates a version's messages, with the strings that have numbers now."""
-        return Translator(pipeline.strings, self.leader.state.strings.get(self.found.id, {}))
+        state, fields = self.leader.state, pipeline.strings
+        numbers, types = state.strings.get(self.found.id, {}), state.string_types.get(self.found.id, {})
+        return Translator(fields, carried_over(numbers, types, fields.types)[0])
 
     @staticmethod
     def repeatable(

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 import weakref
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import partial
@@ -98,6 +99,8 @@ class Entries:
         self._writing = Writing(
             self._writer, term, lambda: self._state, blobs=blobs, workers=workers, send=send
         )
+        self.documents_written = Counter[str]()
+        """By a deployment's id, how many writes in JSON may have been made in this term."""
         self.frozen: str | None = None
         """Why nothing may change, if the store has fallen behind the nodes."""
 
@@ -149,7 +152,14 @@ class Entries:
         repeatable = self._repeatable(document, tenant, idempotency_key)
         if earlier := await self.earlier_answer(name, repeatable, age_s=age_s, where_reachable=True):
             return earlier
-        return await self._write(name, check, Write((), repeatable=repeatable, where_reachable=True), tenant)
+        deployment, how = (
+            intent.find(self._state, name),
+            Write((), repeatable=repeatable, where_reachable=True),
+        )
+        try:
+            return await self._write(name, check, how, tenant)
+        finally:
+            self.documents_written[deployment.id] += 1
 
     def _repeatable(self, document: bytes, tenant: str | None, key: str | None) -> Repeatable | None:
         """Receipts outlive a tenant, whose name may go to another."""

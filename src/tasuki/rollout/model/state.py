@@ -206,8 +206,8 @@ class State:
     `serial` is the last number given to anything, and the revision of every node's config. `hold_downs` has
     the links that broke between two live nodes, by `link_name`, and when they did. `saved_cells` has the
     registers that were saved by a planned stop, or for lack of a standby. `strings` has, by deployment, the
-    numbers of its controllers' strings: see `p4runtime/strings.py`. `steps` and `resting` are the schedule of
-    the unfinished rollouts: see `schedule.py`.
+    numbers of its controllers' strings, and `string_types` the types of the fields that have them: see
+    `p4runtime/strings.py`. `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
     """
 
     serial: int = 0
@@ -228,6 +228,7 @@ class State:
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
     saved_cells: dict[str, tuple[Page, ...]] = field(default_factory=dict)
     strings: dict[str, Mapping[str, Mapping[bytes, int]]] = field(default_factory=dict)
+    string_types: dict[str, Mapping[str, str]] = field(default_factory=dict)
     steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)
     resting: dict[str, tuple[ExplicitRoutes, ...]] = field(default_factory=dict)
     topologies: dict[str, Topology] = field(default_factory=dict)

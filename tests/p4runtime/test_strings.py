@@ -1,0 +1,75 @@
+"""A row keeps its strings through edits, and no other string ever names it."""
+
+import pytest
+from google.protobuf import text_format
+
+from tasuki.p4runtime.p4info import read_p4info
+from tasuki.p4runtime.strings import StringType, carried_over, with_numbers_for
+from tests.p4runtime.test_language import in_vrf, marks, route, routes
+from tests.support.language import KEYS, P4INFO_TEXT
+from tests.support.p4runtime import INSERT, MODIFY
+
+
+def renamed() -> str:
+    return P4INFO_TEXT.replace('"vrf_t"', '"VrfId_t"')
+
+
+def swapped() -> str:
+    return renamed().replace('"port_t"', '"vrf_t"').replace('"VrfId_t"', '"port_t"')
+
+
+def split() -> str:
+    """The key of `routes` has a type of its own."""
+    info = read_p4info(P4INFO_TEXT)
+    info.type_info.new_types["key_t"].CopyFrom(info.type_info.new_types["vrf_t"])
+    table = next(each for each in info.tables if each.preamble.alias == "routes")
+    table.match_fields[0].type_name.name = "key_t"
+    return text_format.MessageToString(info)
+
+
+@pytest.mark.parametrize("p4info", [renamed, swapped, split])
+def test_rows_keep_their_strings_through_an_edit_of_their_type_and_its_undo(new_switch, p4info):
+    switch = new_switch(**KEYS)
+    controller, client = switch.primary(), switch.rig.client
+    assert controller.write((INSERT, route(b"red", 1))) == ["OK"]
+    switch.deploy(**KEYS | {"p4info": p4info()})
+    assert routes(controller) == [route(b"red", 1)]
+    assert controller.write((MODIFY, route(b"green", 9))) == ["NOT_FOUND"]
+    assert controller.write((INSERT, route(b"blue", 2)), (INSERT, in_vrf(8, b"red"))) == ["OK"] * 2
+    assert marks(switch, kind=8).by_vrf == 1
+
+    client.wait_until_live(switch.name, client.restore(switch.name, 1).version)
+    assert controller.write((MODIFY, route(b"blue", 3))) == ["OK"]
+    assert routes(controller) == [route(b"blue", 3), route(b"red", 1)]
+
+
+@pytest.mark.parametrize("source", ["file", "http"])
+def test_a_new_string_does_not_get_the_number_of_a_row_that_no_string_names(new_switch, source):
+    switch = new_switch(**KEYS)
+    controller = switch.primary()
+    assert controller.write((INSERT, route(b"red", 1))) == ["OK"]
+    row = {"table": "ingress.routes", "match": {"meta.vrf": 2}, "action_name": "ingress.by_vrf"}
+    row["action_params"] = {"mark": 7, "port": 2}
+    if source == "file":
+        switch.deploy(entries={"table_entries": [row]}, **KEYS)
+    else:
+        switch.rig.client.write(switch.name, insert=[row])
+    assert controller.write((MODIFY, route(b"green", 9))) == ["NOT_FOUND"]
+    assert routes(controller) == [route(b"2", 7), route(b"red", 1)]
+
+
+def test_two_types_that_an_edit_merges_keep_all_their_strings():
+    one, other = StringType("one_t", 16), StringType("other_t", 16)
+    wanted = [(one, b"red"), (other, b"blue"), (other, b"both"), (one, b"both")]
+    before, _ = with_numbers_for(wanted, {}, {})
+    after, _ = carried_over(before, {"a": one.name, "b": other.name}, {"a": one.name, "b": one.name})
+    assert [after[one.name].get(text) for _, text in wanted] == [before[of.name][text] for of, text in wanted]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rows are not renumbered when types merge.")
+def test_rows_keep_their_strings_when_two_crowded_types_merge(new_switch):
+    switch = new_switch(**KEYS | {"p4info": split()})
+    controller = switch.primary()
+    controller.write((INSERT, in_vrf(8, b"a")), (INSERT, in_vrf(9, b"b")), (INSERT, route(b"red", 1)))
+    switch.deploy(**KEYS)
+    assert routes(controller) == [route(b"red", 1)]
