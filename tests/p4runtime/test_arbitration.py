@@ -103,7 +103,7 @@ def test_a_backup_cannot_take_rights_from_a_primary_that_named_no_role():
 def test_a_newcomer_becomes_the_primary_only_once_the_inherited_one_is_given_up():
     arbiter = Arbiter({"": 100})
     arbiter.bid(NEW, bid(1))
-    assert standing(arbiter, NEW) == (Status.NOT_FOUND, 100)
+    assert standing(arbiter, NEW) == (Status.ALREADY_EXISTS, 100)
     assert arbiter.awaited_ids() == {"": 100}
     assert arbiter.give_up_inherited() == [NEW]
     assert standing(arbiter, NEW) == (Status.OK, 1)
@@ -115,3 +115,23 @@ def test_a_primary_that_has_come_back_is_not_given_up():
     arbiter.bid(OLD, bid(100))
     assert not arbiter.awaited_ids() and not arbiter.give_up_inherited()
     assert arbiter.is_primary(OLD)
+
+
+def test_a_backup_hears_that_there_is_no_primary_only_once_none_is_awaited():
+    arbiter = Arbiter({"": 10}, until_s=35)
+    arbiter.bid(OLD, bid(9), highest_known=10)
+    assert standing(arbiter, OLD) == (Status.ALREADY_EXISTS, 10)
+    arbiter.bid(NEW, bid(10))
+    assert not arbiter.leave(NEW, may_return=True, until_s=50) and not arbiter.give_up_awaited(49)
+    assert standing(arbiter, OLD) == (Status.ALREADY_EXISTS, 10) and not arbiter.vacant_roles()
+    assert arbiter.give_up_awaited(50) == [OLD]
+    assert standing(arbiter, OLD) == (Status.NOT_FOUND, 10) and arbiter.vacant_roles() == {""}
+
+
+@pytest.mark.parametrize("winner", [OLD, NEW])
+def test_a_winning_bid_with_no_role_has_all_rights(winner):
+    arbiter = Arbiter()
+    arbiter.bid(OLD, bid(1, receives_packet_ins=False))
+    arbiter.bid(winner, bid(2))
+    assert arbiter.receivers() == {"": winner} and not arbiter.standing(winner, 1).role.HasField("config")
+    arbiter.require_primary(p4r.SetForwardingPipelineConfigRequest(election_id={"low": 2}))

@@ -2,16 +2,18 @@
 
 import asyncio
 import contextlib
+import copy
 import socket
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
-from finsy.proto import p4r
+from finsy.proto import gnmi, p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki.p4runtime.arbitration import PRIMARY_IS_AWAITED
 from tasuki.wire.directory import Address
-from tasuki.wire.p4runtime import calls, connect, relay, service
+from tasuki.wire.p4runtime import calls, connect, relay, service, subscriptions
 from tasuki.wire.p4runtime.relay import Relay, _Session
 from tests.support.p4runtime import Controller
 from tests.support.waiting import PATIENCE_S
@@ -109,3 +111,55 @@ async def test_a_relay_repeats_to_the_next_leader_only_an_id_that_it_has_seen_he
     with pytest.raises(LookupError):
         await passing._join(session, {})
     assert seeking.call_args.args[0].get(calls.HIGHEST_ELECTION_ID) == repeated
+
+
+async def test_a_backup_is_told_nothing_of_a_primary_that_is_awaited_and_returns():
+    held = p4r.MasterArbitrationUpdate(election_id={"low": 10}, status={"code": Status.ALREADY_EXISTS.value})
+    awaited = copy.copy(held)
+    held.role.config.value, awaited.status.message = b"rights", PRIMARY_IS_AWAITED
+
+    async def told(session, *standings) -> int:
+        async def answers(_):
+            for each in standings:
+                yield p4r.StreamMessageResponse(arbitration=each).SerializeToString()
+
+        await relay._exchange(session, AsyncMock(__aiter__=answers), asyncio.Event())
+        return session.responses.qsize()
+
+    backup, newcomer = _Session(responses=asyncio.Queue()), _Session(responses=asyncio.Queue())
+    assert [await told(backup, held), await told(backup, awaited, held)] == [1, 1]
+    assert (await told(newcomer, awaited), newcomer.primarys_id) == (1, None)
+
+
+async def test_no_call_waits_for_a_stream_that_has_ended_and_is_not_read(monkeypatch):
+    passing, ended = Relay([], None), asyncio.Queue()
+
+    async def lose_the_leader(session, _metadata):
+        await session.pass_on([b""], {})
+        session.is_in_place.clear()
+        ended.put_nowait(session)
+
+    monkeypatch.setattr(passing, "_join", lose_the_leader)
+    for side in ("_hear", "_speak"):
+        monkeypatch.setattr(relay, side, lambda *_: asyncio.Event().wait())
+    stream = asyncio.create_task(passing._forward_stream(Mock(), {}))
+    try:
+        assert (await ended.get()).is_in_place.is_set() and not stream.done()
+    finally:
+        stream.cancel()
+
+
+async def test_a_subscription_outlasts_any_number_of_leaders_that_each_answer_it(monkeypatch):
+    passing, terms = Relay([], None), []
+
+    async def answers(_):
+        yield gnmi.SubscribeResponse(sync_response=True).SerializeToString()
+        terms.append("answered")
+        if len(terms) < 4:
+            raise GRPCError(Status.UNAVAILABLE)
+
+    leader = Mock(call=lambda *_: contextlib.nullcontext(AsyncMock(__aiter__=answers)))
+    monkeypatch.setattr(relay, "PATIENCE_S", 0.0)
+    monkeypatch.setattr(passing, "_at_leader", lambda _: contextlib.nullcontext(leader))
+    await passing._watch_ports({}, subscriptions.Ports())
+    assert len(terms) == 4

@@ -5,9 +5,13 @@ no backup takes over by default: one must bid at least as high.
 
 A new leader *inherits* the highest ids that the previous leader had stored, so that a newcomer who reaches it
 first does not take a primary's place. An id whose holder does not come back is given up after a while.
+
+A primary that is awaited still takes itself for the primary, so the others are told that there is one. To be
+told that there is none is an invitation to bid its id.
 """
 
-from collections.abc import Hashable, Mapping
+import math
+from collections.abc import Collection, Hashable, Mapping
 from dataclasses import dataclass, field
 
 from finsy.proto import p4r, stratum
@@ -21,6 +25,7 @@ from tasuki.p4runtime.values import invalid
 DEFAULT_ROLE = ""
 MOST_ROLES = 64
 _LONGEST_NAME = 63
+PRIMARY_IS_AWAITED = "Another controller is the primary, and its stream is awaited."
 
 _Request = p4r.WriteRequest | p4r.SetForwardingPipelineConfigRequest
 
@@ -31,7 +36,7 @@ class _Role:
 
     `shown` is the highest id that this leader's own controllers have bid, or have known of. The role
     `is_awaited` while its primary has lost its stream through no act of its own, and so takes itself for the
-    primary.
+    primary. That ends at `awaited_until_s`.
     """
 
     described: p4r.Role | None = None
@@ -39,6 +44,7 @@ class _Role:
     shown: int | None = None
     inherited: int | None = None
     is_awaited: bool = False
+    awaited_until_s: float = math.inf
     bids: dict[Hashable, int | None] = field(default_factory=dict)
 
     @property
@@ -57,10 +63,19 @@ class Arbiter:
     Each change returns the controllers that must be told of it.
     """
 
-    def __init__(self, inherited: Mapping[str, int] | None = None) -> None:
+    def __init__(
+        self,
+        inherited: Mapping[str, int] | None = None,
+        *,
+        vacant: Collection[str] = (),
+        until_s: float = math.inf,
+    ) -> None:
+        """The inherited roles' primaries are awaited until `until_s`, but for the `vacant` roles, which had none."""
         self._roles: dict[str, _Role] = {DEFAULT_ROLE: _Role()}
         for name, highest in (inherited or {}).items():
-            self._roles[name] = _Role(inherited=highest, is_awaited=True)
+            self._roles[name] = _Role(
+                inherited=highest, is_awaited=name not in vacant, awaited_until_s=until_s
+            )
         self._role_of: dict[Hashable, _Role] = {}
 
     def highest_ids(self) -> dict[str, int]:
@@ -74,13 +89,28 @@ class Arbiter:
         """
         return {name: highest for name, highest in self.highest_ids().items() if self._roles[name].is_awaited}
 
+    def vacant_roles(self) -> frozenset[str]:
+        """Return the roles that have had a primary, and neither have nor await one now."""
+        roles = ((name, self._roles[name]) for name in self.highest_ids())
+        return frozenset(name for name, role in roles if role.primary is None and not role.is_awaited)
+
     def give_up_inherited(self) -> list[Hashable]:
+        """Forget the inherited ids that none of this leader's controllers has bid or known of."""
         told: list[Hashable] = []
         for role in self._roles.values():
             if role.highest != role.shown:
                 told += role.bids
                 role.is_awaited = False
             role.inherited = None
+        return told
+
+    def give_up_awaited(self, now_s: float) -> list[Hashable]:
+        """Stop awaiting the primaries whose time is up. Their ids stay the highest."""
+        told: list[Hashable] = []
+        for role in self._roles.values():
+            if role.is_awaited and now_s >= role.awaited_until_s:
+                told += role.bids
+                role.is_awaited = False
         return told
 
     def bid(
@@ -90,17 +120,25 @@ class Arbiter:
         role, rights = self._role_for(controller, update.role), _read_rights(update.role)
         bid = election_id_of(update)
         if self.rival(controller, update) is not None:
-            raise invalid("Another controller has that election id.")
+            # Clients such as finsy know this error by its words, "election id ... used".
+            raise invalid("The election id is already used by another controller.")
         before = role.primary, role.highest, role.rights
         self._role_of[controller], role.bids[controller] = role, bid
         role.shown = _highest_of(role.shown, bid, highest_known)
         if role.primary is not None:
             role.is_awaited = False
-        if update.HasField("role") and role.primary is controller:
-            role.described, role.rights = update.role, rights
+        if role.primary is controller:
+            role.described, role.rights = update.role if update.HasField("role") else None, rights
         elif update.HasField("role") and role.described is None:  # Only a primary gives its role a config.
             role.described = p4r.Role(id=update.role.id, name=update.role.name)
         return [controller] if before == (role.primary, role.highest, role.rights) else list(role.bids)
+
+    def holder_awaited_until_s(self, update: p4r.MasterArbitrationUpdate) -> float | None:
+        """If a bid has the election id of a primary that is awaited, say until when that is."""
+        role = self._roles.get(_role_name(update.role.name, update.role.id))
+        if role and role.is_awaited and role.highest == election_id_of(update):
+            return role.awaited_until_s
+        return None
 
     def rival(self, controller: Hashable, update: p4r.MasterArbitrationUpdate) -> Hashable | None:
         """Return the other controller that holds this bid's election id, if one does."""
@@ -111,15 +149,18 @@ class Arbiter:
             (other for other, held in role.bids.items() if held == bid and other is not controller), None
         )
 
-    def leave(self, controller: Hashable, *, may_return: bool = False) -> list[Hashable]:
+    def leave(
+        self, controller: Hashable, *, may_return: bool = False, until_s: float = math.inf
+    ) -> list[Hashable]:
+        """A primary that `may_return` is awaited until `until_s`, and meanwhile nobody is told."""
         role = self._role_of.pop(controller, None)
         if role is None:
             return []
         was_primary = role.primary is controller
         del role.bids[controller]
         if was_primary:
-            role.is_awaited = may_return
-        return list(role.bids) if was_primary else []
+            role.is_awaited, role.awaited_until_s = may_return, until_s
+        return list(role.bids) if was_primary and not may_return else []
 
     def standing(self, controller: Hashable, device_id: int) -> p4r.MasterArbitrationUpdate:
         """Return what a controller that has bid is to be told now."""
@@ -130,6 +171,8 @@ class Arbiter:
             update.election_id.high, update.election_id.low = divmod(role.highest, 1 << 64)
         if role.primary is controller:
             status, update.status.message = Status.OK, "This controller is the primary."
+        elif role.is_awaited:
+            status, update.status.message = Status.ALREADY_EXISTS, PRIMARY_IS_AWAITED
         elif role.primary is None:
             status, update.status.message = Status.NOT_FOUND, "There is no primary."
         else:

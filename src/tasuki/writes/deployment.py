@@ -83,7 +83,7 @@ class DeploymentWrites:
         """The keys of more such receipts, which the next `forget_old_notes` dates."""
         self.forgotten_s = stored.head.forgotten_s
         """When a receipt was last forgotten. It is infinite from then until the next save dates it."""
-        self.election_ids = stored.head.election_ids
+        self.election_ids, self.vacant_roles = stored.head.election_ids, frozenset(stored.head.vacant_roles)
         self.listeners = frozenset(stored.head.listeners)
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
@@ -450,8 +450,8 @@ class DeploymentWrites:
         """Return what is to be remembered of a deployment that is gone, which is only its receipts."""
         return DeploymentWrites(self.id, Stored(receipts=self._receipts))
 
-    def note_election_ids(self, highest: Mapping[str, str]) -> None:
-        self.election_ids = highest
+    def note_election_ids(self, highest: Mapping[str, str], vacant: frozenset[str]) -> None:
+        self.election_ids, self.vacant_roles = highest, vacant
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
 
     def note_listeners(self, roles: frozenset[str]) -> None:
@@ -507,6 +507,7 @@ class DeploymentWrites:
                 self.election_ids,
                 self.forgotten_s,
                 tuple(sorted(self.listeners)),
+                tuple(sorted(self.vacant_roles)),
             )
             changes[log.head_key(self.id)] = encode(head)
             self._is_head_stored = True

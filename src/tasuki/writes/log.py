@@ -197,6 +197,8 @@ class Head(msgspec.Struct, frozen=True):
     forgotten_s: float = 0.0
     listeners: tuple[str, ...] = ()
     """The roles for which the nodes keep packet-ins and digests."""
+    vacant_roles: tuple[str, ...] = ()
+    """The roles whose primaries have left, or stepped down."""
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -221,7 +221,8 @@ class P4RuntimeServer:
         """Begin with the stored election ids, while their holders may still be on their way back."""
         until_s = self._awaited_until_s.get((leader.term.epoch, deployment), leader.began_s + RETURN_WITHIN_S)
         inherited = leader.entries.election_ids(deployment) if time.monotonic() < until_s else {}
-        return Controllers(Arbiter(inherited), inherited_until_s=until_s)
+        arbiter = Arbiter(inherited, vacant=leader.entries.vacant_roles(deployment), until_s=until_s)
+        return Controllers(arbiter, inherited_until_s=until_s)
 
     def _forget(self, leader: Leader, deployment: str, controllers: Controllers) -> None:
         """Forget the election ids of controllers that have left, unless they may be coming back."""

@@ -29,9 +29,10 @@ from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import MOST_PPS, Entered, Entrance
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
+from tasuki.p4runtime.arbitration import election_id_of
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Release
-from tasuki.wire.p4runtime import calls, parcels
+from tasuki.wire.p4runtime import calls, parcels, relay
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
 
@@ -42,6 +43,9 @@ _SEND_WITHIN_S = 2.0
 _INTRODUCE_WITHIN_S = 0.5
 _TIME_TO_LEAVE_S = 2.0
 """A controller that reconnects can overtake the end of its last stream, which holds its election id."""
+_TIME_TO_REJOIN_S = relay.PROBE_EVERY_S + relay.PROBE_TIMEOUT_S
+"""How long a primary's relay may take to find a leader that is in its reach."""
+_GIVE_UP_EVERY_S = 0.5
 
 
 class Controller:
@@ -226,29 +230,53 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
     if controller.has_bid and update.device_id != switch.device_id:
         raise GRPCError(Status.FAILED_PRECONDITION, "A stream keeps its device id.")
     switch.require_device(update.device_id)
+    if election_id_of(update) != controller.highest_known:
+        await _let_the_holder_return(switch, update)
     if isinstance(rival := switch.controllers.arbiter.rival(controller, update), Controller):
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(rival.has_left.wait(), _TIME_TO_LEAVE_S)
     if not controller.is_replaced.is_set():
         _tell(switch.controllers.arbiter.bid(controller, update, highest_known=controller.highest_known))
         controller.has_bid = True
-        switch.leader.entries.note_election_ids(switch.found.id, switch.controllers.arbiter.highest_ids())
+        _note_elections(switch)
+
+
+async def _let_the_holder_return(switch: Switch, update: p4r.MasterArbitrationUpdate) -> None:
+    """Hold a new stream's bid for an awaited id, which may come from the restarted primary or from another."""
+    while (until_s := switch.controllers.arbiter.holder_awaited_until_s(update)) is not None:
+        if time.monotonic() >= until_s - RETURN_WITHIN_S + _TIME_TO_REJOIN_S:
+            return
+        await asyncio.sleep(_RETRY_AFTER_S)
+
+
+def _note_elections(switch: Switch) -> None:
+    arbiter = switch.controllers.arbiter
+    with contextlib.suppress(NotFoundError):
+        switch.leader.entries.note_election_ids(
+            switch.found.id, arbiter.highest_ids(), arbiter.vacant_roles()
+        )
 
 
 async def _give_up_on_earlier_primaries(controller: Controller) -> None:
-    """Let the highest bidder be the primary, once the last leader's primary can no longer return."""
+    """Open a role to its other controllers, once its awaited primary can no longer return."""
     switch, arbiter = controller.switch, controller.switch.controllers.arbiter
-    await asyncio.sleep(switch.controllers.inherited_until_s - time.monotonic())
-    if told := arbiter.give_up_inherited():
-        switch.leader.entries.note_election_ids(switch.found.id, arbiter.highest_ids())
-        _tell(told)
+    while True:
+        now_s = time.monotonic()
+        told = arbiter.give_up_inherited() if now_s >= switch.controllers.inherited_until_s else []
+        if told := told + arbiter.give_up_awaited(now_s):
+            _note_elections(switch)
+            _tell(told)
+        await asyncio.sleep(_GIVE_UP_EVERY_S)
 
 
 def _leave(controller: Controller, *, may_return: bool, keeps_listening: bool) -> None:
     controllers = controller.switch.controllers
-    if may_return and controllers.arbiter.is_primary(controller):
+    was_primary = controllers.arbiter.is_primary(controller)
+    if may_return and was_primary:
         controllers.awaited_until_s = time.monotonic() + RETURN_WITHIN_S
-    _tell(controllers.arbiter.leave(controller, may_return=may_return))
+    _tell(controllers.arbiter.leave(controller, may_return=may_return, until_s=controllers.awaited_until_s))
+    if was_primary and not keeps_listening:
+        _note_elections(controller.switch)
     controller.outbox.close()
     controller.follow_standing(may_return=keeps_listening)
     controller.has_left.set()

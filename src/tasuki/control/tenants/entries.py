@@ -211,11 +211,18 @@ class Entries:
         """Return the highest of each role, as it is stored."""
         return {role: int(each) for role, each in self._writer.deployment(deployment).election_ids.items()}
 
-    def note_election_ids(self, deployment: str, highest: Mapping[str, int]) -> None:
+    def vacant_roles(self, deployment: str) -> frozenset[str]:
+        """Return the roles whose highest election id no controller holds."""
+        return self._writer.deployment(deployment).vacant_roles
+
+    def note_election_ids(
+        self, deployment: str, highest: Mapping[str, int], vacant: frozenset[str] = frozenset()
+    ) -> None:
         """Record the highest election ids. They are stored soon, at the latest when `save` returns."""
-        if highest != self.election_ids(deployment):
+        if (highest, vacant) != (self.election_ids(deployment), self.vacant_roles(deployment)):
             written = {role: str(each) for role, each in highest.items()}
-            self._writer.deployment(deployment).note_election_ids(written)
+            self._writer.deployment(deployment).note_election_ids(written, vacant)
+            self._writing.wake()
 
     def listeners(self, deployment: str) -> frozenset[str]:
         """Return the roles for which the nodes keep packet-ins and digests."""

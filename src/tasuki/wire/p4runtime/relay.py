@@ -26,7 +26,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
-from tasuki.p4runtime.arbitration import election_id_of
+from tasuki.p4runtime.arbitration import PRIMARY_IS_AWAITED, election_id_of
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls, parcels, service, subscriptions
 from tasuki.wire.p4runtime.calls import Call
@@ -110,6 +110,7 @@ class _Session:
 
     bid: bytes | None = None
     standing: p4r.MasterArbitrationUpdate | None = None
+    is_owed_an_answer: bool = False
     primarys_id: int | None = None
     requests: asyncio.Queue[bytes | None] = field(default_factory=lambda: asyncio.Queue(1))
     responses: asyncio.Queue[tuple[Sequence[bytes], Positions]] = field(
@@ -128,10 +129,23 @@ class _Session:
     passed_on: dict[str, int] = field(default_factory=dict)
     has_passed_on: asyncio.Event = field(default_factory=asyncio.Event)
 
+    def is_news(self, standing: p4r.MasterArbitrationUpdate) -> bool:
+        """Say whether the controller has been told otherwise.
+
+        A leader that awaits a primary does not know the role's config, which has not changed.
+        """
+        if (last := self.standing) is None:
+            return True
+        if (standing.status.code, standing.election_id) != (last.status.code, last.election_id):
+            return True
+        return standing.status.message != PRIMARY_IS_AWAITED and standing.role != last.role
+
     def note_standing(self, standing: p4r.MasterArbitrationUpdate) -> None:
         """An id that it has never seen a primary hold may only be awaited, and must be free to lapse."""
-        self.standing = standing
-        if standing.status.code != Status.NOT_FOUND.value:
+        if self.is_news(standing):
+            self.standing = standing
+        self.is_owed_an_answer = False
+        if standing.status.code != Status.NOT_FOUND.value and standing.status.message != PRIMARY_IS_AWAITED:
             self.primarys_id = election_id_of(standing)
 
     def confirm(self, next_packet: int) -> None:
@@ -148,7 +162,7 @@ class _Session:
             return None
         kind = calls.parse(p4r.StreamMessageRequest, request).WhichOneof("update")
         if kind == "arbitration":
-            self.bid = request
+            self.bid, self.is_owed_an_answer = request, True
         elif kind == "packet":
             self.unconfirmed.append(request)
             self.unconfirmed_bytes += len(request)
@@ -259,7 +273,7 @@ class Relay:
                 await upstream.send_message(subscriptions.OF_EVERY_PORT, end=True)
                 await ports.follow(upstream)
 
-        await _patiently(attempt, lasts=True)
+        await _patiently(attempt, lasts=True, successes=lambda: ports.times_noted)
 
     # Calls with one request
 
@@ -300,16 +314,21 @@ class Relay:
                 helpers = tasks.create_task(_hear(call, session)), tasks.create_task(_speak(call, session))
                 joining = partial(self._join, session, metadata)
                 await _patiently(joining, lasts=True, successes=lambda: session.answered_bids)
+                self._forget(session)  # No call may wait for it, however long the controller takes to read.
                 await session.responses.join()
                 for helper in helpers:
                     helper.cancel()
         except ExceptionGroup as errors:
             raise calls.first_of(errors) from None
         finally:
-            self._sessions.discard(session)
-            if not self._sessions:
-                self._has_no_sessions.set()
-            session.is_in_place.set()
+            self._forget(session)
+
+    def _forget(self, session: _Session) -> None:
+        """Note that a session will never join a leader again."""
+        self._sessions.discard(session)
+        if not self._sessions:
+            self._has_no_sessions.set()
+        session.is_in_place.set()
 
     async def _join(self, session: _Session, metadata: Metadata) -> None:
         """Carry a session's messages to and from the present leader, until either end stops."""
@@ -444,7 +463,7 @@ async def _speak(call: Call, session: _Session) -> None:
 
 
 async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asyncio.Event) -> None:
-    """The answer to a bid that is only repeated is passed on only if it is news."""
+    """The answer to a repeated bid, and an awaited primary's return, are passed on only if they are news."""
     is_resuming, packets_to_repeat = session.standing is not None, list(session.unconfirmed)
 
     turn = asyncio.Lock()  # A long message is sent in pieces, and no other may come between them.
@@ -482,9 +501,11 @@ async def _exchange(session: _Session, upstream: Stream[bytes, bytes], lost: asy
                     session.confirm(next_packet)
                     continue
                 if response.HasField("arbitration"):
-                    is_news = not is_resuming or response.arbitration != session.standing
+                    is_news = (
+                        not is_resuming or session.is_owed_an_answer or session.is_news(response.arbitration)
+                    )
                     session.note_standing(response.arbitration)
-                    is_resuming = False
+                    is_resuming = response.arbitration.status.message == PRIMARY_IS_AWAITED
                     session.answered_bids += 1
                     session.is_in_place.set()
                     if not is_news:

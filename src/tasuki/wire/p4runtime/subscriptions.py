@@ -37,8 +37,10 @@ class Ports:
     def __init__(self) -> None:
         self.numbers: frozenset[int] | None = None
         self.have_changed = asyncio.Event()
+        self.times_noted = 0
 
     def note(self, numbers: frozenset[int]) -> None:
+        self.times_noted += 1
         if numbers != self.numbers:
             self.numbers = numbers
             self.have_changed.set()
