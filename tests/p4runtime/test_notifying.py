@@ -10,6 +10,7 @@ from finsy.proto import p4i, p4r, p4t
 from tasuki import p4
 from tasuki.emulator.engine.direct import DirectCounter, RowCounters
 from tasuki.entries import Contents, Kind, Schema, Space, TimedRow, View, items
+from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.digests import Digest, DigestLists
 from tasuki.p4runtime.idle import HitCounter, IdleWatch, WatchedRow
 from tests.emulator.engine.test_direct import count
@@ -124,7 +125,7 @@ def test_all_of_a_programs_digests_share_one_limit_on_held_back_messages():
 
 @pytest.mark.parametrize("shape", ["struct", "tuple"])
 def test_plain_digests_are_encoded_as_the_protobuf_library_would(shape):
-    random, digest, messages = Random(1), Digest(1, "d", "t", shape, {}, frozenset()), []
+    random, digest, messages = Random(1), Digest(1, "d", "t", DataType(shape)), []
     for _ in range(200):
         widths = tuple(random.choices([1, 9, 32, 64, 65, 1100, 3000], k=random.randrange(8)))
         values = (random.getrandbits(random.choice([0, 1, bits // 2, bits])) for bits in widths)
@@ -139,7 +140,7 @@ def test_plain_digests_are_encoded_as_the_protobuf_library_would(shape):
 def test_a_digest_has_another_layout_if_its_members_have_other_names():
     def layout(member: str) -> str:
         types = p4t.P4TypeInfo(structs={"d_t": {"members": [{"name": member}]}})
-        return Digest.of(p4i.Digest(type_spec={"struct": {"name": "d_t"}}), types, ()).layout
+        return Digest.of(p4i.Digest(type_spec={"struct": {"name": "d_t"}}), DataTypes(types), ()).layout
 
     assert layout("port") == layout("port") != layout("address")
 

@@ -26,6 +26,7 @@ from tasuki.entries import Contents, Kind, Schema, Space, View, items
 from tasuki.errors import NotFoundError
 from tasuki.forwarding.controller_queue import Batch, Message
 from tasuki.forwarding.cpu_port import Origin
+from tasuki.p4runtime.data_types import DataType
 from tasuki.p4runtime.digests import Digest
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.p4info import read_p4info
@@ -356,12 +357,11 @@ async def test_a_list_of_wide_digests_is_made_in_steps(monkeypatch):
         offered.extend(parts[0][0])
 
     turns, offered, config = [], [], p4.DigestConfig(max_timeout_ns=1, max_list_size=100)
-    pipeline = SimpleNamespace(
-        digests={1: Digest(1, "wide", "table", "struct", {}, frozenset())}, strings=None
-    )
+    pipeline = SimpleNamespace(digests={1: Digest(1, "wide", "table", DataType("struct"))}, strings=None)
     switch = SimpleNamespace(
         controllers=Controllers(),
         translator=Mock(),
+        serving=None,
         look=lambda _: asyncio.sleep(0, config),
         serving_pipeline=lambda: asyncio.sleep(0, pipeline),
     )

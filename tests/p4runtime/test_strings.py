@@ -1,6 +1,7 @@
 """A row keeps its strings through edits, and no other string ever names it."""
 
 import pytest
+from finsy.proto import p4r
 from google.protobuf import text_format
 
 from tasuki.p4runtime.p4info import read_p4info
@@ -73,3 +74,19 @@ def test_rows_keep_their_strings_when_two_crowded_types_merge(new_switch):
     controller.write((INSERT, in_vrf(8, b"a")), (INSERT, in_vrf(9, b"b")), (INSERT, route(b"red", 1)))
     switch.deploy(**KEYS)
     assert routes(controller) == [route(b"red", 1)]
+
+
+@pytest.mark.parametrize(("port_type", "port"), [("sdn_string", 3), ("sdn_bitwidth", ord("3"))])
+def test_a_replicas_port_is_a_string_only_where_the_programs_ports_are(new_switch, port_type, port):
+    info = read_p4info(P4INFO_TEXT)
+    if port_type == "sdn_bitwidth":
+        info.type_info.new_types["port_t"].translated_type.sdn_bitwidth = 32
+    switch = new_switch(**KEYS | {"p4info": text_format.MessageToString(info)})
+    group = {"multicast_group_id": 1, "replicas": [{"port": b"3"}]}
+    entry = p4r.PacketReplicationEngineEntry(multicast_group_entry=group)
+    group["replicas"].append({"egress_port": port})
+    with_the_port_twice = p4r.PacketReplicationEngineEntry(multicast_group_entry=group)
+    assert switch.primary().write((INSERT, entry), (MODIFY, with_the_port_twice)) == [
+        "OK",
+        "INVALID_ARGUMENT",
+    ]

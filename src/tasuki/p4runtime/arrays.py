@@ -5,7 +5,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.p4runtime.pipeline import Array
-from tasuki.p4runtime.values import invalid, to_bytes, to_signed_bytes
+from tasuki.p4runtime.values import invalid
 
 _CellMessage = p4r.CounterEntry | p4r.RegisterEntry | p4r.MeterEntry
 
@@ -56,16 +56,22 @@ def write_count(count: tuple[int, int], into: p4r.CounterData) -> None:
 
 def read_value(register: Array, data: p4d.P4Data) -> int:
     """Return a cell's bits, as an unsigned number."""
-    if data.WhichOneof("data") != "bitstring":
-        raise invalid(f"A cell of {register.name!r} is a bitstring.")
-    number = int.from_bytes(data.bitstring, signed=register.is_signed)
-    lowest = -(1 << (register.bits - 1)) if register.is_signed else 0
-    if not data.bitstring or not lowest <= number < lowest + (1 << register.bits):
+    cell, kind = register.cell, data.WhichOneof("data")
+    if kind != cell.kind and (kind, cell.kind) != ("bitstring", "enum_value"):
+        raise invalid(f"A cell of {register.name!r} is a P4Data's `{cell.kind}`.")
+    given = getattr(data, kind or "")
+    if isinstance(given, bool):
+        return int(given)
+    if isinstance(given, str):
+        if given not in cell.names or cell.names.index(given) >> register.bits:
+            raise invalid(f"The type of {register.name!r} has no such member.")
+        return cell.names.index(given)
+    number = int.from_bytes(given, signed=bool(cell.signed_bits))
+    lowest = -(1 << (register.bits - 1)) if cell.signed_bits else 0
+    if not given or not lowest <= number < lowest + (1 << register.bits):
         raise GRPCError(Status.OUT_OF_RANGE, f"A cell of {register.name!r} has {register.bits} bits.")
     return number % (1 << register.bits)
 
 
 def write_value(register: Array, value: int) -> p4d.P4Data:
-    return p4d.P4Data(
-        bitstring=to_signed_bytes(value, register.bits) if register.is_signed else to_bytes(value)
-    )
+    return register.cell.write([value])

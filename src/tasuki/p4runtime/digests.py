@@ -2,16 +2,17 @@
 
 import itertools
 import math
-from collections.abc import Collection, Container, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 
 import msgspec
-from finsy.proto import p4d, p4i, p4r, p4t
+from finsy.proto import p4d, p4i, p4r
 
 from tasuki import digests, p4
 from tasuki.entries import TableEntry, View
-from tasuki.p4runtime.values import field_head, invalid, to_bytes, to_signed_bytes
+from tasuki.p4runtime.data_types import DataType, DataTypes
+from tasuki.p4runtime.values import field_head, invalid
 
 Values = tuple[tuple[int, ...], bytes]
 """One digest, as a switch gives it: each member's width, and the members in whole little-endian words."""
@@ -64,37 +65,25 @@ _DATA_HEADS = {
 class Digest:
     """`table` is None for a digest that the deployment's entries do not name yet.
 
-    `signed_bits` has the width of each member that is signed, and `booleans` the positions of the members
-    that are booleans. `layout` differs between two versions if their P4Infos give the digest different
-    members.
+    `layout` differs between two versions if their P4Infos give the digest different members.
     """
 
     id: int
     name: str
     table: str | None
-    shape: str
-    signed_bits: dict[int, int]
-    booleans: frozenset[int]
+    type: DataType
     layout: str = ""
 
     @classmethod
-    def of(cls, info: p4i.Digest, types: p4t.P4TypeInfo, tables: Container[str]) -> "Digest":
-        spec, table = info.type_spec, p4.digest_table(info.preamble.name)
-        members, layout = members_of(spec, types), spec.SerializeToString()
-        if spec.HasField("struct") and spec.struct.name in types.structs:
-            layout = types.structs[spec.struct.name].SerializeToString()
+    def of(cls, info: p4i.Digest, types: DataTypes, tables: Container[str]) -> "Digest":
+        spec, table, structs = info.type_spec, p4.digest_table(info.preamble.name), types.info.structs
+        data_type, described = (
+            types.of(spec),
+            structs[spec.struct.name] if spec.struct.name in structs else spec,
+        )
+        layout = digests.digest(described.SerializeToString() + data_type.fingerprint.encode())
         return cls(
-            info.preamble.id,
-            info.preamble.name,
-            table if table in tables else None,
-            shape=spec.WhichOneof("type_spec") or "",
-            signed_bits={
-                at: each.bitstring.int.bitwidth
-                for at, each in enumerate(members)
-                if each.bitstring.int.bitwidth
-            },
-            booleans=frozenset(at for at, each in enumerate(members) if each.HasField("bool")),
-            layout=digests.digest(layout),
+            info.preamble.id, info.preamble.name, table if table in tables else None, data_type, layout
         )
 
     def row(self, config: p4.DigestConfig) -> TableEntry:
@@ -110,13 +99,13 @@ class Digest:
     @property
     def is_plain(self) -> bool:
         """Whether it is a struct or a tuple of unsigned numbers, which takes a tenth of the time to write."""
-        return self.shape in _DATA_HEADS and not (self.signed_bits or self.booleans)
+        return self.type.is_plain
 
     def add_to(self, listed: p4r.DigestList, messages: Iterable[Values]) -> None:
         if not self.is_plain:
             listed.data.extend(map(self.write_data, messages))
             return
-        heads, encoded = _DATA_HEADS[self.shape], list[bytes]()
+        heads, encoded = _DATA_HEADS[self.type.kind], list[bytes]()
         for widths, words in messages:
             numbers = [words[place].rstrip(b"\0")[::-1] or b"\0" for place in _places(widths)]
             members = b"".join([_MEMBER_HEADS[len(number)] + number for number in numbers])
@@ -125,27 +114,7 @@ class Digest:
 
     def write_data(self, values: Values) -> p4d.P4Data:
         widths, words = values
-        numbers = (int.from_bytes(words[place], "little") for place in _places(widths))
-        members = list(itertools.starmap(self._write_member, enumerate(numbers)))
-        if self.shape == "tuple":
-            return p4d.P4Data(tuple=p4d.P4StructLike(members=members))
-        if self.shape == "struct" or len(members) != 1:
-            return p4d.P4Data(struct=p4d.P4StructLike(members=members))
-        return members[0]
-
-    def _write_member(self, position: int, value: int) -> p4d.P4Data:
-        if position in self.booleans:
-            return p4d.P4Data(bool=bool(value))
-        if self.signed_bits.get(position, 0) > 0:
-            return p4d.P4Data(bitstring=to_signed_bytes(value, self.signed_bits[position]))
-        return p4d.P4Data(bitstring=to_bytes(value))
-
-
-def members_of(spec: p4t.P4DataTypeSpec, types: p4t.P4TypeInfo) -> Sequence[p4t.P4DataTypeSpec]:
-    """Return the types of the values that a digest of this type sends."""
-    if spec.HasField("struct") and spec.struct.name in types.structs:
-        return [member.type_spec for member in types.structs[spec.struct.name].members]
-    return spec.tuple.members or [spec]
+        return self.type.write([int.from_bytes(words[place], "little") for place in _places(widths)])
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:
@@ -189,6 +158,10 @@ class DigestLists:
     def acknowledge(self, list_id: int) -> None:
         _, messages = self._sent.pop(list_id, (0, []))
         self._held_back.difference_update(messages)
+
+    def acknowledge_all(self) -> None:
+        self._sent.clear()
+        self._held_back.clear()
 
     def due_s(self, config: p4.DigestConfig) -> float:
         """Say when the next list is to be sent, unless more messages fill it sooner."""

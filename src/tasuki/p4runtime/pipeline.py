@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TypeVar
 
@@ -14,11 +14,12 @@ from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4.faults import unknown
 from tasuki.p4.settings import Member
+from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.digests import Digest
 from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.strings import StringFields
-from tasuki.p4runtime.translated import header_widths, string_fields
+from tasuki.p4runtime.translated import has_string_ports, header_widths, string_fields
 from tasuki.p4runtime.values import invalid
 
 Thing = TypeVar("Thing")
@@ -118,7 +119,7 @@ class Array:
     name: str
     size: int
     bits: int = 0
-    is_signed: bool = False
+    cell: DataType = field(default_factory=DataType)
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,6 +159,7 @@ class Pipeline:
     fan_out_tables: tuple[str, ...] = ()
     """The names of the tables that hold its groups and sessions, whether or not it uses them."""
     strings: StringFields = field(default_factory=StringFields)
+    has_string_ports: bool = False
 
 
 def by_id(things: Mapping[int, Thing], number: int, noun: str) -> Thing:
@@ -212,17 +214,15 @@ def _bind(
             raise InputError(f"table {bound.name!r} names an action profile that is not there")
     headers = {header.preamble.name: header for header in info.controller_packet_metadata}
     widths = {name: header_widths(header, info.type_info, program) for name, header in headers.items()}
+    types, strings = DataTypes(info.type_info), string_fields(info, schema, widths)
     return Pipeline(
         p4info=as_given,
         tables=tables,
         profiles=profiles,
         counters={each.preamble.id: _bind_array(each.preamble, program) for each in info.counters},
-        registers={
-            each.preamble.id: _bind_array(each.preamble, program, each.type_spec.bitstring.HasField("int"))
-            for each in info.registers
-        },
+        registers={each.preamble.id: _bind_register(each, program, types) for each in info.registers},
         meters={each.preamble.id: _bind_meter(each, program) for each in info.meters},
-        digests={each.preamble.id: Digest.of(each, info.type_info, schema.tables) for each in info.digests},
+        digests={each.preamble.id: Digest.of(each, types, schema.tables) for each in info.digests},
         value_sets={
             each.preamble.id: _bind_value_set(each, program, externs, settings)
             for each in info.value_sets
@@ -231,7 +231,8 @@ def _bind(
         packet_in=ControllerHeader.of(widths.get(PACKET_IN, ())),
         packet_out=ControllerHeader.of(widths.get(PACKET_OUT, ())),
         fan_out_tables=tuple(name for name in p4.FAN_OUT_TABLES if name in schema.tables),
-        strings=string_fields(info, schema, widths),
+        strings=strings,
+        has_string_ports=has_string_ports(info, program, strings),
     )
 
 
@@ -301,9 +302,17 @@ def _bind_profile(profile: p4i.ActionProfile, tables: tuple[Table, ...], schema:
     )
 
 
-def _bind_array(preamble: p4i.Preamble, program: p4.Program, is_signed: bool = False) -> Array:
+def _bind_array(preamble: p4i.Preamble, program: p4.Program) -> Array:
     array = _named(program.arrays, preamble.name, "array")
-    return Array(preamble.id, array.name, array.size, array.bits, is_signed)
+    return Array(preamble.id, array.name, array.size, array.bits)
+
+
+def _bind_register(register: p4i.Register, program: p4.Program, types: DataTypes) -> Array:
+    """A cell is one number, of the program's width."""
+    array, cell = _bind_array(register.preamble, program), types.of(register.type_spec)
+    if cell.is_struct_like or cell.kind == "header":
+        return array
+    return replace(array, cell=replace(cell, signed_bits=array.bits if cell.signed_bits else 0))
 
 
 def _bind_meter(meter: p4i.Meter, program: p4.Program) -> Meter:

@@ -13,21 +13,25 @@ from tasuki.entries import TableEntry
 from tasuki.p4.replication.groups import MOST_REPLICAS
 from tasuki.p4runtime.values import invalid, to_number
 
-_PORT_BITS = 32
+_PORT_BITS, _PORT_DIGITS = 32, 10
 
 
-def read_rows(message: p4r.PacketReplicationEngineEntry, tables: Container[str]) -> list[TableEntry]:
+def read_rows(
+    message: p4r.PacketReplicationEngineEntry, tables: Container[str], *, has_string_ports: bool
+) -> list[TableEntry]:
     """Return a row for each table that holds such things. Each keeps the message, for a read to give back."""
     match message.WhichOneof("type"):
         case "multicast_group_entry":
             group = message.multicast_group_entry
-            keys = {"multicast_group_id": group.multicast_group_id, "replicas": _replicas(group.replicas)}
+            replicas = _replicas(group.replicas, has_string_ports)
+            keys = {"multicast_group_id": group.multicast_group_id, "replicas": replicas}
             entity = _checked(keys, p4.MulticastGroup)
         case "clone_session_entry":
             session = message.clone_session_entry
             if not session.session_id:
                 raise invalid("A clone session's id cannot be 0.")
-            keys = {"clone_session_id": session.session_id, "replicas": _replicas(session.replicas)}
+            replicas = _replicas(session.replicas, has_string_ports)
+            keys = {"clone_session_id": session.session_id, "replicas": replicas}
             keys |= {name: getattr(session, name) for name in ("packet_length_bytes", "class_of_service")}
             entity = _checked(keys, p4.CloneSession)
         case _:
@@ -52,16 +56,25 @@ def write_row(row: TableEntry) -> p4r.PacketReplicationEngineEntry:
     return p4r.PacketReplicationEngineEntry(clone_session_entry=session)
 
 
-def _replicas(messages: Any) -> list[dict[str, int]]:
+def _port_of(replica: p4r.Replica, has_string_ports: bool) -> int:
+    """Where ports are strings, bytes that are not text are still a number."""
+    if replica.WhichOneof("port_kind") != "port":
+        return replica.egress_port
+    if not (has_string_ports and replica.port.isascii() and replica.port.decode().isprintable()):
+        return to_number(replica.port, _PORT_BITS, "A replica's port")
+    if not replica.port.isdigit() or len(replica.port) > _PORT_DIGITS:
+        raise invalid("This program's ports are strings, so a replica's port is its number in decimal.")
+    return int(replica.port)
+
+
+def _replicas(messages: Any, has_string_ports: bool) -> list[dict[str, int]]:
     if len(messages) > MOST_REPLICAS:
         raise invalid(f"A group or a session may have {MOST_REPLICAS} replicas.")
     pairs = []
     for replica in messages:
         if replica.backup_replicas:
             raise GRPCError(Status.UNIMPLEMENTED, "A port is never down, so a replica can have no backups.")
-        is_bytes = replica.WhichOneof("port_kind") == "port"
-        port = to_number(replica.port, _PORT_BITS, "A replica's port") if is_bytes else replica.egress_port
-        pairs.append((port, replica.instance))
+        pairs.append((_port_of(replica, has_string_ports), replica.instance))
     if len(set(pairs)) < len(pairs):
         raise invalid("Two replicas have the same port and instance.")
     return [{"egress_port": port, "instance": instance} for port, instance in pairs]

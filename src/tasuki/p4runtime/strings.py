@@ -14,7 +14,7 @@ from functools import cached_property
 from itertools import chain
 from typing import Any, Literal, NamedTuple
 
-from finsy.proto import p4r
+from finsy.proto import p4d, p4r
 from google.protobuf.message import Message
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
@@ -61,7 +61,8 @@ class Place(NamedTuple):
 class StringFields:
     """Where a P4Info has strings, keyed by the id of a table, action or digest, and then by the field's id.
 
-    The fields of a controller's header are by its name, and the members of a digest by their position.
+    The fields of a controller's header are by its name, and the members of a digest by their position
+    among its type's `leaves`.
     """
 
     keys: Mapping[tuple[int, int], StringType] = field(default_factory=dict)
@@ -90,7 +91,7 @@ class StringFields:
                         yield Place(given, "value", of)
             case p4r.DigestList():
                 for data in message.data:
-                    for position, member in enumerate(data.struct.members or data.tuple.members or [data]):
+                    for position, member in enumerate(_leaves_of(data)):
                         if of := self.members.get((message.digest_id, position)):
                             yield Place(member, "bitstring", of)
             case _:
@@ -102,6 +103,12 @@ class StringFields:
             kind = match.WhichOneof("field_match_type")
             if kind in ("exact", "optional") and (of := self.keys.get((entry.table_id, match.field_id))):
                 yield Place(getattr(match, kind), "value", of)
+
+
+def _leaves_of(data: p4d.P4Data) -> list[p4d.P4Data]:
+    if data.WhichOneof("data") not in ("struct", "tuple"):
+        return [data]
+    return [leaf for each in data.struct.members or data.tuple.members for leaf in _leaves_of(each)]
 
 
 def _parts_of(message: Message) -> Iterator[Message]:

@@ -4,14 +4,17 @@ A number is the same to the controller and to the program, and must fit the prog
 `strings.py`.
 """
 
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
 
 from finsy.proto import p4i, p4t
 
 from tasuki import p4
 from tasuki.entries import Schema
 from tasuki.errors import InputError
-from tasuki.p4runtime.digests import members_of
+from tasuki.p4.expressions import Const, Expression, Field, Op, Param
+from tasuki.p4.program import EGRESS_PORT, EGRESS_SPEC, INGRESS_PORT
+from tasuki.p4runtime.data_types import DataTypes
 from tasuki.p4runtime.strings import StringFields, StringType, field_name
 
 Widths = Sequence[tuple[int, int]]
@@ -47,9 +50,9 @@ def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths
     keys, parameters, metadata, members = {}, {}, {}, {}
     field_types: dict[str, str] = {}
 
-    def noted(field: str, type_name: p4t.P4NamedType, bits: int) -> StringType:
-        field_types[field] = type_name.name
-        return StringType(type_name.name, bits)
+    def noted(field: str, type_name: str, bits: int) -> StringType:
+        field_types[field] = type_name
+        return StringType(type_name, bits)
 
     for table in info.tables:
         signature = schema.tables[table.preamble.name]
@@ -58,20 +61,62 @@ def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths
                 if field.match_type not in (field.EXACT, field.OPTIONAL):
                     raise InputError(f"key {key.name!r} is a string, and must be exact or optional")
                 name = field_name("key", signature.name, key.name)
-                keys[table.preamble.id, field.id] = noted(name, field.type_name, key.bits)
+                keys[table.preamble.id, field.id] = noted(name, field.type_name.name, key.bits)
         for action in (actions[ref.id] for ref in table.action_refs):
             for given, own in zip(action.params, signature.actions[action.preamble.name], strict=True):
                 if given.type_name.name in strings:
                     name = field_name("parameter", action.preamble.name, own.name)
-                    parameters[action.preamble.id, given.id] = noted(name, given.type_name, own.bits)
+                    parameters[action.preamble.id, given.id] = noted(name, given.type_name.name, own.bits)
     for header in info.controller_packet_metadata:
         bits = dict(headers[header.preamble.name])
         for each in (each for each in header.metadata if each.type_name.name in strings):
             name = field_name("metadata", header.preamble.name, each.name)
-            metadata[header.preamble.name, each.id] = noted(name, each.type_name, bits.get(each.id, 0))
+            metadata[header.preamble.name, each.id] = noted(name, each.type_name.name, bits.get(each.id, 0))
+    data_types = DataTypes(types)
     for digest in info.digests:
-        for position, member in enumerate(members_of(digest.type_spec, types)):
-            if member.new_type.name in strings:  # A digest is only ever sent, which needs no width.
-                name = field_name("member", digest.preamble.name, member.new_type.name)
-                members[digest.preamble.id, position] = noted(name, member.new_type, 0)
+        for position, member in enumerate(data_types.of(digest.type_spec).leaves()):
+            if member.translated in strings:  # A digest is only ever sent, which needs no width.
+                name = field_name("member", digest.preamble.name, member.translated)
+                members[digest.preamble.id, position] = noted(name, member.translated, 0)
     return StringFields(keys, parameters, metadata, members, field_types)
+
+
+def has_string_ports(info: p4i.P4Info, program: p4.Program, strings: StringFields) -> bool:
+    """Say whether the program copies any string to or from a port. A P4Info does not say what a port is."""
+    if not strings:
+        return False
+    neighbours = defaultdict[Field | str, list[Field | str]](list)
+    for one, other in _copies(info, program):
+        neighbours[one].append(other)
+        neighbours[other].append(one)
+    ports: list[Field | str] = [INGRESS_PORT, EGRESS_SPEC, EGRESS_PORT]
+    for port in ports:  # The list grows as it is read.
+        ports += neighbours.pop(port, ())
+    return not strings.types.keys().isdisjoint(ports)
+
+
+def _copies(info: p4i.P4Info, program: p4.Program) -> Iterator[tuple[Field, Field | str]]:
+    """Yield the pairs of places that hold one value. What a controller sees goes by its `field_name`."""
+    for table in program.tables().values():
+        yield from ((key.field, field_name("key", table.name, key.name)) for key in table.keys)
+        for action in table.actions:
+            for assign in (each for each in action.body if isinstance(each, p4.Assign)):
+                match _without_casts(assign.value):
+                    case Field() as source:
+                        yield assign.target, source
+                    case Param(index):
+                        yield (
+                            assign.target,
+                            field_name("parameter", action.name, action.parameters[index].name),
+                        )
+    for described in info.controller_packet_metadata:
+        names = {each.name for each in described.metadata}
+        for header in (each for each in program.headers.values() if each.fields.keys() == names):
+            for name in names:
+                yield Field(header.name, name), field_name("metadata", described.preamble.name, name)
+
+
+def _without_casts(value: Expression) -> Expression:
+    while isinstance(value, Op) and value.operator == "&" and isinstance(value.operands[1], Const):
+        value = value.operands[0]
+    return value

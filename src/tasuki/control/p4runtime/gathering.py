@@ -64,6 +64,7 @@ class Gatherer:
         self._gatherings: dict[str, _Gathering] = {}  # by the digest's table
         self._queues: set[Fetched] = set()
         self._delivered: dict[str, int] = {}
+        self._counter_epoch = 0
         self._turn = asyncio.Lock()
         self._has_gathered = asyncio.Event()
         self._due_s, self._next_fetch_s = math.inf, 0.0
@@ -155,6 +156,7 @@ class Gatherer:
             if is_off or table not in digests or digests[table].layout != gathering.digest.layout:
                 for fetched, number in self._gatherings.pop(table).places.values():
                     fetched.unusable.add(number)
+        self._follow_fresh_starts()
         for table in configs:
             new = _Gathering(digests[table], DigestLists(self._list_ids), pipeline)
             gathering = self._gatherings.setdefault(table, new)
@@ -164,6 +166,13 @@ class Gatherer:
                 self._switch.controllers.arbiter.receivers()
             )
         return configs
+
+    def _follow_fresh_starts(self) -> None:
+        """A pipeline that starts afresh, with no entries or counts, suppresses none of the last one's digests."""
+        if (serving := self._switch.serving) and serving.build.counter_epoch != self._counter_epoch:
+            self._counter_epoch = serving.build.counter_epoch
+            for gathering in self._gatherings.values():
+                gathering.lists.acknowledge_all()
 
     async def _send_lists(self, configs: dict[str, p4.DigestConfig], *, at_once: bool) -> None:
         responses, pace, began_s, self._due_s = [], Pace(), time.monotonic(), math.inf

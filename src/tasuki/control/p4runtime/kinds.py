@@ -308,7 +308,7 @@ def _one_or_all(kind: Kind, like: Member | Group, view: View) -> Iterable[Entity
 
 
 def _plan_replicas(pipeline: Pipeline, verb: Verb, message: p4r.PacketReplicationEngineEntry) -> Plan:
-    rows = replication.read_rows(message, pipeline.fan_out_tables)
+    rows = replication.read_rows(message, pipeline.fan_out_tables, has_string_ports=pipeline.has_string_ports)
     if not rows and verb is not Verb.DELETE:
         why = "The program's clones did not fit and are left out, so a session would do nothing."
         raise GRPCError(Status.FAILED_PRECONDITION, why)

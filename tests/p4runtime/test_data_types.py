@@ -1,0 +1,73 @@
+"""Digests and cells have the forms that p4c's P4Info gives them."""
+
+import json
+
+import pytest
+from finsy.proto import p4d, p4r, p4t
+
+from tasuki.errors import InputError
+from tasuki.p4runtime.data_types import DataTypes
+from tasuki.p4runtime.p4info import read_p4info
+from tests.support import language
+from tests.support.p4runtime import INSERT, MODIFY
+
+PROGRAM = language.SOURCE.with_name("typed.json").read_bytes()
+P4INFO_TEXT = language.SOURCE.with_name("typed.p4info.txtpb").read_text()
+P4INFO = read_p4info(P4INFO_TEXT)
+KEYS = {"program": json.loads(PROGRAM), "p4info": P4INFO_TEXT}
+NOTES = p4r.DigestEntry(digest_id=P4INFO.digests[0].preamble.id, config={"ack_timeout_ns": 10**12})
+
+
+def frame(ether_type: int) -> bytes:
+    return bytes(12) + ether_type.to_bytes(2) + b"\5\xfe" + bytes(20)
+
+
+def test_a_digest_has_nested_structs_headers_enums_and_errors(new_switch):
+    switch = new_switch(**KEYS)
+    controller = switch.primary()
+    assert controller.write((INSERT, NOTES)) == ["OK"]
+    switch.send(frame(7))
+    members = [
+        {"struct": {"members": [{"bitstring": b"\7"}, {"bitstring": b"3"}]}},
+        {"enum_value": b"\x09"},
+        {"enum": "ANGRY"},
+        {"error": "NoError"},
+        {"header": {"is_valid": True, "bitstrings": [b"\5", b"\xfe"]}},
+        {"bool": True},
+        {"bitstring": b"\xfe"},
+        {"bitstring": b"4"},
+    ]
+    assert list(controller.receive().digest.data) == [p4d.P4Data(struct={"members": members})]
+
+
+def test_a_cell_may_be_an_enum_or_of_a_new_type_that_is_signed(new_switch):
+    controller = new_switch(**KEYS).primary()
+    given, read = (
+        ({"enum_value": b"\x09"}, {"bitstring": b"\xff\xfe"}),
+        ({"enum_value": b"\x09"}, {"bitstring": b"\xfe"}),
+    )
+    for register, data, canonical in zip(P4INFO.registers, given, read, strict=True):
+        cell = {"register_id": register.preamble.id, "index": {"index": 1}}
+        assert controller.write((MODIFY, p4r.RegisterEntry(**cell, data=data))) == ["OK"]
+        assert controller.read(p4r.RegisterEntry(**cell)) == [p4r.RegisterEntry(**cell, data=canonical)]
+
+
+def test_a_struct_that_contains_itself_is_an_error():
+    spec = p4t.P4DataTypeSpec(struct={"name": "loop_t"})
+    with pytest.raises(InputError, match="nested"):
+        DataTypes(p4t.P4TypeInfo(structs={"loop_t": {"members": [{"type_spec": spec}] * 9}})).of(spec)
+
+
+def test_a_new_pipeline_suppresses_none_of_the_last_ones_digests(new_switch):
+    switch = new_switch(**KEYS)
+    controller = switch.primary()
+    assert controller.write((INSERT, NOTES)) == ["OK"]
+    switch.send(frame(7))
+    unacknowledged = controller.receive().digest
+    controller.set_pipeline(p4info=P4INFO, p4_device_config=PROGRAM)
+    assert controller.write((INSERT, NOTES)) == ["OK"]
+    switch.delivered()
+    for ether_type in (7, 8):
+        switch.send(frame(ether_type))
+        switch.delivered()
+    assert controller.receive().digest.data == unacknowledged.data
