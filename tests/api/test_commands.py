@@ -16,6 +16,8 @@ from tasuki.cli import remote
 from tasuki.cli.display import plain
 from tasuki.cli.root import app
 from tasuki.errors import ConflictError, InputError
+from tasuki.p4c import has_p4c
+from tests.support import language
 from tests.support.cluster import DEPTH, FABRIC, RACKS, deployment
 from tests.support.programs import samples
 from tests.support.waiting import eventually
@@ -211,6 +213,17 @@ def test_init_writes_a_deployment_that_goes_live_within_a_tenants_rights(rig, ta
     file.write_text(head + "entries:" + entries.replace("\n# ", "\n").replace("VALUE", "1"))
     tasuki(f"apply {file} --wait --token {token}")
     assert len(rig.client.entries("acme.first").table_entries) == DEPTH
+
+
+@pytest.mark.skipif(not has_p4c(), reason="needs p4c-bm2-ss on PATH")
+def test_init_names_the_same_include_folder_from_behind_a_symbolic_link(tasuki, tmp_path):
+    for folder in ("include", "releases/one"):
+        (tmp_path / folder).mkdir(parents=True)
+    (current := tmp_path / "current").symlink_to("releases/one")
+    (current / "mine.p4").write_text("#include <whole.p4>\n")
+    (tmp_path / "include/whole.p4").write_text(language.SOURCE.read_text())
+    tasuki(f"init {current}/mine.p4 -I {tmp_path}/include")
+    assert 'include_dirs: ["../../include"]' in (current / "mine.yaml").read_text()
 
 
 @pytest.mark.parametrize(("file", "what"), [("a.p4", "P4 source"), ("a.p4info.txtpb", "a P4Info")])

@@ -75,7 +75,7 @@ def init(
     loaded = p4.load_program(read_program(program, preprocessing(defines, include_dirs)))
     name = re.sub(r"[^A-Za-z0-9_-]", "-", program.stem).strip("_-") or "program"
     text = starter.deployment_text(name, program.name, loaded, starter.free_ports(session.client, ports))
-    folders = [os.path.relpath(folder, out.parent) for folder in include_dirs or ()]
+    folders = [os.path.relpath(folder.resolve(), out.parent.resolve()) for folder in include_dirs or ()]
     for key, values in (("defines", defines), ("include_dirs", folders)):
         text += f"{key}: {json.dumps(values)}\n" if values else ""
     out.write_text(text)

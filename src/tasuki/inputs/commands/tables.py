@@ -262,4 +262,12 @@ def _match(word: str, key: KeySignature) -> object:
             raise InputError(f"it is {key.kind}, so {shown(word)} needs {_SEPARATORS[key.kind]!r}")
         if key.kind == "ternary":  # A mask may fill whole bytes.
             return [first, hex(read_number(second, -(-key.bits // 8) * 8) & (1 << key.bits) - 1)]
-        return [first, decimal(second) if key.kind == "lpm" else second]
+        return [first, _prefix_bits(second, key) if key.kind == "lpm" else second]
+
+
+def _prefix_bits(word: str, key: KeySignature) -> int:
+    """simple_switch counts a prefix from the top of the key's first byte, even if the key does not fill it."""
+    length, padding = decimal(word), -key.bits % 8
+    if length > padding + key.bits:
+        raise InputError(f"{shown(length)} is not a prefix length from 0 to {padding + key.bits}")
+    return max(0, length - padding)
