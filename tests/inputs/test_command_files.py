@@ -1,5 +1,7 @@
 """Files of simple_switch_CLI commands mean what they mean to simple_switch."""
 
+import json
+
 import pytest
 
 from tasuki import p4
@@ -190,3 +192,18 @@ def test_a_wrong_command_is_reported_with_its_line(command, complaint):
 def test_commands_that_add_to_present_entries_cannot_pretend_to_clear_a_table():
     with pytest.raises(InputError, match="line 1: table_clear works only"):
         rows_from_commands(b"table_clear routes", PROGRAM, "s1.txt")
+
+
+@pytest.mark.parametrize(("length", "matched"), [(7, 4), (9, 2), (8, 3), (16, 1)])
+def test_a_prefix_counts_the_padding_of_a_key_that_is_not_whole_bytes(length, matched):
+    edited = json.loads(PROGRAM)
+    table = next(each for each in edited["pipelines"][0]["tables"] if each["name"] == "In.routes")
+    table["key"][0]["target"] = ["frame", "small"]
+    document, command = json.dumps(edited).encode(), f"table_add routes show 0x100/{length} => 7"
+    entries = entries_from_commands(command.encode(), document, "s1.txt")
+    program, packets = (
+        p4.load_program(document),
+        [(1, frame(ROUTES, small=n)) for n in (0x100, 0x101, 0x180, 0)],
+    )
+    ours = interpret(program, p4.load_entries(entries, program), packets)
+    assert [shown_in(out) for _, out in ours] == [7] * matched + [1] * (4 - matched)

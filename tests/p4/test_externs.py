@@ -235,3 +235,10 @@ def test_simple_switch_gives_the_same_colours_cells_and_hashes():
 def test_wrong_settings_are_an_error(entries, complaint):
     with pytest.raises(InputError, match=complaint):
         externs.load(entries)
+
+
+def test_a_row_with_rates_may_name_its_table_by_an_ending():
+    row = host(1, meter_config=bursts(1, 2))
+    assert externs.load({"table_entries": [row | {"table": "hosts"}]}) == externs.load(
+        {"table_entries": [row]}
+    )

@@ -70,7 +70,7 @@ class Arbiter:
         vacant: Collection[str] = (),
         until_s: float = math.inf,
     ) -> None:
-        """The inherited roles' primaries are awaited until `until_s`, but for the `vacant` roles, which had none."""
+        """The inherited roles' primaries are awaited until `until_s`. The `vacant` roles had none."""
         self._roles: dict[str, _Role] = {DEFAULT_ROLE: _Role()}
         for name, highest in (inherited or {}).items():
             self._roles[name] = _Role(

@@ -77,10 +77,7 @@ class Digest:
     @classmethod
     def of(cls, info: p4i.Digest, types: DataTypes, tables: Container[str]) -> "Digest":
         spec, table, structs = info.type_spec, p4.digest_table(info.preamble.name), types.info.structs
-        data_type, described = (
-            types.of(spec),
-            structs[spec.struct.name] if spec.struct.name in structs else spec,
-        )
+        data_type, described = types.of(spec), structs.get(spec.struct.name) or spec
         layout = digests.digest(described.SerializeToString() + data_type.fingerprint.encode())
         return cls(
             info.preamble.id, info.preamble.name, table if table in tables else None, data_type, layout

@@ -5,7 +5,7 @@ A number is the same to the controller and to the program, and must fit the prog
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 
 from finsy.proto import p4i, p4t
 
@@ -72,13 +72,19 @@ def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths
         for each in (each for each in header.metadata if each.type_name.name in strings):
             name = field_name("metadata", header.preamble.name, each.name)
             metadata[header.preamble.name, each.id] = noted(name, each.type_name.name, bits.get(each.id, 0))
-    data_types = DataTypes(types)
+    for digest, position, type_name in _string_members(info, strings):
+        name = field_name("member", digest.name, type_name)
+        members[digest.id, position] = noted(name, type_name, 0)  # It is only sent, which needs no width.
+    return StringFields(keys, parameters, metadata, members, field_types)
+
+
+def _string_members(info: p4i.P4Info, strings: Container[str]) -> Iterator[tuple[p4i.Preamble, int, str]]:
+    """Yield the digest, the position and the type's name of each member that is a string."""
+    data_types = DataTypes(info.type_info)
     for digest in info.digests:
         for position, member in enumerate(data_types.of(digest.type_spec).leaves()):
-            if member.translated in strings:  # A digest is only ever sent, which needs no width.
-                name = field_name("member", digest.preamble.name, member.translated)
-                members[digest.preamble.id, position] = noted(name, member.translated, 0)
-    return StringFields(keys, parameters, metadata, members, field_types)
+            if member.translated in strings:
+                yield digest.preamble, position, member.translated
 
 
 def has_string_ports(info: p4i.P4Info, program: p4.Program, strings: StringFields) -> bool:

@@ -168,7 +168,7 @@ class Gatherer:
         return configs
 
     def _follow_fresh_starts(self) -> None:
-        """A pipeline that starts afresh, with no entries or counts, suppresses none of the last one's digests."""
+        """A pipeline that starts with no entries or counts suppresses none of the last one's digests."""
         if (serving := self._switch.serving) and serving.build.counter_epoch != self._counter_epoch:
             self._counter_epoch = serving.build.counter_epoch
             for gathering in self._gatherings.values():

@@ -242,7 +242,7 @@ async def _bid(controller: Controller, request: p4r.StreamMessageRequest) -> Non
 
 
 async def _let_the_holder_return(switch: Switch, update: p4r.MasterArbitrationUpdate) -> None:
-    """Hold a new stream's bid for an awaited id, which may come from the restarted primary or from another."""
+    """Delay a new stream's bid for an awaited id. It may be the restarted primary's, or a rival's."""
     while (until_s := switch.controllers.arbiter.holder_awaited_until_s(update)) is not None:
         if time.monotonic() >= until_s - RETURN_WITHIN_S + _TIME_TO_REJOIN_S:
             return

@@ -266,7 +266,7 @@ def _match(word: str, key: KeySignature) -> object:
 
 
 def _prefix_bits(word: str, key: KeySignature) -> int:
-    """simple_switch counts a prefix from the top of the key's first byte, even if the key does not fill it."""
+    """simple_switch counts a prefix from the top of the key's first byte, padding included."""
     length, padding = decimal(word), -key.bits % 8
     if length > padding + key.bits:
         raise InputError(f"{shown(length)} is not a prefix length from 0 to {padding + key.bits}")

@@ -93,9 +93,12 @@ class Externs:
     def rated_meters(self, settings: Settings) -> list[str]:
         """Name the meters that can have rates, whether the settings name them or their tables."""
         names = set(settings.rated_meters)
-        for meter in self.meters.values():
-            if meter.is_direct and meter.binding in settings.rated_tables:
-                names.add(meter.name)
+        by_table = {meter.binding or "": meter.name for meter in self.meters.values() if meter.is_direct}
+        for table, meter in by_table.items():
+            parts = table.split(".")
+            short_names = {".".join(parts[at:]) for at in range(1, len(parts))}.difference(by_table)
+            if not settings.rated_tables.isdisjoint({table, *short_names}):
+                names.add(meter)
         return sorted(names)
 
     def check(self, settings: Settings) -> None:

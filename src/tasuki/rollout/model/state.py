@@ -207,7 +207,8 @@ class State:
     the links that broke between two live nodes, by `link_name`, and when they did. `saved_cells` has the
     registers that were saved by a planned stop, or for lack of a standby. `strings` has, by deployment, the
     numbers of its controllers' strings, and `string_types` the types of the fields that have them: see
-    `p4runtime/strings.py`. `steps` and `resting` are the schedule of the unfinished rollouts: see `schedule.py`.
+    `p4runtime/strings.py`. `steps` and `resting` are the schedule of the unfinished rollouts: see
+    `schedule.py`.
     """
 
     serial: int = 0
