@@ -153,6 +153,7 @@ One that is *superseded in part* says at its top by what.
 - [A live map of 1,200 switches](decisions/a-map-of-1200-switches.md)
 - [One table of run states, and a stop with no timer for packets](decisions/one-table-of-run-states.md)
 - [Packet-ins and digests wait in one queue, with a cursor for each role](decisions/controller-queues.md)
+- [Strings follow their fields](decisions/strings-follow-their-fields.md)
 - [One function says whether a node may go, and its queues go to the store](decisions/letting-a-node-go.md)
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
@@ -228,6 +229,7 @@ One that is *superseded in part* says at its top by what.
 
 - [An old disk votes while a store member moves](bugs/store/an-old-disk-votes-while-a-member-moves.md)
 - [A new leader forgets a tenant's small blobs](bugs/store/a-new-leader-forgets-small-blobs.md)
+- [Two string types that an edit merges can disagree](bugs/controllers/merged-string-types-can-disagree.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)

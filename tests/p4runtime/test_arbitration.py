@@ -1,10 +1,15 @@
 """Who is the primary, and who is told."""
 
+import asyncio
+from unittest.mock import Mock
+
 import pytest
 from finsy.proto import p4r, stratum
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki.control.p4runtime import streams
+from tasuki.control.p4runtime.switch import Controllers
 from tasuki.p4runtime.arbitration import Arbiter
 
 OLD, NEW, THIRD = "old", "new", "third"
@@ -135,3 +140,16 @@ def test_a_winning_bid_with_no_role_has_all_rights(winner):
     arbiter.bid(winner, bid(2))
     assert arbiter.receivers() == {"": winner} and not arbiter.standing(winner, 1).role.HasField("config")
     arbiter.require_primary(p4r.SetForwardingPipelineConfigRequest(election_id={"low": 2}))
+
+
+async def test_a_new_streams_bid_for_an_awaited_id_lets_its_holder_go_first():
+    switch = Mock(controllers=Controllers(arbiter := Arbiter({"": 10})))
+    newcomer, request = (
+        Mock(switch=switch, has_bid=False, is_replaced=asyncio.Event()),
+        p4r.StreamMessageRequest(arbitration=bid(10)),
+    )
+    bidding = asyncio.create_task(streams._bid(newcomer, request))
+    await asyncio.sleep(0)
+    arbiter.bid(OLD, bid(10), highest_known=10)
+    with pytest.raises(GRPCError, match="already used"):
+        await bidding

@@ -1,0 +1,16 @@
+# Strings follow their fields
+
+Rows have numbers, and follow an edit by the names of their keys and parameters. Strings were stored by the name of their type, so
+[a renamed type lost them](../bugs/controllers/a-renamed-type-gave-its-rows-to-other-strings.md).
+
+| option | verdict, by reading |
+|---|---|
+| Store them by the translation's URI. | Several types may share one, even an empty one. It does not help a field that changes its type. |
+| One set of numbers for the deployment. | Narrow types would take each other's room, and a file's port would be read as a VRF's name. |
+| Renumber the rows in the edit. | It alone covers every merge. But writes go to both versions during a rollout, and registers hold numbers too. |
+| Store each field's type, and carry the strings along with the fields. | Chosen. One function serves edits, undos and the older version that still serves, and an edit writes nothing. |
+
+The fields' types are stored by a controller's write. So if a type is renamed after an upgrade from 0.5.0 and before any such write, its rows are read in decimal until the
+first one. That write finds the old types in the kept versions.
+
+[Merges of types that disagree](../bugs/controllers/merged-string-types-can-disagree.md) stay open.
