@@ -291,6 +291,7 @@ def _forget(situation: Situation) -> None:
             del state.generations[generation.number]
         state.totals.pop(deployment.id, None)
         state.strings.pop(deployment.id, None)
+        state.string_types.pop(deployment.id, None)
         generations.forget_saved_cells(state, deployment)
         for key in state.versions.of(deployment.id):
             del state.versions[key]
