@@ -5,14 +5,14 @@ from itertools import product
 
 import pytest
 
-from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purpose, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Page, Phase, Purpose, Run
 from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
 from tasuki.forwarding.messages import Writes
 from tasuki.forwarding.packets import EXCESS, record
 from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
-from tests.support.graphs import COUNT, VNI, Graph, alone, square, stateful
+from tests.support.graphs import COUNT, VNI, Graph, alone, square, stateful, stateless
 from tests.support.network import datagram, frame
 
 SEEDS = range(8)
@@ -792,3 +792,13 @@ def test_a_standby_gets_the_vote_if_the_owner_has_restarted_while_the_arbiter_wa
     send(scene, 10)
     assert len(scene.delivered) == 20
     assert scene.counts_are_exact()
+
+
+def test_stored_cells_bring_back_the_marks_that_they_had_met():
+    before, after = Scene(alone(1, "b")), Scene(stateless(1))
+    send(before, 10)
+    node = before.nodes["b"]
+    page = Page(0, 0, node.cells(COUNT.id).snapshot(), marks=node.marks(COUNT.id))
+    after.nodes["b"].restore_cells(COUNT, 2, page)
+    after.prepare(alone(2, "b"))
+    assert after.nodes["b"].marks(COUNT.id) == page.marks != b""

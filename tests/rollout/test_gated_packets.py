@@ -1,12 +1,17 @@
 """What becomes of the packets that await a standby's receipt when that standby fails."""
 
+from dataclasses import replace
+
 from tasuki.rollout import packet_counts
 from tasuki.rollout.wishes import intent
+from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import REGISTER, counting_cluster, holders, pause, wake
+from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_failures import fail, lost_since
 from tests.rollout.test_lone_holders import counting_on, three_hosts, two_hosts
 from tests.rollout.test_partitions import idle
 from tests.rollout.test_silent_machines import skip
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def test_an_owner_that_outlives_its_standby_and_arbiter_delivers_the_packets_whose_writes_it_keeps():
@@ -50,3 +55,22 @@ def test_the_packets_at_the_gate_of_an_owner_that_was_given_up_and_returns_are_c
     cluster.settle()
     lost = sum(not packet.delivered for packet in cluster.promises.packets)
     assert packet_counts(cluster.stored)["a"]["switch_failure"] == lost > 0
+
+
+def with_two_passes_and_a_silent_standby() -> Scenario:
+    cluster = Scenario(two_hosts())
+    build = cluster.build("a", "X", blocks=1, pps=1)
+    cluster.answer(cluster.send_version("a", replace(build, chain=replace(build.chain, passes=2))))
+    cluster.settle()
+    cluster.fail_node(holders(cluster)[1], "pause", 100)
+    cluster.wait(6)
+    return cluster
+
+
+def test_flows_go_on_although_a_further_pass_lies_behind_a_gate_that_gets_no_receipt():
+    assert all_arrive(with_two_passes_and_a_silent_standby())
+
+
+@known_issue("The holder cannot end before its second pass has closed, and that awaits its gate.")
+def test_a_program_with_two_passes_loses_no_packet_that_awaited_a_silent_standby():
+    expect_once_mended(not lost_since(with_two_passes_and_a_silent_standby(), 0))

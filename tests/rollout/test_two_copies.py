@@ -18,7 +18,7 @@ from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_lone_holders import counting_on, expect_no_shown_write_lost, three_hosts, two_hosts
 from tests.rollout.test_partitions import cut_off
-from tests.rollout.test_stops import restart_all
+from tests.rollout.test_stops import restart_all, restore
 from tests.simulator.histories import Write, includes
 
 
@@ -213,6 +213,20 @@ def test_a_reading_with_no_written_cell_replaces_the_cells_of_an_earlier_term():
     assert state.saved_cells
     custody.save_unless_older(state, REGISTER, CellsRead(term=(9, 0)))
     assert not state.saved_cells
+
+
+def test_a_restore_reports_no_loss_of_cells_that_a_later_stop_stored_unchanged():
+    cluster = counting_on(three_hosts())
+    cluster.wait(1)
+    cluster.send_packets = lambda: None
+    assert stop(cluster) == []
+    backup = cluster.leader.state
+    restart_all(cluster)
+    cluster.settle()
+    assert stop(cluster) == []
+    assert cluster.leader.state.saved_cells != backup.saved_cells
+    restore(cluster, backup)
+    assert not losses(cluster)
 
 
 def test_routes_are_not_laid_again_for_the_links_of_a_switch_that_is_still_silent():

@@ -246,7 +246,8 @@ class Leader:
             return CellsRead()
         latest = max(machines.values(), key=lambda machine: machine.stamp(register))
         may_change = any(machine.may_write(register) for machine in machines.values())
-        page = Page(0, 0, latest.cells(register).snapshot(), term=latest.stamp(register).term)
+        marks = b"" if may_change else latest.marks(register)
+        page = Page(0, 0, latest.cells(register).snapshot(), term=latest.stamp(register).term, marks=marks)
         return CellsRead((page,), frozenset(machines), may_change, page.term)
 
     def _solve(self, job) -> object:

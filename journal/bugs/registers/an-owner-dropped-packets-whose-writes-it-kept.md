@@ -7,7 +7,7 @@
 **Cause.** A superseded holder that could get no receipt emptied its gate, although its cells went on in the next generation.
 
 **Fix.** If a later holder on the same switch begins on just those cells, the lots leave on that holder's first receipt.
-
-**Test.** The first two in `tests/rollout/test_gated_packets.py`.
+The first attempt hung a program with two passes for good, in `benchmarks.registers`: the holder awaited the closing of its second pass, which awaited its gate. Such lots are dropped as before.
+**Test.** `tests/rollout/test_gated_packets.py`.
 
 **Cost.** The old routes close one round trip later. A lot whose cells go to another switch is still dropped.

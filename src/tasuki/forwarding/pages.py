@@ -99,7 +99,8 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     """A compressed `Span` of `count` cells, with only the presets of those cells.
 
     A meter's cells hold times, which count from the time of day `booted_us`. A page that was read for the
-    store has the `term` of the copy that it is from: see `terms.py`.
+    store has the `term` of the copy that it is from: see `terms.py`. If no packet could run on that copy any
+    more, its first page also has its `marks`, since a packet may outlast a stop on a paused switch.
     """
 
     start: int
@@ -109,10 +110,16 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     shape: Shape = Shape(0, 0)
     presets: bytes = b""
     term: tuple[int, int] = (0, 0)
+    marks: bytes = b""
 
     @property
     def stop(self) -> int:
         return self.start + self.count
+
+    @property
+    def contents(self) -> "Page":
+        """The page, without what says which copy it was read from."""
+        return msgspec.structs.replace(self, term=(0, 0), marks=b"")
 
     def moved(self, first_cell: int, size: int) -> "Page":
         """Return a slice's page as one of the whole register, which has `size` cells."""

@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import msgspec
 from finsy.proto import p4r
+from msgspec import structs
 
 from tasuki import p4
 from tasuki.emulator.device.state import Device
@@ -125,7 +126,7 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
         stop = query.stop if isinstance(query, externs.OwnerQuery) else cells.size
         return cells, cells.copy_of(cells.next_written(query.start, stop))
 
-    may_change = device.node.may_write(query.register_id)
+    may_change, marks = device.node.may_write(query.register_id), b""
     if isinstance(query, externs.OwnerQuery):
         cells, span = await device.node.use_cells(query.register_id, query.generation, copy)
     else:
@@ -133,7 +134,9 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
             if not (held := device.node.cells(query.register_id)):
                 raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
             cells, span = copy(held)
-    page = cells.page_of(span) if span.marks else None
+            if not (may_change or query.start):
+                marks = device.node.marks(query.register_id)
+    page = structs.replace(cells.page_of(span), marks=marks) if span.marks else None
     now_us = time.monotonic_ns() // 1000
     return externs.NextPage(page, device.node.stamp(query.register_id), now_us, may_change)
 

@@ -422,6 +422,9 @@ class Node:
     def cells(self, register_id: str) -> Cells | None:
         return cast(Cells | None, self._machine.cells(register_id))
 
+    def marks(self, register_id: str) -> bytes:
+        return self._machine.marks(register_id)
+
     def may_write(self, register_id: str) -> bool:
         return self._machine.may_write(register_id)
 

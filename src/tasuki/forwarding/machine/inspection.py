@@ -142,6 +142,9 @@ class Inspection:
         copy = self._copies.by_id.get(register_id)
         return copy.stamp if copy else UNUSED
 
+    def marks(self, register_id: str) -> bytes:
+        return self._copies.by_id[register_id].marks
+
     def may_write(self, register_id: str) -> bool:
         """Says whether packets of the committed generations could yet be run on a register's cells here."""
         return self._custody.may_write(register_id)

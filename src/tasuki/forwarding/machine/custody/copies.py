@@ -44,6 +44,10 @@ class Copy:
         self.generations: set[int] = set()  # The installed ones that name it.
         self._orders: dict[str, float] = {}  # The recent ones whose writes are in the cells, oldest first.
 
+    @property
+    def marks(self) -> bytes:
+        return self._marks.export(self.id)
+
     def start_from(self, saved: Cells, stamp: Stamp) -> None:
         self.cells, self.stamp, self._orders = saved, stamp, {}
 
@@ -60,8 +64,7 @@ class Copy:
         return self._update(None, self.cells.snapshot(), tuple(self._orders.items()))
 
     def _update(self, since: Stamp | None, cells: bytes, orders: tuple[Order, ...]) -> Update:
-        marks = self._marks.export(self.id)
-        return Update(self.id, since, self.stamp, cells, orders, marks, self.recovered_in)
+        return Update(self.id, since, self.stamp, cells, orders, self.marks, self.recovered_in)
 
     def can_apply(self, update: Update) -> bool:
         return update.since is None or RESTORED < update.since == self.stamp
@@ -112,6 +115,7 @@ class _Saved(NamedTuple):
 
     generation: int
     stamp: Stamp
+    marks: bytes
     cells: Cells
 
 
@@ -129,7 +133,7 @@ class Copies:
         Even if the node has the register now, it may drop that with the very same change.
         """
         if (saved := self._restoring.get(register.id)) is None or saved.generation != generation:
-            saved = _Saved(generation, stamp_of_stored(page.term), self._cells_for(register))
+            saved = _Saved(generation, stamp_of_stored(page.term), page.marks, self._cells_for(register))
             self._restoring[register.id] = saved
         saved.cells.restore(page)
 
@@ -140,6 +144,7 @@ class Copies:
             self.by_id[register.id] = Copy(register, self._cells_for(register), self._marks)
         copy = self.by_id[register.id]
         if saved and saved.generation == generation.number:
+            self._marks.apply(register.id, saved.marks)
             if is_new or register.id in generation.routes.obsolete_registers:
                 copy.start_from(saved.cells, saved.stamp)
             elif copy.stamp < saved.stamp:

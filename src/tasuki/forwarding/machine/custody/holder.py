@@ -398,7 +398,7 @@ class Holder:
             return
         is_cut_off = self.end_in_use is None and not self._awaits_a_vote
         is_stranded = self.duty is Duty.BUFFER and not self._awaits_a_vote
-        if self.gate and is_stranded and not is_cut_off:
+        if self.gate and is_stranded and (not is_cut_off or self._may_await_its_own_gate):
             self._gates.empty(self.gate, is_safe=False)
         has_lots = is_stranded and self.gate is not None and bool(self.gate.lots)
         if not all(run.closed or (has_lots and not run.has_input) for run in self.runs):
@@ -406,6 +406,12 @@ class Holder:
         self._closed_at = self._closed_at or max(copy.stamp for copy in self.copies)
         if self.role is Role.UNPAIRED or self._partner_closed_at or is_cut_off or self.is_replaced:
             self._become(Role.OVER)
+
+    @property
+    def _may_await_its_own_gate(self) -> bool:
+        """Whether an input may stay open until its lots have gone: a later pass's, or a resumed one's."""
+        fed = (cast(Run, run.entry.action) for run in self.runs if run.has_input)
+        return any(run.earlier_passes or run.is_resumed for run in fed)
 
     def leave_lots_to(self, holders: Sequence["Holder"]) -> None:
         """Once it is over, have its lots await the receipts of a later holder here that began on its cells.
