@@ -1,7 +1,11 @@
-"""Serves one deployment on a plain local port, and adds the caller's credentials to every call."""
+"""Serves one deployment on a plain local port, and adds the caller's credentials to every call.
+
+Whoever is served acts with those credentials, so by default only this process's own user is.
+"""
 
 import asyncio
 import contextlib
+import ipaddress
 import signal
 import ssl
 import weakref
@@ -11,12 +15,15 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 import uvloop
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
 
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
 from tasuki.wire.p4runtime.relay import TAKE_LEAVE_WITHIN_S, Relay
 from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
+from tasuki.wire.peers import Origin, is_own_user, origin_of
 
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 
@@ -42,9 +49,41 @@ class Credentials:
         return context
 
 
+@dataclass(frozen=True, slots=True)
+class Guests:
+    """Who is served besides this process's user and root, who can both read the token anyway.
+
+    `users` are of this machine. `networks` are for peers whose user the kernel does not know.
+    """
+
+    users: tuple[int, ...] = ()
+    networks: tuple[ipaddress.IPv4Network | ipaddress.IPv6Network, ...] = ()
+
+    def include(self, origin: Origin) -> bool:
+        if isinstance(origin, int):
+            return is_own_user(origin) or origin in (0, *self.users)
+        return any(ipaddress.ip_address(origin) in network for network in self.networks)
+
+
+NO_GUESTS = Guests()
+
+
+class _IdentifiedConnection(GrpcConnection):
+    origin: Origin | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        with contextlib.suppress(OSError):  # The peer has already left.
+            self.origin = origin_of(transport.get_extra_info("socket"))
+        super().connection_made(transport)
+
+
 @contextlib.asynccontextmanager
 async def proxy(
-    address: Address, credentials: Credentials, deployment: str, device_id: int = calls.DEFAULT_DEVICE_ID
+    address: Address,
+    credentials: Credentials,
+    deployment: str,
+    device_id: int = calls.DEFAULT_DEVICE_ID,
+    guests: Guests = NO_GUESTS,
 ) -> AsyncIterator[Address]:
     """Listen while the context lasts. It gives the address, with the port that was chosen if 0 was given."""
     orchestrators, tls = credentials.addresses(), credentials.tls()
@@ -64,10 +103,14 @@ async def proxy(
             del connections[relay]
 
         async def serve(method: Method, call: Call) -> None:
-            connection.prove()  # Whoever can reach this port is trusted.
+            if (origin := connection.origin) is None or not guests.include(origin):
+                option = "--allow-user" if isinstance(origin, int) else "--allow-from"
+                why = f"This `tasuki connect` serves only its own user. It was not given `{option} {origin}`."
+                raise GRPCError(Status.PERMISSION_DENIED, why)
+            connection.prove()
             await relay.forward(method, call, metadata)
 
-        connection = connections[relay] = GrpcConnection(serve, end)
+        connection = connections[relay] = _IdentifiedConnection(serve, end)
         return connection
 
     server = await asyncio.get_running_loop().create_server(new_connection, address.host, address.port)
@@ -89,6 +132,7 @@ def run_proxy(
     deployment: str,
     device_id: int,
     *,
+    guests: Guests,
     on_listening: Callable[[Address], None],
 ) -> None:
     """Serve until SIGINT or SIGTERM."""
@@ -97,7 +141,7 @@ def run_proxy(
         is_told_to_stop = asyncio.Event()
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, is_told_to_stop.set)
-        async with proxy(address, credentials, deployment, device_id) as listening:
+        async with proxy(address, credentials, deployment, device_id, guests) as listening:
             on_listening(listening)
             await is_told_to_stop.wait()
 
