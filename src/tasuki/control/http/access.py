@@ -6,7 +6,7 @@ import hmac
 import re
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -59,21 +59,43 @@ _TAKES_NO_KEY = re.compile(r"/(plans?|explanation|trace|captures|drop-samples|pa
 Handler = Callable[[Request], Coroutine[Any, Any, Response]]
 
 
+@dataclass(slots=True)
+class Snapshot:
+    """The situation from which a request is answered: the latest at some instant after the request came.
+
+    A situation holds a whole state, so it is let go when the request ends. Connections, timers and
+    tracebacks may keep the request's context for much longer. A call that can last has none from the start.
+    """
+
+    situation: Situation | None = None
+
+
 @dataclass(frozen=True, slots=True)
 class RequestContext:
-    """One request to the leader. `situation` was the latest at some instant after the request came."""
+    """One request to the leader."""
 
     caller: Caller
     server: ServerContext
     leader: Leader
-    situation: Situation
+    snapshot: Snapshot
     arrived_s: float
     token: str
     keyed: repeats.Keyed | None = None
 
-    def lasting(self) -> AbstractAsyncContextManager[None]:
+    @asynccontextmanager
+    async def lasting(self) -> AsyncIterator[None]:
         """Serve the request for as long as its token is good, and no longer (see `callers`)."""
-        return self.server.open_calls.lasting(self.token, self.has_valid_token, lambda: self.leader.state)
+        calls = self.server.open_calls
+        try:
+            async with calls.lasting(self.token, self.has_valid_token, lambda: self.leader.state):
+                yield
+        finally:
+            self.snapshot.situation = None
+
+    @property
+    def situation(self) -> Situation:
+        """The request's snapshot, or else the latest situation."""
+        return self.snapshot.situation or self.leader.situation()
 
     def has_valid_token(self, state: State) -> bool:
         if self.caller.rights is None:
@@ -95,7 +117,8 @@ class RequestContext:
 
     async def with_fresh_counts(self, *, allow_stale: bool = False) -> "RequestContext":
         await self.leader.catch_up(allow_stale=allow_stale)
-        return replace(self, situation=self.leader.situation())
+        self.snapshot.situation = self.leader.situation()
+        return self
 
     def keyed_by(self, key: str, request: str) -> repeats.Keyed:
         """Scope an idempotency key to this caller. A tenant's name may later be given to another."""
@@ -158,7 +181,7 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
             await leader.term.confirm()  # A later leader may have made the token.
         raise _unknown_token()
     arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
-    return RequestContext(caller, server, leader, situation, arrived_s, token)
+    return RequestContext(caller, server, leader, Snapshot(situation), arrived_s, token)
 
 
 def is_operator(request: Request) -> bool:
@@ -225,7 +248,8 @@ async def hold_until(
     if turn := request.scope.get("turn"):
         await turn.aclose()
     await leader.watches.until(lambda: has_happened(leader.situation()), at_most_s=at_most_s)
-    return replace(context, situation=leader.situation())
+    context.snapshot.situation = leader.situation()
+    return context
 
 
 class GuardedRoute(APIRoute):
@@ -258,7 +282,9 @@ class GuardedRoute(APIRoute):
                     # The tenant's rights may have changed while the request waited, or while its body
                     # arrived.
                     if context.tenant:
-                        context = await admit(request)
+                        admitted = await admit(request)
+                        context.snapshot.situation = admitted.situation
+                        context = replace(admitted, snapshot=context.snapshot)
                     if not _TAKES_NO_KEY.search(self.path):
                         keyed = await identify(
                             request,

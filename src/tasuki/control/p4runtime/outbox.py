@@ -60,6 +60,7 @@ class Outbox:
     def close(self) -> None:
         """Note that the stream has ended. Without a relay, a message that was half written is unsent."""
         self._is_closed = True
+        self._wake = lambda: None  # The stream and its outbox would otherwise be a cycle.
         if not self._is_relayed:
             self._begun.clear()
 

@@ -127,12 +127,11 @@ class P4RuntimeServer:
         is_a_probe = method is service.CAPABILITIES and calls.header(call, calls.RELAYED)
         with self._probed(leader, call, token) if is_a_probe else contextlib.nullcontext():
             await leader.term.confirm()
-        situation = leader.situation()
-        if (caller := access.caller_with(self._server, situation.state, token)) is None:
+        if (caller := access.caller_with(self._server, leader.situation().state, token)) is None:
             raise _unknown_token()
         on_admitted()
-        arrived_s = situation.now_s - (time.monotonic() - began_s)
-        context = access.RequestContext(caller, self._server, leader, situation, arrived_s, token)
+        arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
+        context = access.RequestContext(caller, self._server, leader, access.Snapshot(), arrived_s, token)
         if not (name := calls.header(call, calls.DEPLOYMENT)):
             raise invalid(f"Name a deployment in the call's metadata, as `{calls.DEPLOYMENT}`.")
         deployment = context.find(name)

@@ -129,11 +129,20 @@ class GrpcConnection(asyncio.Protocol):
         self._transport: asyncio.BaseTransport | None = None
 
     def __mapping__(self) -> dict[str, Handler]:
-        return {m.path: Handler(partial(self._handle, m), m.cardinality, bytes, bytes) for m in METHODS}
+        handle = partial(self._handle, self._serve)
+        return {m.path: Handler(partial(handle, m), m.cardinality, bytes, bytes) for m in METHODS}
 
-    async def _handle(self, method: Method, call: Call) -> None:
+    @staticmethod
+    async def _handle(serve: Callable[[Method, Call], Awaitable[None]], method: Method, call: Call) -> None:
+        errors: list[BaseException] = []
+        if task := asyncio.current_task():
+            task.add_done_callback(lambda _: _break_cycles(call, errors))
         with ending_as_cancelled(call):
-            await self._serve(method, call)
+            try:
+                await serve(method, call)
+            except BaseException as error:
+                errors.append(error)
+                raise
 
     def close(self) -> None:
         if self._transport:
@@ -165,6 +174,23 @@ class GrpcConnection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._http2.connection_lost(exc)
         self._on_end()
+        # Each of these closes a cycle, which would keep the whole connection until a full collection.
+        http2: Any = self._http2
+        del self._serve, self._on_end, http2.handler.mapping, http2.connection._connection.encoder.encode
+
+
+def _break_cycles(call: Call, errors: list[BaseException]) -> None:
+    """Strip the errors of an ended call, so that all its frames are freed without the garbage collector.
+
+    An error refers to its frames, and they refer back to it through grpclib's stream or a task group.
+    """
+    if call._stream.wrapper and call._stream.wrapper._error:
+        errors.append(call._stream.wrapper._error)
+    while errors:
+        error = errors.pop()
+        errors += filter(None, (error.__context__, error.__cause__))
+        errors += error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+        error.__traceback__ = error.__context__ = error.__cause__ = None
 
 
 def age_s(call: Call) -> int:
