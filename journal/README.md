@@ -137,6 +137,7 @@ One that is *superseded in part* says at its top by what.
 - [Registers through a restore](decisions/registers-through-a-restore.md)
 - [Changing the fabric while it carries traffic](decisions/changing-the-fabric.md)
 - [A rolling upgrade](decisions/a-rolling-upgrade.md)
+- [Whose a kept datagram is](decisions/whose-a-kept-datagram-is.md)
 - [Living beside a silent machine](decisions/living-beside-a-silent-machine.md)
 - [A machine that was given up, and returns](decisions/a-given-up-machine-returns.md)
 - [What shows that a neighbour is running](decisions/signs-that-a-neighbour-runs.md)

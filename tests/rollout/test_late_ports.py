@@ -216,7 +216,8 @@ def test_a_rack_that_wakes_gives_a_vnis_new_user_nothing_that_may_be_the_last_on
     send_unchecked(cluster, ports[1], 5)
     rack.paused = False
     idle(cluster, 5)
-    assert packet_counts(cluster.leader.state)["b"] - before == {"entered": 5, "no_path": 5}
+    assert packet_counts(cluster.leader.state)["b"] == before
+    assert packet_counts(cluster.leader.state)[NO_DEPLOYMENT]["unknown_vni"] == 5
 
 
 def two_deployments() -> tuple[Scenario, tuple]:
@@ -242,17 +243,6 @@ def counts_of_b_on_waking(cluster: Scenario, port):
     cluster.wiring.processes[port.endpoint].paused = False
     idle(cluster, 5)
     return packet_counts(cluster.leader.state)["b"] - before
-
-
-def test_a_rack_that_wakes_delivers_on_a_vni_whose_last_user_had_long_been_quiet():
-    cluster, ports = two_deployments()
-    cluster.change(cluster.delete, cluster.leader, "a")
-    idle(cluster, 6)
-    cluster.wiring.processes[RACKS[2]].paused = True
-    idle(cluster, 3)
-    move_b_to(cluster, ports)
-    assert is_live(cluster, "b")
-    assert counts_of_b_on_waking(cluster, ports[1]) == {"entered": 5, "delivered": 5}
 
 
 def test_a_rack_remembers_a_vnis_last_user_for_as_long_as_packets_come_on_it():
@@ -282,10 +272,12 @@ def test_a_port_is_not_live_while_a_paused_rack_still_has_its_vni_open_for_anoth
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
-def test_a_port_is_not_live_while_a_paused_rack_remembers_its_vnis_last_user(has_new_leader):
+@pytest.mark.parametrize("quiet_s", [0, 6])
+def test_a_port_is_not_live_until_its_rack_has_heard_that_its_vni_changed_hands(has_new_leader, quiet_s):
     cluster, ports = two_deployments()
     cluster.change(cluster.delete, cluster.leader, "a")
     cluster.settle()
+    idle(cluster, quiet_s)
     cluster.wiring.processes[RACKS[2]].paused = True
     idle(cluster, 3)
     if has_new_leader:

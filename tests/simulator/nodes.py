@@ -77,7 +77,12 @@ class Process:
     def __init__(self, name: str, boot: str, fabric: Fabric, promises: Promises) -> None:
         self.name, self.boot, self.fabric, self.promises = name, boot, fabric, promises
         self.machine = NodeMachine(
-            name, fabric, segments=self._runner, new_cells=self._new_cells, new_loop=self._new_loop
+            name,
+            fabric,
+            segments=self._runner,
+            new_cells=self._new_cells,
+            new_loop=self._new_loop,
+            empty_sockets=self.read_datagrams,
         )
         self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
@@ -102,6 +107,12 @@ class Process:
     def _new_loop(self, budget_bytes: int) -> WatchedLoop:
         self.loop = WatchedLoop(budget_bytes)
         return self.loop
+
+    def read_datagrams(self) -> None:
+        while self.datagrams:
+            self.promises.entered(self.datagrams[0], self.sighting(), self.loop.vnis)
+            self.machine.enter(self.datagrams.pop(0))
+            self.stirred = True
 
     def _runner(self, binding, cells):
         self.promises.check_loaded(self.name, self.pipeline, binding)
@@ -134,7 +145,7 @@ class Process:
         self.stirred = False
         machine = self.machine
         content = self.revision, bool(self.loading), machine.progress(), machine.counts(), machine.probed()
-        content += machine.strays(), machine.former_users(), machine.holdings()
+        content += machine.strays(), machine.last_transfer(), machine.holdings()
         if content == self._last_report and not even_if_unchanged:
             return None
         self._last_report, self._sequence = content, self._sequence + 1
@@ -149,7 +160,7 @@ class Process:
             counts=content[3],
             probed=content[4],
             strays=content[5],
-            former_users=content[6],
+            last_transfer=content[6],
             registers=content[7],
             once_admitted=self.machine.once_admitted(),
             inherited_notes=self.inherited_notes,
@@ -264,10 +275,7 @@ class Wiring:
             self._end(process, neighbour)
 
     def _receive(self, process: Process) -> None:
-        while process.datagrams:
-            self.promises.entered(process.datagrams[0], process.sighting(), process.loop.vnis)
-            process.machine.enter(process.datagrams.pop(0))
-            process.stirred = True
+        process.read_datagrams()
         for neighbour, session in list(process.sessions.items()):
             queue = session.queues[process.name]
             if not (queue or session.ended_by) or frozenset((process.name, neighbour)) in self.cut:

@@ -114,6 +114,8 @@ class NodeRoutes:
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
     senders: tuple[SenderRule, ...] = ()
     """In an invited endpoint's share, the rules for senders, which the endpoint may also have missed."""
+    transfers: Mapping[int, int] = field(default_factory=dict)
+    """In an invited endpoint's share, the `transfers` of the config that it has missed."""
     reserved_mbps: Mapping[str, tuple[float, float]] = field(default_factory=dict)
     """By neighbour, what the link to it has reserved for this deployment's demand, and for its backups."""
     version: int = 0
@@ -189,6 +191,8 @@ class NodeConfig:
     kept_registers: frozenset[str] = frozenset()
     ports: Mapping[int, str] = field(default_factory=dict)
     """The deployment of each VNI that is served at this endpoint, whether or not it has the routes yet."""
+    transfers: Mapping[int, int] = field(default_factory=dict)
+    """By VNI, the number of each change of owner that the endpoint has not confirmed."""
 
 
 class Phase(enum.IntEnum):
@@ -316,8 +320,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     counting: tuple[str, ...] = ()
     strays: Mapping[int, int] = {}
     """By VNI, the packets that an endpoint keeps for ports that have not opened. They are in no count yet."""
-    former_users: Mapping[int, str] = {}
-    """By VNI, the deployment whose port has left it. What comes on it would not enter another's new port."""
+    last_transfer: int = 0
+    """The number of the latest transfer of a VNI that an endpoint has heard of."""
     registers: Mapping[str, Holding] = {}
     """Each register that the node has cells of or votes for, even if it only keeps them."""
     queued_packet_ins: Mapping[str, int] = {}

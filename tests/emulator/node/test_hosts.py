@@ -365,6 +365,7 @@ async def test_a_vnis_new_user_gets_what_came_after_its_rack_heard_of_it_and_not
         rig.send(Packet(0, 0).frame())
         await until(lambda: select.select(west._hosts._intake.sockets, [], [], 0)[0])
         west.commit("tenant", (1, 2))
+        west.transfer_vnis({VNI: 1})
         west.await_ports({VNI: "heir"})
     rig.send(Packet(0, 1).frame())
     await until(lambda: rig.counts()["no_path"] + west.strays().get(VNI, 0) == 2)

@@ -221,6 +221,7 @@ class Assignments:
             probes=config.probes,
             kept_registers=config.kept_registers,
             ports=config.ports,
+            transfers=config.transfers,
             is_urgent=is_urgent,
             can_wait=not (is_urgent or added) and _is_routine(sent, config, [earlier[n] for n in removed]),
         )

@@ -85,6 +85,7 @@ class Holdings:
             probes=config.probes,
             kept_registers=config.kept_registers,
             ports=config.ports,
+            transfers=config.transfers,
             is_urgent=config.is_urgent,
         )
 

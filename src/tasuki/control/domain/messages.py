@@ -88,6 +88,7 @@ class Configure(_Message, frozen=True):
     probes: frozenset[str] = frozenset()
     kept_registers: frozenset[str] = frozenset()
     ports: Mapping[int, str] = {}
+    transfers: Mapping[int, int] = {}
     can_wait: bool = False
     is_urgent: bool = True
 

@@ -193,7 +193,7 @@ class Device:
             probed=self.node.probed(),
             has_left=self.node.has_left,
             strays=self.node.strays(),
-            former_users=self.node.former_users(),
+            last_transfer=self.node.last_transfer(),
             registers=self.node.holdings(),
             queued_packet_ins={} if self._model else self._queued(running),
             queued_digests=self._queued(running) if self._model else {},

@@ -110,6 +110,7 @@ class Node:
             spare_bytes=self._spare_bytes,
             digests=digests,
             fast_path=fast_path,
+            empty_sockets=self._empty_sockets,
         )
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
@@ -244,10 +245,16 @@ class Node:
         with self.exclusive():
             self._machine.sweep(deployment, number)
 
+    def transfer_vnis(self, transfers: Mapping[int, int]) -> None:
+        with self.exclusive():
+            self._machine.transfer_vnis(transfers)
+
+    def _empty_sockets(self) -> None:
+        if self._hosts:
+            self._hosts.empty_sockets()
+
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         with self.exclusive():
-            if self._hosts and ports:
-                self._hosts.read_before_a_change_of_hands(ports)
             self._machine.await_ports(ports)
 
     def probe(self, neighbours: frozenset[str]) -> None:
@@ -385,8 +392,8 @@ class Node:
         with self.exclusive():
             return self._machine.buffer_note(boot, sequence)
 
-    def former_users(self) -> dict[int, str]:
-        return self._machine.former_users()
+    def last_transfer(self) -> int:
+        return self._machine.last_transfer()
 
     def once_admitted(self) -> dict[int, Mapping[str, int]]:
         return self._machine.once_admitted()

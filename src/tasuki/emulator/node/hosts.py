@@ -11,7 +11,7 @@ import socket
 import time
 import zlib
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import AbstractContextManager
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
@@ -138,12 +138,11 @@ class Hosts:
             if has_new_ports:
                 self._empty_common_socket()
 
-    def read_before_a_change_of_hands(self, users: Mapping[int, str]) -> None:
-        """Empties the sockets if a VNI has a new user, who must get nothing that was sent to the last."""
-        former_users = self._machine.former_users().items()
-        if not self._has_left and any(users.get(vni, former) != former for vni, former in former_users):
-            for sock in self._intake.sockets:
-                self._datapath.empty_intake(sock.fileno())
+    def empty_sockets(self) -> None:
+        """Reads all that hosts have sent so far, each port's datagrams in the order in which they came."""
+        for sock, _, elder in () if self._has_left else self._intake.sources():
+            for each in filter(None, (elder, sock)):
+                self._datapath.empty_intake(each.fileno())
 
     def _empty_common_socket(self) -> None:
         """Reads what came for the VNIs without a socket of their own, so that nothing later gets ahead."""

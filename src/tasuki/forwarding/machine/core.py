@@ -89,17 +89,19 @@ class NodeMachine(Inspection):
         spare_bytes: Callable[[str], float] = lambda _: math.inf,
         digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
         fast_path: FastPath | None = None,
+        empty_sockets: Callable[[], None] = lambda: None,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
-        `spare_bytes` says how much excess a neighbour's link could take now.
+        `spare_bytes` says how much excess a neighbour's link could take now. `empty_sockets` gives the loop
+        all the datagrams that hosts have sent so far.
         """
         traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
         copies = Copies(new_cells, new_buckets or new_cells, traffic.marks)
         super().__init__(name, traffic, copies, Custody(traffic, copies, fast_path))
         self.reports_passing_packets = False
         """Whether a packet that is not dropped can change its counts or progress. It never turns False."""
-        self._segments, self._digests = segments, digests
+        self._segments, self._digests, self._empty_sockets = segments, digests, empty_sockets
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
@@ -217,6 +219,15 @@ class NodeMachine(Inspection):
     def sweep(self, deployment: str, number: int) -> None:
         """Drops, as `no_path`, a deployment's buffered packets that the last sweep found."""
         self._traffic.sweep(deployment, number)
+
+    def transfer_vnis(self, transfers: Mapping[int, int]) -> None:
+        """Gives up what has come on VNIs that have changed hands. `transfers` has each change's number."""
+        ports = self._traffic.ports
+        if unheard := {vni for vni, number in transfers.items() if number > ports.last_transfer}:
+            self._empty_sockets()
+            ports.give_up(unheard)
+            ports.last_transfer = max(transfers.values())
+            self._note_change()
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         """Has an endpoint keep strays. `ports` has its VNIs' deployments, or is None until a config comes."""
@@ -367,9 +378,7 @@ class NodeMachine(Inspection):
         self._probes.ping()
         self._traffic.buffer.age()
         if self._traffic.ports.strays.are_ageing:
-            former_users = self.former_users()
             self._traffic.ports.age_strays()
-            self._closing.changed |= self.former_users() != former_users
         self._awaited, self._needs_retry = None, False
 
     def tick(self) -> None:
@@ -580,6 +589,7 @@ class NodeMachine(Inspection):
         return number >= max([*rivals, *(known.generations if known else ())], default=0)
 
     def _accept(self, routes: NodeRoutes) -> None:
+        self.transfer_vnis(routes.transfers)
         for dropped in sharing_tags(self._name, routes, self._generations.values()):
             self.remove(dropped)
         generation = self._add(routes, is_by_invitation=True)

@@ -72,8 +72,8 @@ class Inspection:
         entered = {each: counts[each]["entered"] for each in (*buffered, *no_path) if each in counts}
         return BufferNote(boot, sequence, buffered, no_path, entered, self.strays())
 
-    def former_users(self) -> dict[int, str]:
-        return self._traffic.ports.former_users()
+    def last_transfer(self) -> int:
+        return self._traffic.ports.last_transfer
 
     @property
     def stray_arrivals(self) -> int:

@@ -20,6 +20,7 @@ from tasuki.rollout.model.indexed import differences, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import Event, State
 from tasuki.rollout.model.totals import add_to_totals, is_kept
+from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.situation import Situation
 
@@ -85,7 +86,7 @@ def absorb(
         counting=_counting(state, node, tally, report),
         strays=report.strays,
         noted_boots=tuple(note.boot for note in report.inherited_notes),
-        former_users=report.former_users,
+        last_transfer=max(tally.last_transfer, report.last_transfer),
         heard_s=now_s,
         queued_packet_ins=report.queued_packet_ins,
         queued_digests=_queued_digests(state, node, report),
@@ -139,11 +140,11 @@ def _count_lost_strays(state: State, endpoint: str, strays: Mapping[int, int]) -
 
 
 def _strays_by_deployment(state: State, endpoint: str, strays: Mapping[int, int]) -> Counter[str]:
-    unclaimed, owned = dict(strays), Counter[str]()
+    unclaimed, owned, in_doubt = dict(strays), Counter[str](), unheard_transfers(state, endpoint)
     for deployment in state.deployments.values() if strays else ():
         serving = state.release(deployment.serving)
         for port in serving.chain.service.host_ports if serving else ():
-            if port.endpoint == endpoint:
+            if port.endpoint == endpoint and port.vni not in in_doubt:
                 owned[deployment.id] += unclaimed.pop(port.vni, 0)
     return owned + Counter({NO_DEPLOYMENT: sum(unclaimed.values())})
 

@@ -54,8 +54,8 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     """By VNI, the packets that the node keeps for unopened ports. They are lost if it restarts."""
     noted_boots: tuple[str, ...] = ()
     """A rack's earlier boots whose `BufferNote`s have been counted."""
-    former_users: Mapping[int, str] = {}
-    """The last user of each VNI, as in the node's report."""
+    last_transfer: int = 0
+    """The latest transfer of a VNI that the rack has heard of, in this boot or an earlier one."""
     heard_s: float = 0.0
     """When a report of the node was last taken in. A node with no news sends none."""
     silent_since_s: float | None = None

@@ -132,6 +132,22 @@ class Tenant:
     room_share: float = 0.4
 
 
+@dataclass(frozen=True, slots=True)
+class VniOwner:
+    """`transfer` is the serial number under which it took the VNI over, or 0 if it is the first owner."""
+
+    deployment: str
+    transfer: int
+
+
+@dataclass(frozen=True, slots=True)
+class VniOwners:
+    """The present or last owner of each VNI at one rack: see `vni_transfers.py`."""
+
+    by_vni: Mapping[int, VniOwner]
+    has_forgotten: bool = False
+
+
 @mapped
 def _unusual_nodes(node: Node) -> Node | None:
     return None if node.is_usual else node
@@ -223,6 +239,7 @@ class State:
     hold_downs: dict[str, float] = field(default_factory=dict)
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
+    vni_owners: dict[str, VniOwners] = field(default_factory=dict)
     tallies: Tallies = field(default_factory=Tallies)
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict)
     totals: dict[str, Totals] = field(default_factory=dict)

@@ -73,6 +73,7 @@ def restored(
         if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
             add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
     _keep_queues(state, latest)
+    state.vni_owners.update(latest.vni_owners if latest else {})
     _fit_maintenance(state, saved, fabric)
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:

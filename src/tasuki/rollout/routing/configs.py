@@ -14,6 +14,7 @@ from tasuki.rollout.model.indexed import cached_while_alive, differences, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.state import State
+from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.routing.buffering import has_register_ahead
 from tasuki.rollout.routing.custody import keepers_of, may_need_stored_cells
 
@@ -52,6 +53,7 @@ class NodeConfigs:
                 probes=node.probes,
                 kept_registers=frozenset(kept.get(name, ())),
                 ports=_served_ports(state, name, starting[name] + deployments) if is_endpoint else {},
+                transfers=unheard_transfers(state, name),
             )
         return configs
 
@@ -155,6 +157,8 @@ def changed_nodes(before: State, after: State) -> set[str]:
         return set(after.nodes)
     kept_before, kept = keepers_of(before), keepers_of(after)
     changed = {name for name in kept_before.keys() | kept.keys() if kept_before.get(name) != kept.get(name)}
+    racks = differences(before.vni_owners, after.vni_owners)
+    changed.update(rack for rack in racks if rack in after.nodes and unheard_transfers(after, rack))
     for name, new in differences(before.nodes, after.nodes).items():
         if new is None:
             continue
@@ -266,6 +270,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             for endpoint in sorted(generation.invited & neighbours)
         },
         senders=_sender_rules(state) if node in generation.invited else (),
+        transfers=unheard_transfers(state, node) if node in generation.invited else {},
         growth_bytes=chain.greatest_growth_bytes,
         segment_hosts=_segment_hosts(release, generation) if bindings and chain.greatest_growth_bytes else (),
         further_shards=chain.forks.further_shards if bindings else (),

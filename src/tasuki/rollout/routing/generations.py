@@ -13,13 +13,13 @@ from tasuki.forwarding import Phase
 from tasuki.place import TOLERANCE_MBPS
 from tasuki.rollout.counts import accounts, counters, losses
 from tasuki.rollout.counts.settlement import note_missing_counts
-from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.room import charge_for
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
+from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.routing import buffering, custody, early_routes, ended_routes, rest
 from tasuki.rollout.routing.flips import can_wait_for_an_outage, is_a_repair, would_abandon_packets
 from tasuki.rollout.routing.harms import NO_ROUTES
@@ -266,14 +266,13 @@ def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) 
 
     The last user's routes have closed wherever the leader can see, but a silent rack has not heard of that.
     Even if its switches have shut it out, the rack assigns that VNI's packets to the last user, and loses
-    them. It goes on doing so for a while after it has heard, unless it sees the new port being installed.
+    them. And a rack gives up all that came on a VNI before it heard of the VNI's transfer.
     """
     state = situation.state
     places = {(port.endpoint, port.vni) for port in _ports_of(state, current) if not port.is_cpu}
     for endpoint, vni in places:
         is_silent = not situation.up(endpoint) and not is_gone(situation, endpoint)
-        former_user = state.tallies.get(endpoint, Tally()).former_users.get(vni)
-        if is_silent and former_user not in (None, current.deployment):
+        if is_silent and vni in unheard_transfers(state, endpoint):
             yield endpoint
     for other in state.generations.unusual:
         if other.deployment == current.deployment or other.stage is not Stage.CLOSED:

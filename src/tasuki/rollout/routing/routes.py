@@ -17,6 +17,7 @@ from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
+from tasuki.rollout.model.vni_transfers import note_owner
 from tasuki.rollout.routing import buffering, custody, drain_plan, rest, schedule, standbys
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_stranded, worsened_links
@@ -383,3 +384,5 @@ def install(state: State, generation: Generation) -> None:
     if pending := state.pending(generation.deployment):
         del state.generations[pending.number]
     state.generations[generation.number] = generation
+    if release := state.release(generation.release):  # It may come from a backup, or from an older store.
+        note_owner(state, generation.deployment, release)

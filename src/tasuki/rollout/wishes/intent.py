@@ -23,6 +23,7 @@ from tasuki.rollout.model.plans import plans_of, users_of_releases
 from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT
 from tasuki.rollout.model.retention import name_prefix, to_forget
 from tasuki.rollout.model.state import Maintenance, State, Tenant, version_key
+from tasuki.rollout.model.vni_transfers import note_owner
 from tasuki.rollout.view.giving_up import with_the_word
 from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.occupancies import occupancy_on
@@ -226,6 +227,7 @@ def _retarget(
     if reasons:
         return reasons
     state.releases[release.serial] = release
+    note_owner(state, deployment.id, release)
     situation.update_deployment(deployment, target=release.serial, interim=None)
     return ()
 

@@ -41,6 +41,7 @@ class Extern(enum.IntEnum):
     PROBE = 0x8A
     KEPT_REGISTER = 0x89
     PORT = 0x8B
+    TRANSFER = 0x8F
 
     @property
     def instance_id(self) -> int:
@@ -96,6 +97,7 @@ class Change:
     probes: frozenset[str] = frozenset()
     kept_registers: frozenset[str] = frozenset()
     ports: Mapping[int, str] = field(default_factory=dict)
+    transfers: Mapping[int, int] = field(default_factory=dict)
     is_urgent: bool = True
 
 
@@ -354,6 +356,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((modify, Extern.PROBE, pack(neighbour)) for neighbour in change.probes),
         *((modify, Extern.KEPT_REGISTER, pack(register)) for register in change.kept_registers),
         *((modify, Extern.PORT, pack(port)) for port in change.ports.items()),
+        *((modify, Extern.TRANSFER, pack(transfer)) for transfer in change.transfers.items()),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -386,6 +389,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         probes=frozenset(take(p4r.Update.MODIFY, Extern.PROBE, str)),
         kept_registers=frozenset(take(p4r.Update.MODIFY, Extern.KEPT_REGISTER, str)),
         ports=dict(take(p4r.Update.MODIFY, Extern.PORT, tuple[int, str])),
+        transfers=dict(take(p4r.Update.MODIFY, Extern.TRANSFER, tuple[int, int])),
     )
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")

@@ -8,7 +8,7 @@ may be numbered anew.
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
@@ -36,6 +36,7 @@ class Ports:
         sort_output: Callable[[], None],
     ) -> None:
         self.strays = Strays()
+        self.last_transfer = 0
         self._loop, self._links, self._books, self._rules, self._buffer = loop, links, books, rules, buffer
         self._sort_output = sort_output
         # By deployment and VNI, the awake `Ingress` entries, oldest first.
@@ -52,8 +53,6 @@ class Ports:
 
     def forget(self, entrance: Vertex) -> None:
         deployment = entrance.generation.routes.deployment
-        if entrance.vni is not None and self._rules.entrances.get(entrance.vni) is entrance:
-            self.strays.note_user(entrance.vni, deployment)
         if others := [
             each for each in self._awake.pop((deployment, entrance.vni), ()) if each is not entrance
         ]:
@@ -95,8 +94,11 @@ class Ports:
         for place in reversed(self._buffer.places_of(older)):  # Its own backlog has its newest packets.
             if fits:
                 self._books.move(older, entrance, self._buffer.move_ahead(place, NoRoute(entrance, UNRUN)))
-            while place in self._buffer:
-                self._books.count_out(older.tag, "no_path", self._buffer.take(place).packets)
+            self._drop_buffered(older, place)
+
+    def _drop_buffered(self, entrance: Vertex, place: NoRoute) -> None:
+        while place in self._buffer:
+            self._books.count_out(entrance.tag, "no_path", self._buffer.take(place).packets)
 
     def _of_port(self, entrance: Vertex) -> list[Vertex]:
         return self._awake[entrance.generation.routes.deployment, entrance.vni]
@@ -136,9 +138,19 @@ class Ports:
         self._rules.announced_users = users or {}
         for vni, entrance in list(self._rules.entrances.items()):
             if isinstance(vni, int) and self._rules.has_lost_its_vni(entrance):
-                self.strays.note_user(vni, entrance.generation.routes.deployment)
                 self._rules.release_port(entrance)
         self.strays.announce(users)
+
+    def give_up(self, vnis: Collection[int]) -> None:
+        """Drops all that waits here of VNIs that have changed hands. It may be either owner's."""
+        self._sort_output()
+        if packets := sum(map(self.strays.disown, vnis)):
+            self.count_strays(None, packets)
+        # A deployment that gets its VNI back would otherwise take these over.
+        for entrance in [each for (_, vni), awake in self._awake.items() if vni in vnis for each in awake]:
+            for place in self._buffer.places_of(entrance):
+                self._drop_buffered(entrance, place)
+        self._loop.keep_strays(self.strays.wanted_bytes)
 
     def enter_strays(self) -> None:
         """Gives the ports that have opened what came for them before."""
@@ -169,18 +181,8 @@ class Ports:
         else:
             self._books.counts[deployment].update(entered=packets, no_path=packets)
 
-    def former_users(self) -> dict[int, str]:
-        """Returns whose each VNI was that has no open port, for as long as that is remembered."""
-        users = self.strays.last_users()
-        for vni, entrance in self._rules.entrances.items():
-            if isinstance(vni, int) and entrance.has_input:
-                users.pop(vni, None)
-            elif isinstance(vni, int):
-                users[vni] = entrance.generation.routes.deployment
-        return users
-
     def _enter_strays_of(self, vni: int, routes: NodeRoutes) -> None:
-        if not (lots := self.strays.take_for(vni, routes.deployment)):
+        if not (lots := self.strays.take(vni)):
             return
         allowance = Allowance(routes, vni)
         for lot in lots:

@@ -6,9 +6,8 @@ until the port's routes have come, and any others for a moment. When the port op
 ones.
 
 But they must not reach a deployment that they were not sent to. So those that are here before their port has
-even been committed are given up, and those that came before the endpoint heard that their VNI has changed
-hands are only counted.
-A VNI's last user is forgotten once its hosts have fallen quiet. The VNI is then like one that nobody has had.
+even been committed are given up, and so are those that came before the endpoint heard that their VNI has
+changed hands. Only the leader can know that: see `rollout/model/vni_transfers.py`.
 
 Time is counted in the node's retries, so a pause ages nothing.
 """
@@ -90,52 +89,26 @@ class Strays:
         self._overflow: Counter[int | None] = Counter()
         self._retries = 0
         self.arrivals = 0
-        # By VNI, the last deployment known to have had it and at which retry, the latest last.
-        self._last_users: dict[int, tuple[str, int]] = {}
 
     def announce(self, ports: Mapping[int, str] | None) -> None:
-        """Takes the announced ports.
-
-        If a VNI has changed hands, the strays that are already here may be its last user's. Later strays are
-        not.
-        """
         self.ports = ports
         self.unclaimed.clear()
-        for vni, last_user in self.last_users().items():
-            if (user := (ports or {}).get(vni, last_user)) != last_user:
-                self.bar(vni)
-                self.note_user(vni, user)
 
-    def note_user(self, vni: int, deployment: str) -> None:
-        self._last_users.pop(vni, None)
-        self._last_users[vni] = deployment, self._retries
-        if len(self._last_users) > _MOST_REMEMBERED_VNIS:
-            del self._last_users[next(iter(self._last_users))]
-
-    def last_users(self) -> dict[int, str]:
-        return {vni: deployment for vni, (deployment, _) in self._last_users.items()}
+    def disown(self, vni: int) -> int:
+        """Gives up a VNI's strays so that no deployment can claim them. Says how many are yet uncounted."""
+        del self.unclaimed[vni]
+        return self._overflow.pop(vni, 0) + sum(lot.packets for lot in self.take(vni))
 
     def start_afresh(self, vni: int) -> int:
         """Gives up all that came before a port that is about to open. Says how many packets that was."""
-        self._last_users.pop(vni, None)
         packets = sum(lot.packets for lot in self.take(vni))
         if packets:
             self.unclaimed[vni] += packets
         return packets
 
-    def take_for(self, vni: int, deployment: str) -> deque[Lot]:
-        """Takes a port's lots as it opens.
-
-        They are barred if they may have been meant for another deployment.
-        """
-        last_user, _ = self._last_users.pop(vni, (deployment, 0))
-        if last_user != deployment:
-            self.bar(vni)
-        return self.take(vni)
-
     @property
     def are_ageing(self) -> bool:
-        return bool(self.lots or self._overflow or self._last_users) and self.ports is not None
+        return bool(self.lots or self._overflow) and self.ports is not None
 
     @property
     def wanted_bytes(self) -> int:
@@ -189,10 +162,6 @@ class Strays:
         if self.ports is None:
             return
         self._retries += 1
-        for vni, (_, since) in list(self._last_users.items()):
-            is_quiet = vni not in self.lots and vni not in self._overflow
-            if is_quiet and since < self._retries - UNANNOUNCED_RETRIES:
-                del self._last_users[vni]
         overflow, self._overflow = self._overflow, Counter()
         for named, packets in overflow.items():
             yield None if named is None else self.ports.get(named), packets

@@ -1,0 +1,18 @@
+# Whose a kept datagram is
+
+**The problem.** A rack keeps datagrams for ports that it has yet to hear of, and a datagram names only its VNI.
+If the VNI changed hands meanwhile, [one tenant's packets entered another's deployment](../bugs/buffering/a-vnis-next-owner-got-the-last-ones-packets.md).
+
+| option | outcome |
+|---|---|
+| The rack remembers the last owner until it has been quiet for 2 s. | This was the bug. |
+| The rack remembers for ever, and keeps that with its supervisor. | Not built. It misses an owner that came and went during a silence, and the note is lost with the machine. |
+| The rack lets in only what came after it heard of the port. | Not built. Safe, but a restarted or paused rack would drop a live version's packets on VNIs that nobody else has had. |
+| Compare each datagram's time with the time of the change. | Not built. It needs two machines' clocks to agree. |
+| The leader stores owners, and repeats each transfer until the rack confirms it. | Chosen. It needs no clock, and nothing that the rack must remember. |
+
+A transfer is recorded when a version is acknowledged, and again when routes are laid, which covers old stores and backups with no migration.
+Transfers take serial numbers, so one number in a rack's report confirms them all.
+
+**What it leaves.** A VNI's first owner may get what was sent to a silent rack before the deployment existed. Owners that had left before the upgrade to 0.6.0 are unknown.
+A rack that is cut off still has the last owner's port open, and takes the new owner's packets for the last one's until it hears.
