@@ -13,10 +13,12 @@ from tasuki.rollout import (
     RouteBatch,
     SituationJob,
     focus,
+    intent,
     planner,
     reconciler,
 )
 from tasuki.rollout.admitting import candidates, place_jobs
+from tasuki.rollout.draining.rehearsal import rehearse_drain
 from tasuki.rollout.routing.router import route_job
 from tasuki.rollout.step_timing import StepTiming
 from tasuki.rollout.view.route_orders import RouteOrders
@@ -263,3 +265,19 @@ def test_the_planner_stands_back_for_requests_only_as_long_as_its_last_step_took
     timing.note_finished_step(situation, took_s)
     timing.note_commits(later := replace(situation, now_s=situation.now_s + 0.2), 2)
     assert timing.due_s(later) == later.now_s + took_s
+
+
+def test_the_grant_of_a_switch_that_fell_silent_while_loading_is_rehearsed_in_a_worker():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    cluster.send_version("a", cluster.build("a", "y"))
+    cluster.until(lambda: cluster.situation.switches_in(AdminState.REPROGRAMMING))
+    switch = min(cluster.situation.switches_in(AdminState.REPROGRAMMING))
+    cluster.wiring.processes[switch].paused = True
+    cluster.until(lambda: not cluster.situation.up(switch))
+    slow = SlowJobs(cluster, lambda job: isinstance(job, SituationJob) and job.work.func is rehearse_drain)
+    cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=True)
+    cluster.until(lambda: slow.held or cluster.situation.admin_state(switch) is AdminState.DRAINED)
+    assert slow.held
+    slow.finish()
+    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.DRAINED)

@@ -62,6 +62,9 @@ def step(given: Situation) -> Procedure[State]:
     yield from routes.renew(situation, repairs)
     if has_failures:
         switches.advance(situation)
+    if not repairs:
+        with situation.containing_faults(None):
+            yield from switches.grant_silent_loaders(situation)
     if not stopping.awaits_silent_nodes(situation):
         sweep(situation)
     # During a stop, repairs let the last packets out. All other work waits for the start.

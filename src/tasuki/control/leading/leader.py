@@ -470,8 +470,9 @@ class Leader:
             case RoomJob():
                 return await self.workers.make_room(order.job, order.tenant)
             case RouteBatch():
-                routings = await self.workers.route(order.job)
-                return await self._route_here(order.ticket, order.job) if routings is None else routings
+                routings = await self.workers.route(order.job) or {}
+                left_out = tuple(job for job in order.job.jobs if job.deployment not in routings)
+                return routings | await self._route_here(order.ticket, replace(order.job, jobs=left_out))
             case ReadCellsJob(holders):
                 return await read_cells(self.fleet, holders)
             case CompileJob():

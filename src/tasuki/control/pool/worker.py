@@ -215,8 +215,12 @@ def _die_with_parent() -> None:
         os._exit(0)
 
 
+class _OutOfTime(BaseException):
+    """Ends a job. It is no `Exception`, or a job that contains faults would go on, and give a verdict."""
+
+
 def _give_up(*_: object) -> None:
-    raise InputError(f"The deployment is too large: compiling it takes more than {LONGEST_JOB_S} s.")
+    raise _OutOfTime
 
 
 def _reply_to(request: bytes) -> memoryview:
@@ -226,6 +230,9 @@ def _reply_to(request: bytes) -> memoryview:
             return _pickled(pickle.loads(request)())
         finally:
             signal.setitimer(signal.ITIMER_PROF, 0)
+    except _OutOfTime:
+        why = f"compiling, placing or routing it takes more than {LONGEST_JOB_S} s"
+        return _pickled(InputError(f"The deployment is too large: {why}."))
     except MemoryError:
         return _pickled(InputError("The deployment is too large: compiling it takes too much memory."))
     except Exception as error:

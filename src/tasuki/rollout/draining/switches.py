@@ -5,6 +5,7 @@ switches begin to drain, and `lifecycle.py` has the legal moves.
 """
 
 from collections.abc import Mapping
+from functools import partial
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import LoadedSegment, Pipeline
@@ -16,6 +17,7 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
 from tasuki.rollout.routing import custody, rest
 from tasuki.rollout.routing.phases import note_moments
+from tasuki.rollout.view.jobs import Procedure, in_worker
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import fairness
 
@@ -139,10 +141,7 @@ def _start_loading(situation: Situation, switch: str, cause: Cause) -> None:
 
 def _finish_loading(situation: Situation, switch: str) -> None:
     if not situation.up(switch):
-        # The switch stays out of service, since its order may yet be carried out.
-        if switch in situation.state.under_maintenance():
-            _grant_while_away(situation, switch)
-        return
+        return  # The switch stays out of service, since its order may yet be carried out.
     report, ordered = situation.observed.reports[switch], situation.state.node(switch).pipeline
     if report.reprogramming or situation.state.node(switch).is_restarting:
         return
@@ -166,7 +165,14 @@ def _finish_loading(situation: Situation, switch: str) -> None:
             mark_blocked(situation, switch, (Reason("rejected", report.rejected, subjects=(switch,)),))
 
 
-def _grant_while_away(situation: Situation, switch: str) -> None:
+def grant_silent_loaders(situation: Situation) -> Procedure[None]:
+    """Decide on the switches under maintenance that fell silent while they were being loaded."""
+    for switch in situation.switches_in(AdminState.REPROGRAMMING):
+        if not situation.up(switch) and switch in situation.state.under_maintenance():
+            yield from _grant_while_away(situation, switch)
+
+
+def _grant_while_away(situation: Situation, switch: str) -> Procedure[None]:
     """Grant a switch that fell silent while it was being loaded, or say what cannot do without it."""
     if departures.blocks(situation, switch, Departure.POWER_OFF):
         return
@@ -174,9 +180,9 @@ def _grant_while_away(situation: Situation, switch: str) -> None:
     if not situation.may_retry(setback, situation.facts(), after_s=situation.policy.retry_drain_s):
         return
     allow_drops = switch in situation.state.may_drop()
-    if reasons := reserve_detours(
-        situation, rehearsal.rehearse_drain(situation, [switch], allow_drops=allow_drops)
-    ):
+    rehearsing = partial(rehearsal.rehearse_drain, switches=[switch], allow_drops=allow_drops)
+    verdict = yield from in_worker(situation, rehearsing, is_the_planners=True)
+    if reasons := reserve_detours(situation, verdict):
         mark_blocked(situation, switch, reasons)
     else:
         situation.update_node(switch, blocked=())
