@@ -251,5 +251,5 @@ def test_a_controller_that_overtakes_the_end_of_its_last_stream_is_the_primary_a
     time.sleep(0.2)
     last.close()
     assert again.receive().arbitration.status.code == 0
-    with pytest.raises(grpc.RpcError, match="Another controller has that election id"):
+    with pytest.raises(grpc.RpcError, match="election id is already used by another controller"):
         switch.controller().bid(10)
