@@ -28,6 +28,7 @@ from tasuki.forwarding.controller_queue import Batch, Message
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.data_types import DataType
 from tasuki.p4runtime.digests import Digest
+from tasuki.p4runtime.hits import Hits
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.wire.p4runtime import calls
@@ -309,29 +310,27 @@ async def test_a_batch_whose_cells_are_all_rejected_is_stored_as_done(monkeypatc
     assert taken == ["begun", "done"]
 
 
-async def sweep_a_hundred_rows(*, key_count: int, metadata: bytes, sweeps: int, offer=None) -> None:
-    """Sweep a table whose rows have time-outs of a nanosecond."""
+async def sweep_a_hundred_rows(*, key_count: int, metadata: bytes, sweeps: int, offer=None) -> list[int]:
+    """Sweep a table whose rows have time-outs of a nanosecond. Return how many rows each read had."""
     keys = tuple(p4.KeySignature(f"key{number}", "exact", 8) for number in range(key_count))
     signature = p4.TableSignature("timed", keys, {}, 100, False, False, False, False, has_idle_timeouts=True)
     value = items.value_of(0, items.encode_body(items.Body((), (), metadata, idle_timeout_ns=1)))
     rows = {items.row_key([p4.Masked(key, 0xFF)] * key_count, 0): value for key in range(100)}
     view = View(Schema({"timed": signature}), Contents({Space(Kind.ROW, "timed"): rows}))
-    switch = SimpleNamespace(look=lambda pick: asyncio.sleep(0, pick(view)), translator=Mock())
-    table, watch = SimpleNamespace(name="timed", signature=signature), IdleWatch(signature)
+    switch = Mock(look=lambda pick: asyncio.sleep(0, pick(view)), hosts_in=lambda *_: [("leaf", "segment")])
+    switch.leader.state.generations_of.return_value = [Mock(number=1)]
+    switch.leader.state.release.return_value.build.counter_epoch = 0
+    read_hits = switch.leader.fleet.read_hits = AsyncMock(return_value=Hits(packets={0: {}}, next_id=1))
+    table, watch = SimpleNamespace(name="timed", hits="hits", signature=signature), IdleWatch(signature)
     for _ in range(sweeps):
         while await notifying._sweep(switch, None, table, watch, offer):
             pass
         await asyncio.sleep(notifying._LOOK_AGAIN_S)
+    return [len(each.args[1].cells) for each in read_hits.call_args_list]
 
 
-async def test_rows_with_many_keys_are_swept_a_few_at_a_time(monkeypatch):
-    async def count_hits(_switch, _table, cells):
-        steps.append(len(cells))
-        return {}
-
-    steps = []
-    monkeypatch.setattr(notifying, "_count_hits", count_hits)
-    await sweep_a_hundred_rows(key_count=256, metadata=b"", sweeps=1)
+async def test_rows_with_many_keys_are_swept_a_few_at_a_time():
+    steps = await sweep_a_hundred_rows(key_count=256, metadata=b"", sweeps=1)
     assert sum(steps) == 100 and max(steps) * 256 <= 4000
 
 
@@ -340,7 +339,6 @@ async def test_idle_rows_with_much_metadata_fill_no_more_than_a_bounded_queue(mo
         entries = [p4r.TableEntry(metadata=row.written.value) for row in idle]
         return p4r.StreamMessageResponse(idle_timeout_notification={"table_entry": entries})
 
-    monkeypatch.setattr(notifying, "_count_hits", lambda *_: asyncio.sleep(0, {}))
     monkeypatch.setattr(notifying, "_notification", notification)
     deaf = Outbox(lambda: None)
     await sweep_a_hundred_rows(key_count=1, metadata=bytes(60_000), sweeps=2, offer=deaf.offer)
