@@ -19,12 +19,8 @@ from tasuki.p4.bmv2.architectures import refuse_other_source
 
 P4C = "p4c-bm2-ss"
 _DEFINE = re.compile(r"[A-Za-z_][A-Za-z0-9_]*(=[^\n\0]*)?")
-_NO_P4INFO = re.compile(r"-Werror=(unsupported|duplicate)|P4Runtime")
-_NO_P4INFO_HINT = (
-    "\nTasuki also has p4c write a P4Info, which says whose `entries` are const. If only that fails, as for "
-    "a key whose `enum` has no underlying type, change the source, or deploy the JSON that p4c writes alone. "
-    "All `entries` of such JSON are const."
-)
+_WRITABLE_ENTRIES = re.compile(rb"(?<!const )\bentries = \{$", re.MULTILINE)
+"""As p4c prints a program that it has parsed: with no comments or macros, and one property on a line."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,18 +72,29 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
     if not source.is_file():
         raise InputError(f"{source} cannot be read: there is no such file.")
     with tempfile.TemporaryDirectory() as folder:
-        compiled, p4info, entries = (
-            Path(folder, f"{name}.json") for name in ("program", "p4info", "entries")
+        compiled, p4info, entries, parsed = (
+            Path(folder, name) for name in ("program.json", "p4info.json", "entries.json", "parsed.p4")
         )
         command = [str(Path(compiler).absolute()), f"./{source.name}", "-o", str(compiled)]
         command += preprocessing.arguments(source)
-        command += ["--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries)]
-        finished = subprocess.run(
-            command, cwd=source.parent, capture_output=True, text=True, errors="replace"
-        )
-        if finished.returncode or not compiled.exists():
-            refuse_other_source(text, finished.stderr, str(source))
-            hint = _NO_P4INFO_HINT if _NO_P4INFO.search(finished.stderr) else ""
-            raise InputError(f"{P4C} rejects {source}:\n{finished.stderr.strip()}{hint}")
-        program = annotated(compiled.read_bytes(), p4info.read_bytes(), entries.read_bytes())
+
+        def errors_of(*options: str) -> str | None:
+            run = subprocess.run(
+                [*command, *options], cwd=source.parent, capture_output=True, text=True, errors="replace"
+            )
+            return run.stderr.strip() if run.returncode or not compiled.exists() else None
+
+        no_p4info = errors_of("--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries))
+        if no_p4info is None:
+            program = annotated(compiled.read_bytes(), p4info.read_bytes(), entries.read_bytes())
+        elif (errors := errors_of("--pp", str(parsed))) is not None:
+            refuse_other_source(text, errors, str(source))
+            raise InputError(f"{P4C} rejects {source}:\n{errors}")
+        elif _WRITABLE_ENTRIES.search(parsed.read_bytes()):
+            raise InputError(
+                f"{source} has `entries` that are not const. Only a P4Info can say so, and {P4C} writes "
+                f"none:\n{no_p4info}\nMend that, or move those entries to the deployment's `entries`."
+            )
+        else:
+            program = compiled.read_bytes()  # All its `entries` are const, as JSON alone has them.
     return msgspec.json.decode(program, type=dict[str, Any])

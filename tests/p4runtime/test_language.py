@@ -1,6 +1,7 @@
 """Where the language and simple_switch differ, a running deployment follows the language."""
 
 import json
+import re
 import signal
 
 import pytest
@@ -244,8 +245,18 @@ def test_a_source_for_which_p4c_writes_no_p4info_is_not_deployed_with_all_its_en
         "    table first { key = { meta.step:", "    E e = E.B;\n    table first { key = { e:"
     )
     (source := tmp_path / "plain_enum.p4").write_text(text)
-    with pytest.raises(InputError, match="no underlying type"):
+    with pytest.raises(InputError, match="`entries` that are not const"):
         compile_p4(source)
+
+
+@needs_p4c
+def test_a_source_with_only_const_entries_needs_no_p4info(tmp_path):
+    text = re.sub(r"(?<!const )entries = .*", "", language.SOURCE.read_text())
+    signed = "    int<8> n = 1;\n    table first { key = { n: exact; } actions = { step; }"
+    signed += " const entries = { -1: step; }"
+    text = text.replace("    table first { key = { meta.step: exact; } actions = { step; }", signed)
+    (source := tmp_path / "negative.p4").write_text(text)
+    assert p4.load_program(compile_p4(source)).tables()["ingress.first"].const_entries
 
 
 def test_a_delete_ignores_the_strings_in_its_action(new_switch):
