@@ -44,6 +44,13 @@ any live copy of its own, and the ordinary rule picks the newest. They are sent 
 | availability | With two programmable switches, a holder's failure needs a leader. A recovery waits for a silent arbiter. |
 | the store | It keeps the cells of the last stop. |
 
+The longest gap in a flow of 500 packets a second when its owner is killed, in ms. Four spines, links of 100 Mbit/s, three cores of a busy machine, and the two versions by turns:
+
+| cells | 0.5.0 | now |
+|---|---|---|
+| 256 | 77, 100, 114 | 112, 105, 158 |
+| 65,536 | 68, 94, 121 | 96, 139, 156 |
+
 ## Wrong guesses
 
 - That a longer way to an arbiter is always worth its entries. It had a deployment refused that used to fit, so placements and routes now fall back to the nearest witness.

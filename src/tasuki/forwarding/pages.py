@@ -116,11 +116,6 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     def stop(self) -> int:
         return self.start + self.count
 
-    @property
-    def contents(self) -> "Page":
-        """The page, without what says which copy it was read from."""
-        return msgspec.structs.replace(self, term=(0, 0), marks=b"")
-
     def moved(self, first_cell: int, size: int) -> "Page":
         """Return a slice's page as one of the whole register, which has `size` cells."""
         presets = {first_cell + index: value for index, value in unpack_presets(self.presets).items()}
