@@ -41,6 +41,10 @@ class QuotaError(TasukiError):
     """A tenant has reached a quota that the operator set."""
 
 
+class TooFastError(QuotaError):
+    """A tenant is over its rate. The same request may succeed later."""
+
+
 class UnavailableError(TasukiError):
     """A temporary failure, after which the outcome is unknown. The caller should try again."""
 

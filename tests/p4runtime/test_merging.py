@@ -263,7 +263,11 @@ def test_rates_that_are_written_during_a_pause_reach_the_version_that_lacks_a_ke
     write(switch, insert=[host(2, meter_config=bursts(0, 0))])
     switch.rig.client.pause(switch.name)
     submit(switch, **externs.KEYS | with_a_ternary_key_for_hosts(externs.PROGRAM))
-    write(switch, modify=[host(2, priority=49)], insert=[host(3, priority=49, meter_config=bursts(0, 0))])
+    write(
+        switch,
+        modify=[host(2, priority=49, meter_config=None)],
+        insert=[host(3, priority=49, meter_config=bursts(0, 0))],
+    )
     assert row_colours(switch, 2, 1) + row_colours(switch, 3, 1) == [GREEN, RED]
     with pytest.raises(api.RefusedError, match="still serves"):
         write(switch, insert=[host(4, priority=7)])

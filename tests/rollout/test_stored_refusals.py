@@ -1,11 +1,17 @@
 """The refusals that are stored for late copies take bounded room, and only their own author's."""
 
+import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import pytest
+
+from tasuki.control.leading.refusals import binding
+from tasuki.errors import QuotaError
 from tasuki.rollout import State
 from tasuki.rollout.model.refusal_records import TurnedDown
 from tasuki.rollout.wishes import repeats
-from tasuki.writes import DeploymentWrites
+from tasuki.writes import DeploymentWrites, Rates
 from tasuki.writes.deployment import KEPT_RECEIPTS
 from tasuki.writes.log import Receipt, Stored
 
@@ -32,3 +38,13 @@ def test_the_receipts_of_rejected_writes_that_a_leader_inherits_are_forgotten_af
     for now_s, kept in ((100, 1000), (159, 1000), (161, KEPT_RECEIPTS)):
         writes.forget_old_notes(now_s)
         assert len(writes.receipt_keys()) == kept
+
+
+async def test_a_write_over_its_tenants_rate_may_be_sent_again_with_its_key():
+    leader = SimpleNamespace(state=State(), turn_of_key=lambda _: asyncio.Lock(), change=AsyncMock())
+    rates = Rates()
+    rates.wait_s("acme", 10**9, 0.0)
+    with pytest.raises(QuotaError):
+        async with binding(leader, repeats.Keyed("acme", "key", "request")):
+            rates.wait_s("acme", 1, 0.0)
+    leader.change.assert_not_called()

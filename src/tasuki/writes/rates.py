@@ -3,7 +3,7 @@
 A tenant that exceeds its limit waits, and slows no other.
 """
 
-from tasuki.errors import QuotaError
+from tasuki.errors import TooFastError
 
 WRITES_PER_S = 2_000
 UPDATES_PER_S = 50_000
@@ -25,7 +25,7 @@ class Rates:
         """Charge a request, and say how long it must wait first."""
         start_s = max(self._spent_until_s.get(tenant, -BURST_S), now_s - BURST_S)
         if start_s > now_s + LONGEST_WAIT_S:
-            raise QuotaError(
+            raise TooFastError(
                 f"A tenant may make {WRITES_PER_S} requests, for {UPDATES_PER_S} rows, a second."
             )
         self._spent_until_s[tenant] = start_s + max(1 / WRITES_PER_S, updates / UPDATES_PER_S)

@@ -78,7 +78,7 @@ async def binding(leader: Leader, keyed: repeats.Keyed | None, *, variant: str =
 def _kind_of(error: Exception) -> str | None:
     """Return None for an error that leaves the outcome open, or that needs no record."""
     match error:
-        case RejectedWriteError() | errors.EndedTokenError():
+        case RejectedWriteError() | errors.EndedTokenError() | errors.TooFastError():
             return None
         case api.RefusedError():
             return _REFUSED
