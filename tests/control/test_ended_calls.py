@@ -5,6 +5,7 @@ An orchestrator stands still while it collects old cycles, and any tenant can en
 
 import asyncio
 import contextlib
+import contextvars
 import gc
 import socket
 import sys
@@ -33,6 +34,7 @@ from tests.support.keyrings import keyring
 from tests.support.p4runtime import document
 from tests.support.waiting import until
 
+IS_THE_LEADERS_OWN_WORK = contextvars.ContextVar("is the leader's own work", default=False)
 STREAMS = 20
 CONTROLLER = """
 import contextlib, sys, grpc
@@ -79,7 +81,8 @@ async def server(tmp_path, silent_controller):
             context.leader = Leader(term, Network(fabric), settings, workers, cluster.leader.state, {})
             body = document(1)
             context.leader.blobs.get = lambda _: asyncio.sleep(0, body)  # A scenario stores no documents.
-            running = asyncio.create_task(context.leader.run())
+            (own_work := contextvars.Context()).run(IS_THE_LEADERS_OWN_WORK.set, True)
+            running = asyncio.create_task(context.leader.run(), context=own_work)
             yield context
             running.cancel()
             await asyncio.gather(running, return_exceptions=True)
@@ -88,10 +91,12 @@ async def server(tmp_path, silent_controller):
 
 @pytest.fixture
 def states(server, monkeypatch) -> weakref.WeakValueDictionary[int, State]:
-    """The states that the leader has handed out, and that somebody still holds."""
+    """The states that the leader has handed to calls, and that somebody still holds."""
     held, situation = weakref.WeakValueDictionary(), server.leader.situation
 
     def noted() -> Situation:
+        if IS_THE_LEADERS_OWN_WORK.get():
+            return situation()
         state = server.leader.state.draft()
         return replace(situation(), state=held.setdefault(id(state), state))
 
@@ -139,7 +144,7 @@ def garbage() -> Counter[str]:
 async def test_an_open_stream_holds_no_state(server, states):
     async with controller_of(server, 1, "stays open") as process:
         assert await process.stdout.readline() == b"open\n"
-        assert len(states) <= 1, "Only the leader's own writer may hold one: its latest."
+        assert not states
 
 
 @pytest.mark.parametrize("ending", ["is cancelled", "loses its connection", "fails", "is finished"])
