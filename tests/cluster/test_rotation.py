@@ -72,3 +72,11 @@ async def test_a_supervisor_whose_token_has_ended_asks_with_the_new_one():
 
     async with httpx.AsyncClient(transport=httpx.MockTransport(leader)) as client:
         assert await check_software(client, rotation.resumed(NEW, OLD), "c")
+
+
+@pytest.mark.xfail(reason="Each step waits for every machine.", raises=AssertionError, strict=True)
+def test_a_machine_that_is_down_does_not_keep_the_old_token_alive():
+    running = rotation.begin(OLD, NEW)
+    for _ in range(3):
+        running = rotation.advance(running, dict.fromkeys("ab", running.labels()))
+    assert OLD.operator_token not in running.keys().operator_tokens
