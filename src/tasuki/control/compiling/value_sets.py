@@ -1,19 +1,26 @@
 """Has the members of a value set follow an edit that puts the set's fields in another order.
 
 A member is stored by position. Its fields are known by their names in the P4Info if both versions have those,
-and otherwise by the keys of the parser's select that they are matched against.
+and otherwise by the keys of the parser's select that they are matched against. p4c copies a key that is a
+slice, a cast or a lookahead to a temporary, whose number any edit may change. Such a key is known by the
+expression that was copied.
 """
 
+import re
 from collections.abc import Mapping, Sequence
 from functools import cached_property
+from typing import Any
 
 import msgspec
 
 from tasuki import p4
+from tasuki.digests import digest
 from tasuki.p4.faults import read_number
 from tasuki.p4.settings import Member
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.p4runtime.value_sets import redivided
+
+_TEMPORARY = re.compile(r"tmp(_\d+)*")
 
 
 class Declared:
@@ -32,7 +39,13 @@ class Declared:
         return [field.bitwidth for field in self._fields[value_set]]
 
     def key_names(self, value_set: str) -> list[str]:
-        return [msgspec.json.encode(key).decode() for key in self._externs.selects.get(value_set, ())]
+        copied: dict[str, str] = {}
+        for operation in msgspec.to_builtins(self._externs.before_selects.get(value_set, ())):
+            match operation:
+                case {"op": "set", "parameters": [{"type": "field", "value": target}, source]}:
+                    copied[str(target)] = _name_of(source, copied)
+        keys = msgspec.to_builtins(self._externs.selects.get(value_set, ()))
+        return [_name_of(key, copied) for key in keys]
 
     def key_bits(self, value_set: str) -> Sequence[int]:
         return self._externs.key_widths(value_set, self._program)
@@ -65,6 +78,21 @@ def follow_value_sets(
             keys = redivided((fields[at] for at in order), new.field_bits(name), new_bits)
             followed[name].append([hex(key) for key in keys])
     return followed
+
+
+def _name_of(operand: Any, copied: Mapping[str, str]) -> str:
+    """Name an expression, with each temporary replaced by the name of what was `copied` to it."""
+
+    def resolved(part: Any) -> Any:
+        match part:
+            case {"type": "field", "value": [str(header), str(field)] as both}:
+                is_temporary = _TEMPORARY.fullmatch(field if header == "scalars" else header)
+                return copied.get(str(both)) if is_temporary else both
+            case dict():
+                return {key: resolved(value) for key, value in part.items()}
+        return part
+
+    return digest(msgspec.json.encode(resolved(operand)))
 
 
 def _earlier_positions(before: Sequence[str], after: Sequence[str]) -> list[int]:

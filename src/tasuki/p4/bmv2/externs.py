@@ -42,8 +42,9 @@ class _Declarations(Struct):
 class Externs:
     """A program's externs, each by name. `algorithms` has the hash of each calculation and action selector.
 
-    `selects` has the keys of the select that uses each value set. `register_signs` says whether a register is
-    an `int<W>`, if the JSON was annotated from its source.
+    `selects` has the keys of the select that uses each value set, and `before_selects` the operations of that
+    select's state. `register_signs` says whether a register is an `int<W>`, if the JSON was annotated from
+    its source.
     """
 
     meters: Mapping[str, schema.Array] = field(default_factory=dict)
@@ -52,6 +53,7 @@ class Externs:
     algorithms: Mapping[str, str] = field(default_factory=dict)
     selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
     register_signs: Mapping[str, bool] = field(default_factory=dict)
+    before_selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
 
     @classmethod
     def of(cls, raw: schema.Program | _Declarations) -> "Externs":
@@ -60,13 +62,14 @@ class Externs:
             algorithms |= {
                 each.name: each.selector.algo for each in pipeline.action_profiles if each.selector
             }
-        selects = {}
+        selects, before_selects = {}, {}
         for state in (
             state for parser in raw.parsers if parser.name == "parser" for state in parser.parse_states
         ):
             for transition in state.transitions:
                 if transition.type == "parse_vset":
                     selects[transition.value or ""] = state.transition_key
+                    before_selects[transition.value or ""] = state.parser_ops
         return cls(
             {meter.name: meter for meter in raw.meter_arrays},
             {learn_list.name: learn_list for learn_list in raw.learn_lists},
@@ -74,6 +77,7 @@ class Externs:
             algorithms,
             selects,
             {each.name: each.is_signed for each in raw.register_arrays if each.is_signed is not None},
+            before_selects,
         )
 
     def key_widths(self, value_set: str, program: Program) -> tuple[int, ...]:
