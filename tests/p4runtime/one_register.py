@@ -145,10 +145,7 @@ class Comparison:
             for _ in range(steps):
                 self.write()
                 self.random.choices(list(weights), list(weights.values()))[0]()
-                if not self._is_paused:
-                    self.client.wait_until_live(self.switch.name, len(self.model.versions))
-                    self.model.flip()
-                self.compare()
+                self._settle()
         except Exception as error:
             error.add_note("\n".join(self.history[-40:]))
             raise
@@ -181,6 +178,27 @@ class Comparison:
         presets = self._draw_presets(form)
         if self._submit(form, presets, accepts_loss=self.random.random() < 0.6):
             self.model.acknowledge(form, presets)
+
+    def widen_twice_and_undo(self, presets: dict[int, int], *, is_signed: bool) -> None:
+        """Give the same presets at each width, which random steps seldom do."""
+        for width_bits in WIDTHS:
+            form = Form(width_bits, is_signed=is_signed)
+            assert self._submit(form, presets, accepts_loss=True)
+            self.model.acknowledge(form, presets)
+            self._settle()
+            for index in presets:
+                assert self._controller.write((MODIFY, cell(index, 42))) == ["OK"]
+                self.model.cells[index] = 42
+        for number in (len(self.model.versions) - 1, len(self.model.versions) - 2):
+            self.client.restore(self.switch.name, number)
+            self.model.acknowledge(self.model.versions[number - 1].form, presets)
+            self._settle()
+
+    def _settle(self) -> None:
+        if not self._is_paused:
+            self.client.wait_until_live(self.switch.name, len(self.model.versions))
+            self.model.flip()
+        self.compare()
 
     def _submit(self, form: Form, presets: dict[int, int] | None, *, accepts_loss: bool) -> bool:
         self.history.append(f"edit {form} {presets} {accepts_loss=}")

@@ -24,6 +24,12 @@ def test_a_register_agrees_with_one_switch_that_gets_only_the_versions_that_serv
     one_register.compare(tmp_path, seed, 40)
 
 
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_the_undo_of_a_second_widening_sets_no_cell_whose_preset_is_unchanged(tmp_path, is_signed):
+    with running_rig(tmp_path, fabric=one_register.FABRIC) as rig, one_register.comparison(rig, 0) as both:
+        both.widen_twice_and_undo({0: -1, 2: 200, 7: 7}, is_signed=is_signed)
+
+
 def test_a_pause_shows_no_held_preset_in_a_slice_that_never_had_cells(tmp_path):
     form = one_register.Form(64, 5000, is_used=False)
     with running_rig(tmp_path, fabric=one_register.FABRIC) as rig, one_register.comparison(rig, 0) as both:

@@ -47,9 +47,8 @@ def inherit_presets(
         shape = Shape(program.arrays[name].bits, program.arrays[name].size)
         had, was_given = in_banks.get(name, {}), given_before.get(name, {})
         for_switches[name] = {index: value % (1 << shape.width_bits) for index, value in cells.items()}
-        if had and shapes_before[name].width_bits <= shape.width_bits:
-            unchanged = (index for index in had.keys() & cells.keys() if cells[index] == was_given.get(index))
-            for_switches[name] |= {i: cast_number(had[i], shapes_before[name], shape) for i in unchanged}
+        unchanged = (index for index in had.keys() & cells.keys() if cells[index] == was_given.get(index))
+        for_switches[name] |= {i: cast_number(had[i], shapes_before[name], shape) for i in unchanged}
     return VersionPresets(given, for_switches)
 
 
