@@ -20,7 +20,7 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.inspection import arrays
 from tasuki.control.leading.leader import Leader
-from tasuki.control.leading.submitting import _run_edit
+from tasuki.control.leading.submitting import _run_edit, submit
 from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Switch
 from tasuki.control.pool.workers import Workers
@@ -545,14 +545,45 @@ async def test_a_version_number_that_a_restore_brings_round_again_gets_another_c
     assert epochs == [40, 90]
 
 
+def flip(given):
+    situation = given.draft()
+    deployment = situation.state.named("app")
+    situation.update_deployment(deployment, serving=deployment.target)
+    return situation.state
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_cleared"),
+    [
+        ("commit pause", True),
+        ("pause commit", True),
+        ("commit save", True),
+        ("save resume pause", True),
+        ("commit edit pause", True),
+        ("save save", False),
+        ("commit undo save", False),
+    ],
+)
+async def test_a_clearing_is_owed_from_its_commit_until_an_undo(app, steps, is_cleared):
+    leader = app.leader
+    await app.put(PLAIN.keys())
+    await app.write(insert=[route(1, 11)])
+    await leader.change(flip)
+    for step in [*steps.split(), "edit"]:
+        if step in ("commit", "save"):
+            config = await leader.read("app", document(100, **PLAIN.keys(keep_entries=False)), None)
+            wanted = Submission("app", config.request.service, config.request.digest, Caller("operator"), "")
+            await submit(leader, replace(wanted, clears_arrays=True, pauses=step == "save"), config, of=None)
+        elif step == "edit":
+            assert (await app.put(PLAIN.keys())).is_success
+        else:
+            assert (await app.http.post(f"{PATH}/{step.replace('undo', 'versions/1/restore')}")).is_success
+    assert await app.rows() == ([] if is_cleared else [route(1, 11)])
+    assert bool(leader.state.target(leader.state.named("app")).build.counter_epoch) == is_cleared
+
+
 @pytest.mark.parametrize("width_bits", [8, 32])
 async def test_an_edit_inherits_from_a_version_that_flips_while_it_is_compiled(app, width_bits):
-    def flip(given):
-        situation = given.draft()
-        deployment = situation.state.named("app")
-        situation.update_deployment(deployment, serving=deployment.target)
-        return situation.state
-
     await app.put(Form().keys({1: 5}))
     edit = await app.begin(app.put(Form(width_bits).keys()))
     await app.leader.change(flip)

@@ -1,6 +1,8 @@
 """Compares a version's present rows with a file's, which may be for another program."""
 
 import contextlib
+from collections.abc import Sequence
+from typing import NamedTuple
 
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
@@ -23,6 +25,13 @@ from tasuki.p4.key_conversion import CannotFollowError
 
 Differences = dict[bytes, Row | None]
 """Rows by key. None stands for a row that is deleted."""
+
+
+class Original(NamedTuple):
+    """A row's body as it was written to another version, and what converts that for the new version."""
+
+    follower: Follower
+    body: bytes
 
 
 def file_rows(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
@@ -82,3 +91,35 @@ def written_rows(present: Rows, file: Rows, schema: Schema, space: Space) -> Ste
         if differs:
             differences[key] = row
     return differences
+
+
+def originals_of(
+    present: Rows, written: Sequence[tuple[Schema, Differences]], edit: Follower, space: Space
+) -> Steps[dict[bytes, Original]]:
+    """Find the present rows that are copies of writes to later versions, and lack some of their arguments.
+
+    `written` has those versions' writes, the latest first.
+    """
+    found: dict[bytes, Original | None] = {}
+    step = items.Step(ITEMS_IN_A_STEP)
+    for schema, writes in written:
+        copying, whole = Follower(schema, edit.origin, drops_arguments=True), Follower(schema, edit.origin)
+        onward = Follower(schema, edit.schema)
+        for key, row in writes.items():
+            if step.is_full_after(row.body if row else None):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                own_key = copying.key(space, key, present)
+                copy = present.get(own_key)
+                if row and copy and copy.body == copying.body(space, own_key, row.body):
+                    is_whole = _can_follow(whole, space, own_key, row.body)
+                    found.setdefault(own_key, None if is_whole else Original(onward, row.body))
+    return {key: original for key, original in found.items() if original}
+
+
+def _can_follow(follower: Follower, space: Space, key: bytes, body: bytes) -> bool:
+    try:
+        follower.body(space, key, body)
+    except CannotFollowError:
+        return False
+    return True

@@ -25,10 +25,12 @@ from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import (
     Differences,
+    Original,
     differs_from_file,
     file_rows,
     follows_unchanged,
     has_ranks,
+    originals_of,
     unconverted_items,
     written_rows,
 )
@@ -107,6 +109,9 @@ class Edit:
 
     The two differ for a version that a controller made, which has no file and inherits the last file.
     `undone` has what each of the edits that an undo takes back had set aside, the latest first.
+
+    `saved` has the writes to the saved configs that the edit replaces, the latest first. The entries that it
+    starts from have a copy of each, but without the arguments that their program has no parameter for.
     """
 
     mode: Mode
@@ -114,6 +119,7 @@ class Edit:
     file: Catalog
     last_file: Catalog
     undone: Sequence[SetAside] = ()
+    saved: Sequence[SetAside] = ()
 
 
 @dataclass(slots=True)
@@ -168,11 +174,13 @@ class _Merge:
         self._result = self._merged.result
         self._const_rows: dict[Space, Rows] = {}
         """The program's const rows, in tables whose other rows can be written. They win over any write."""
+        self._originals: dict[Space, dict[bytes, Original]] = {}
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def run(self) -> Steps[Merged]:
         for space in self._new_spaces | self._old_spaces:
             yield
+            yield from self._find_originals(space)
             stays = self._stays_as_it_is(space)
             if stays and self._has_the_same_file(space):
                 self._keep_as_it_is(space)
@@ -188,6 +196,12 @@ class _Merge:
             self._note_misfit(f"its entries, which would take {size_bytes >> 20} MiB: {why}")
         return self._merged
 
+    def _find_originals(self, space: Space) -> Steps[None]:
+        written = [(each.schema, each.writes[space]) for each in self._edit.saved if space in each.writes]
+        if written and space in self._old_spaces:
+            present = yield from rows_in(self._contents.spaces, self._origin, space)
+            self._originals[space] = yield from originals_of(present, written, self._follower, space)
+
     # Spaces that need no look at their rows
 
     def _stays_as_it_is(self, space: Space) -> bool:
@@ -196,7 +210,7 @@ class _Merge:
         if self._edit.mode is Mode.REPLACE or space not in self._old_spaces or space not in self._new_spaces:
             return False
         old, new = item_spaces(origin, space), item_spaces(schema, space)
-        if old != new[: len(old)] or (space == SESSIONS and old != new):
+        if old != new[: len(old)] or (space == SESSIONS and old != new) or self._originals.get(space):
             return False
         if not schema.is_writable(space) and not rates_table(schema, space):
             return False
@@ -301,6 +315,7 @@ class _Merge:
             present = yield from rows_in(self._contents.spaces, self._origin, space)
             before = yield from file_rows(edit.last_file, self._origin, space)
         writes = yield from written_rows(present, before, self._origin, space)
+        writes |= {key: present[key] for key in self._originals.get(space, ())}
         if space not in self._new_spaces:
             yield from self._set_aside(space, writes, {}, {}, {})
             self._merged.cut_off.update(item_spaces(self._origin, space) if writes else ())
@@ -371,7 +386,8 @@ class _Merge:
             if self._step.is_full_after(row.body if row else None):
                 yield
             try:
-                new_key, new_row = self._converted(self._follower, space, key, row, file)
+                original = self._originals.get(space, {}).get(key)
+                new_key, new_row = self._converted(self._follower, space, key, row, file, original)
                 if taken.get(new_key) and new_row:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
                 if not taken.get(new_key):
@@ -387,7 +403,13 @@ class _Merge:
         return followed
 
     def _converted(
-        self, follower: Follower, space: Space, key: bytes, row: Row | None, file: Rows
+        self,
+        follower: Follower,
+        space: Space,
+        key: bytes,
+        row: Row | None,
+        file: Rows,
+        original: Original | None = None,
     ) -> tuple[bytes, Row | None]:
         """Convert a write. Of a const entry only the rates were written. Rates go with their meter."""
         new_key = follower.key(space, key, file)
@@ -403,7 +425,8 @@ class _Merge:
             if new_key not in file:
                 raise CannotFollowError("the program no longer has it")
             return new_key, replace(file[new_key], rates=row.rates, cell=row.cell)
-        body = follower.body(space, new_key, row.body)
+        follower, written = original or (follower, row.body)
+        body = follower.body(space, new_key, written)
         if items.sources_in(body):
             resolved = self._result.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):

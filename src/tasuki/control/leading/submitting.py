@@ -145,7 +145,7 @@ class _Edit:
         entries, mode, file = self.leader.entries, self._mode, self._file()
         if not self.dry:
             await entries.hold_writes(self.known)
-        undone = [version.set_aside for version in self._undone() if version.set_aside]
+        undone = self._set_aside_since(self.submission.restores or self.known.version)
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
         if not (self.dry or is_plain or mode is Mode.REPLACE):
@@ -226,8 +226,8 @@ class _Edit:
 
     @property
     def _origin(self) -> int:
-        """The version whose entries the edit starts from."""
-        return self.heritage.entries_of
+        """The version whose entries the edit starts from. A save sets the writes to an earlier save aside."""
+        return self.known.version if self.submission.pauses else self.heritage.entries_of
 
     def _version(self, number: int) -> Version:
         version = self.leader.state.versions.get(version_key(self.known.id, number))
@@ -252,11 +252,11 @@ class _Edit:
             )
         return restored.file
 
-    def _undone(self) -> list[Version]:
-        """List the versions that an undo takes back, the latest first. A pause may keep one far older."""
-        versions, restores = self.leader.state.versions, self.submission.restores or self.known.version
-        found = (versions.get(version_key(self.known.id, n)) for n in range(self.known.version, restores, -1))
-        return list(filter(None, found))
+    def _set_aside_since(self, number: int) -> list[str]:
+        """Name what the later versions that are still kept have set aside, the latest first."""
+        versions = self.leader.state.versions
+        found = (versions.get(version_key(self.known.id, n)) for n in range(self.known.version, number, -1))
+        return [version.set_aside for version in found if version and version.set_aside]
 
     async def _with_settings_kept(self) -> tuple[Document, Counter[str]]:
         """Add the settings that the document keeps, and count the value sets that it discards."""
@@ -299,7 +299,9 @@ class _Edit:
         )
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
-        return Edit(self._mode, given, given if has_its_own else files[file], files[latest.file], set_aside)
+        saved = [SetAside.decode(await blobs.get(each)) for each in self._set_aside_since(self._origin + 1)]
+        next_file = given if has_its_own else files[file]
+        return Edit(self._mode, given, next_file, files[latest.file], set_aside, saved)
 
     async def _given_by(self, body: bytes, row_texts: bytes = b"") -> Catalog:
         reading = partial(catalog_of, self.known.name, body, row_texts)

@@ -39,8 +39,18 @@ def _drop_votes_and_learners(tables: Tables) -> None:
                 replicas.pop("is_awaited", None)
 
 
+def _note_committed_clearings(tables: Tables) -> None:
+    """A clearing that is rolling out was committed. One that a pause holds back is taken to be only saved."""
+    epochs = {each["serial"]: each["build"].get("counter_epoch", 0) for each in tables["releases"].values()}
+    for deployment in tables["deployments"].values():
+        epoch = epochs.get(deployment.get("target"), 0)
+        if epoch > deployment.get("counter_epoch", 0) and not deployment.get("paused"):
+            deployment["committed_epoch"] = epoch
+
+
 STEPS_TO_6: list[Callable[[Tables], None]] = [
     _keep_the_sound_splits,
     _drop_votes_and_learners,
+    _note_committed_clearings,
 ]
 """They run in this order."""

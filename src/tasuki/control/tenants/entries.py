@@ -330,6 +330,9 @@ class Entries:
             writes = await turn.enter_async_context(self._opened(deployment))
             schema, lineage = edit.given.schema, writes.release_of(origin).build.lineage
             clones = _clones_to_keep(writes, origin, schema)
+            if origin < (saved := writes.latest.version):
+                since_the_save = await in_steps(writes.writes_to(saved, writes.catalog_of(saved)))
+                edit = replace(edit, saved=(since_the_save, *edit.saved))
             merging = writes.merge(origin, edit, on_a_copy=dry)
             if dry:
                 await turn.aclose()

@@ -305,6 +305,8 @@ class Deployment:
     reachable_version: int | None = None
     unreachable_ports: tuple[int, ...] = ()
     """No packet that enters at any other port gets a version older than `reachable_version`."""
+    committed_epoch: int = 0
+    """The counter epoch of the last clearing that was committed, and that no undo has called off."""
 
     @property
     def is_interrupted(self) -> bool:

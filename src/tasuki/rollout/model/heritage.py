@@ -63,7 +63,8 @@ def heritage_of_next(state: State, deployment: Deployment | None, restores: int 
     Rows are read and written in the latest version, so they come from there. The exception is a controller's
     config that is saved and not committed: an edit replaces it, and starts from the rows that serve.
 
-    A clearing that a controller has committed is owed, and only an undo calls it off.
+    A clearing that a controller has committed is owed through any pause or save, and only an undo calls it
+    off.
     """
     if deployment is None or deployment.target is None:
         return Heritage()
@@ -74,7 +75,7 @@ def heritage_of_next(state: State, deployment: Deployment | None, restores: int 
     if restored:
         is_saved_again = deployment.paused and (serving is None or restored.number > serving.version)
         epoch = restored.counter_epoch if is_saved_again else heritage.counter_epoch
-    elif serving and deployment.paused and epoch > heritage.counter_epoch:
+    elif serving and deployment.paused and epoch > heritage.counter_epoch >= deployment.committed_epoch:
         entries_of, epoch = serving.version, heritage.counter_epoch
     if epoch > heritage.counter_epoch:
         heritage = Heritage(counter_epoch=epoch)

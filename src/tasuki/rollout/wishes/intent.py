@@ -174,8 +174,12 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if reasons := _retarget(situation, deployment, edit.version, build, placement, is_held=is_held):
         return Refusal(reasons)
     situation.update_deployment(deployment, version=edit.version, stuck=(), stuck_release=None)
+    if edit.clears_arrays and not edit.pauses:
+        situation.update_deployment(deployment, committed_epoch=build.counter_epoch)
+    elif build.counter_epoch < deployment.committed_epoch:  # An undo has called the clearing off.
+        situation.update_deployment(deployment, committed_epoch=0)
     _remember(situation, edit, build)
-    if edit.heritage and edit.heritage.entries_of < deployment.version:
+    if edit.heritage and edit.heritage.entries_of < deployment.version and not edit.pauses:
         return _without_the_saved_config(situation, edit, edit.heritage, given.state.target(deployment).build)
     return (
         pause(situation, edit.name, edit.author, paused=True)
@@ -437,6 +441,9 @@ def pause(given: Situation, name: str, author: str, *, paused: bool) -> State:
     if paused != deployment.paused:
         interim = deployment.interim if is_leaving(situation, name) else None
         situation.update_deployment(deployment, paused=paused, interim=interim, stuck=(), stuck_release=None)
+        if not paused:  # To resume commits a saved config.
+            epoch = situation.state.target(deployment).build.counter_epoch
+            situation.update_deployment(deployment, committed_epoch=epoch)
     situation.record(kind, f"The rollout of {name} is {kind}.", deployment=deployment.id, author=author)
     return situation.state
 
