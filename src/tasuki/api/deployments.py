@@ -168,6 +168,8 @@ class Version(Document):
     """When its request reached the leader."""
     acknowledged_s: float
     live_s: float | None
+    has_served: bool = True
+    """Whether it was given the traffic, even if only at some ports before it was overtaken."""
     phases_s: dict[str, float]
     """Seconds in each phase that has ended: read, split, place, drain, reprogram, install and flip."""
     others_detoured: int

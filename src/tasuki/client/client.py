@@ -244,6 +244,19 @@ class Client:
     def versions(self, name: str) -> list[api.Version]:
         return self._get(list[api.Version], "deployments", name, "versions")
 
+    def version_before(self, name: str, number: int) -> int:
+        """Return what an undo of a version restores: the last before it that served, if any has."""
+        earlier = [each for each in self.versions(name) if each.number < number]
+        if served := [each.number for each in earlier if each.has_served]:
+            return served[-1]
+        if not earlier:
+            raise NotFoundError(f"{name} has no earlier version.")
+        if earlier[0].number > 1:
+            raise NotFoundError(
+                f"{name} keeps no earlier version that has served. Name the one to go back to."
+            )
+        return earlier[-1].number
+
     def routes(self, name: str) -> api.Routes:
         return self._get(api.Routes, "deployments", name, "routes")
 

@@ -70,13 +70,14 @@ class Guard:
         return Watch(self._before, after, self._excess(after) > 0, is_overtaken)
 
     def undo(self, version: api.Version) -> api.Acknowledgement | None:
-        """Go back to the version before. Return None, and change nothing, if it is no longer the latest."""
+        """Go back to what served before a version. Return None instead if it is no longer the latest."""
         latest = self._client.deployment(self._name)
         # The name may even belong to another deployment by now.
         if latest.acknowledged_s != version.acknowledged_s:
             return None
+        before = self._client.version_before(self._name, version.number)
         try:
-            return self._client.restore(self._name, version.number - 1, base_version=version.number)
+            return self._client.restore(self._name, before, base_version=version.number)
         except ConflictError:
             if self._client.deployment(self._name).version == version.number:
                 raise

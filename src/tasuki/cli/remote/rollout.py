@@ -8,7 +8,6 @@ import typer
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.deployments import Wait, submit
 from tasuki.cli.remote.options import Name, Timeout, remote
-from tasuki.errors import NotFoundError
 from tasuki.printable import printable, printable_json
 
 if TYPE_CHECKING:
@@ -124,7 +123,9 @@ def resume(session: "Session", name: Name, wait: Wait = False, timeout_s: Timeou
 def undo(
     session: "Session",
     name: Name,
-    to: Annotated[int | None, typer.Option(metavar="N", help="By default the one before the latest.")] = None,
+    to: Annotated[
+        int | None, typer.Option(metavar="N", help="By default the one that served before the latest.")
+    ] = None,
     wait: Wait = False,
     timeout_s: Timeout = 300,
 ) -> None:
@@ -137,8 +138,7 @@ def undo(
     from functools import partial
 
     latest = session.client.deployment(name).version
-    if to is None and latest == 1:
-        raise NotFoundError(f"{name} has no earlier version.")
-    send = partial(session.client.restore, name, latest - 1 if to is None else to, base_version=latest)
+    number = session.client.version_before(name, latest) if to is None else to
+    send = partial(session.client.restore, name, number, base_version=latest)
     if not submit(session, name, send, wait_s=timeout_s if wait else None):
         raise typer.Exit(ExitCode.REFUSED)

@@ -193,6 +193,7 @@ def _version(version: Version) -> api.Version:
         arrived_s=version.arrived_s,
         acknowledged_s=version.acknowledged_s,
         live_s=version.live_s,
+        has_served=version.flipped_s is not None or version.live_s is not None,
         phases_s=phases_of(version),
         others_detoured=len(version.detoured),
     )
