@@ -142,6 +142,8 @@ class Ledger:
                 self._submitted[answer.document["version"]] = stored
             if action != "write":
                 self._programs[answer.document["version"]] = said["program"]
+                earlier = self._api.get(f"{self._path}/versions")[:-1]
+                said["served"] = max((each["number"] for each in earlier if each["has_served"]), default=0)
         self._note(action, answer, key=key, **said)
 
     def _note(self, action: str, answer: Answer, **said: object) -> None:

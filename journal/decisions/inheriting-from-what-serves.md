@@ -18,7 +18,10 @@ None of the others was built, so they have no numbers.
 next edit came before the flip would revive rows that reads had shown to be gone. So rows come from the latest version. The exception is a saved config, which by P4Runtime's specification changes
 nothing until its commit. Writes since the save also went to the serving version, so an edit merges from there. Putting the save's set-aside writes back, as an undo does, would lose the file's rows.
 
-**A committed clearing is owed.** Its controller is answered OK once any later version is live, so an edit that overtakes it clears too. An undo does not.
+**Stranded writes.** The latest version cannot stand for a table that it lacks. Until it serves, the next edit merges that table from the serving version, and is refused again if it lacks the table too.
+The set-aside writes would not do as the source: they have no file to compare with, and a long pause outlasts the ten versions that keep them.
+
+**A committed clearing is owed.** Its controller is answered OK once any later version is live, so an edit that overtakes it clears too. An undo does not. The deployment records the commit, since a pause makes it look like a save.
 
 **The refusal of losses** is made before the split, against the same heritage, so a refused edit reprograms no switch. It holds at the commit because the heritage is compared there, and
 because a racing write must fit the coming version. As a verdict of the gate it would have been taken for a lost race, and placed again.

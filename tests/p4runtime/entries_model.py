@@ -52,6 +52,8 @@ class Version:
     inherited: "Version | None" = None
     returned: dict[str, set] = field(default_factory=dict)
     """For an undo, the rows that had been set aside and are written rows again."""
+    strands: bool = False
+    """Whether it, or a version before it that never served, removed a table with writes."""
 
     def capacity(self, table: str) -> int:
         sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: 1}
@@ -145,9 +147,27 @@ class Change:
     undone: list[Version] | None = None
     discarded: int = 0
     restored: int = 0
+    serving: Version | None = None
+
+    @property
+    def stranded(self) -> Writes:
+        """The serving version's written rules, if a version that has not served took their table away."""
+        latest, serving = self.latest, self.serving
+        is_stranded = serving and serving is not latest and latest.strands and not latest.capacity(RULES)
+        return serving.writes(RULES) if is_stranded else {}
 
     def make(self) -> None:
+        latest, version = self.latest, self.version
         aside = {table: self._merge(table) for table in KEYS}
+        if self.stranded and version.capacity(RULES) and self.keeps is not False and self.undone is None:
+            from_serving = Change(self.serving, version, self.keeps)
+            from_serving._merge(RULES)
+            self.discarded += from_serving.discarded
+            version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
+        removes = bool(latest.writes(RULES)) and not version.capacity(RULES)
+        version.strands = self.keeps is not False and (
+            removes or (latest.strands and latest is not self.serving)
+        )
         self.version.set_aside = self.latest.shape, aside
 
     def _converted(self, table: str, key, row: Row) -> Row | None:
@@ -247,6 +267,11 @@ class Model:
     serving: Version
     versions: list[Version] = field(default_factory=list)
     is_paused: bool = False
+
+    def change_to(
+        self, version: Version, keeps: bool | None = None, undone: list[Version] | None = None
+    ) -> Change:
+        return Change(self.latest, version, keeps, undone, serving=self.serving)
 
     def acknowledge(self, version: Version) -> None:
         self.latest = version

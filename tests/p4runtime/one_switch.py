@@ -17,6 +17,7 @@ import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -67,7 +68,7 @@ SHARDS_FABRIC = clos(pods=3, racks=3, planes=2, spines=2, model=replace(TINY, st
 
 class Comparison:
     def __init__(self, switch: Switch, random: Random, *, draws_shards: bool) -> None:
-        self._draws_shards = draws_shards
+        self._draws_shards, self._choices = draws_shards, CHOICES
         self.switch, self.client, self.random = switch, switch.rig.client, random
         self.history: list[str] = []
         self._numbers = itertools.count(FIRST_INSERTED)
@@ -84,6 +85,20 @@ class Comparison:
         weights[self.commit] = 2
         if with_faults:
             weights |= {self.drain: 0.7, self.change_the_leader: 0.5}
+        self._run(weights, steps)
+
+    def run_with_a_table_that_comes_and_goes(self, rounds: int) -> None:
+        """Remove the written rules and bring them back, under pauses, which `run` seldom does."""
+        self._choices = {"rules_size": (0, 0, 4, 8), "has_old_rule": (False, True, True), "key_bits": (8, 16)}
+        for _ in range(rounds):
+            self._run({partial(self.edit, rules_size=8): 1}, 1)
+            self._run({self.write: 1}, 8)
+            self.pause_or_resume()
+            self._run({partial(self.edit, rules_size=0): 1}, 1)
+            self._run({partial(self.edit, rules_size=8): 3, self.edit: 2, self.undo: 2, self.write: 3}, 6)
+            self.pause_or_resume()
+
+    def _run(self, weights: dict[Callable[[], None], float], steps: int) -> None:
         try:
             for _ in range(steps):
                 self.random.choices(list(weights), list(weights.values()))[0]()
@@ -167,23 +182,23 @@ class Comparison:
 
     # Versions
 
-    def edit(self) -> None:
+    def edit(self, **fixed) -> None:
         version, keeps = (
-            self._draw_version(self._draw_shape()),
+            self._draw_version(replace(self._draw_shape(), **fixed)),
             self.random.choice([None, None, None, True, False]),
         )
         if self.random.random() < 0.5:
             self._stay_near_the_last_file(version)
         self.history.append(f"edit {version} keeps={keeps}")
         keys = self._keys_of(version) | ({} if keeps is None else {"keep_entries": keeps})
-        self._refuse_by_a_test(Change(self.model.latest, version, keeps), keys)
-        if self._orphans_rows(Change(self.model.latest, version, keeps)):
+        self._refuse_by_a_test(self.model.change_to(version, keeps), keys)
+        if self._orphans_rows(self.model.change_to(version, keeps)):
             with pytest.raises(api.RefusedError) as refused:
                 submit(self.switch, **keys)
             assert [(each.code, each.subjects) for each in refused.value.reasons] == [("data_loss", (RULES,))]
             self.compare()
             keys["accept_loss"] = True
-        self._change(Change(self.model.latest, version, keeps), lambda: submit(self.switch, **keys))
+        self._change(self.model.change_to(version, keeps), lambda: submit(self.switch, **keys))
 
     def _orphans_rows(self, change: Change) -> bool:
         """Say whether a change that is otherwise sound removes a table with written rows."""
@@ -191,7 +206,7 @@ class Comparison:
             copy.deepcopy(change).make()
         except RefusedError:
             return False
-        has_written_rows = any(change.latest.writes(RULES).values())
+        has_written_rows = any((change.latest.writes(RULES) | change.stranded).values())
         return has_written_rows and change.keeps is not False and not change.version.capacity(RULES)
 
     def _refuse_by_a_test(self, change: Change, keys: dict) -> None:
@@ -225,7 +240,7 @@ class Comparison:
             version.inherit(self.model.latest)
         action = Set.RECONCILE_AND_COMMIT if keeps else Set.VERIFY_AND_COMMIT
         program = json.dumps(version.shape.program()).encode()
-        if self._orphans_rows(Change(self.model.latest, version, keeps)):
+        if self._orphans_rows(self.model.change_to(version, keeps)):
             with pytest.raises(grpc.RpcError, match="data_loss"):
                 self._controller.set_pipeline(action, p4info=None, p4_device_config=program)
             return
@@ -245,13 +260,13 @@ class Comparison:
                 version=len(self.model.versions) + 1, metadata_bytes=0, discarded_rows=discarded
             )
 
-        self._change(Change(self.model.latest, version, keeps), send)
+        self._change(self.model.change_to(version, keeps), send)
 
     def undo(self) -> None:
         versions = self.model.versions
         number = self.random.randint(max(1, len(versions) - 5), len(versions))
         self.history.append(f"undo to {number} of {len(versions)}")
-        change = Change(self.model.latest, copy.deepcopy(versions[number - 1]), undone=versions[number:])
+        change = self.model.change_to(copy.deepcopy(versions[number - 1]), undone=versions[number:])
         self._change(change, lambda: self.client.restore(self.switch.name, number))
 
     def _change(self, change: Change, send: Callable[[], api.Acknowledgement]) -> None:
@@ -280,8 +295,8 @@ class Comparison:
             model.serving = model.latest
 
     def _draw_shape(self) -> Shape:
-        changed = self.random.sample(list(CHOICES), self.random.randrange(4))
-        drawn = {name: self.random.choice(CHOICES[name]) for name in changed}
+        changed = self.random.sample(list(self._choices), self.random.randrange(4))
+        drawn = {name: self.random.choice(self._choices[name]) for name in changed}
         if self._draws_shards and self.random.random() < 0.3:
             drawn["wide_parameters"] = self.random.choice(WIDE_PARAMETERS)
         return replace(self.model.latest.shape, **drawn)

@@ -19,6 +19,12 @@ def test_reads_and_packets_agree_with_one_switch_after_every_step(rig, seed):
         both.run(60, with_faults=False)
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_written_rows_agree_with_one_switch_while_held_versions_remove_their_table(rig, seed):
+    with comparison(rig, seed) as both:
+        both.run_with_a_table_that_comes_and_goes(4)
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_a_register_agrees_with_one_switch_that_gets_only_the_versions_that_serve(tmp_path, seed):
     one_register.compare(tmp_path, seed, 40)

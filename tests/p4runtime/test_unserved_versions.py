@@ -3,13 +3,19 @@
 import json
 from dataclasses import replace
 
+import grpc
 import pytest
+from finsy.proto import p4r
 
 from tasuki import api
-from tests.p4runtime.test_keeping import met, submit, write
+from tests.cluster.test_up import tasuki
+from tests.p4runtime import test_value_sets
+from tests.p4runtime.test_heritage import losses
+from tests.p4runtime.test_keeping import met, rates, submit, undo, with_cells, write
 from tests.p4runtime.test_merging import reconcile
-from tests.support.p4runtime import Set
-from tests.support.programs.lab import Shape, route
+from tests.support import externs
+from tests.support.p4runtime import MODIFY, Set
+from tests.support.programs.lab import Shape, route, rule
 
 PLAIN, WITH_OFFSET = Shape(), Shape(has_offset=True)
 
@@ -50,3 +56,73 @@ def test_a_row_keeps_an_argument_that_only_the_saved_config_had(new_switch, repl
         assert submit(switch, **keys).discarded_rows == 0
         resume(switch)
     assert [met(switch, key).route for key in (1, 2, 3)] == [17, 27, 0]
+
+
+def test_an_undo_goes_back_to_the_version_that_served_and_not_to_an_abandoned_save(new_switch):
+    switch = new_switch(**PLAIN.keys(route(1, 11)))
+    controller = switch.primary()
+    save(controller, PLAIN)
+    reconcile(controller, Shape(key_bits=16))
+    done = tasuki("rollout", "undo", switch.name, "--wait", "--state", switch.rig.cluster.state.path)
+    assert (done.returncode, met(switch, 1).route) == (0, 11)
+
+
+@pytest.mark.parametrize("keeps", [None, True, "reconcile"])
+def test_a_held_version_takes_no_written_rows_with_it(new_switch, keeps):
+    keys, without = PLAIN.keys(rule(2, 22)), Shape(rules_size=0).keys()
+    switch = new_switch(**keys)
+    write(switch, insert=[rule(1, 11)], delete=[rule(2)])
+    switch.rig.client.pause(switch.name)
+    for _ in range(2):
+        assert losses(switch, **without) == [("data_loss", "rules")]
+        submit(switch, **without, accept_loss=True)
+    if keeps == "reconcile":
+        reconcile(switch.primary(), PLAIN)
+    else:
+        submit(switch, **keys, keep_entries=keeps)
+        resume(switch)
+    assert [met(switch, key).rule for key in (1, 2)] == [11, 0]
+    write(switch, delete=[rule(1)])
+    undo(switch, 1)
+    assert [met(switch, key).rule for key in (1, 2)] == [0, 0]
+
+
+def hold_and_replace(switch, held: dict, lost: str, keys: dict) -> None:
+    """Hold back a version that loses something, and go on with one that does not."""
+    switch.rig.client.pause(switch.name)
+    assert losses(switch, **held) == [("data_loss", lost)]
+    assert submit(switch, **held, accept_loss=True).discarded_rows == 1
+    assert losses(switch, **held) == [("data_loss", lost)]
+    assert submit(switch, **keys).discarded_rows == 0
+    resume(switch)
+
+
+def test_a_held_version_takes_no_meters_rates_with_it(new_switch):
+    switch = new_switch(**with_cells(4))
+    controller = switch.primary()
+    assert controller.write((MODIFY, rates(1))) == ["OK"]
+    hold_and_replace(switch, with_cells(0), "ingress.cell_rates", with_cells(4))
+    assert [each.config for each in controller.read(rates(1))] == [rates(1).config]
+
+
+def test_a_held_version_takes_no_direct_meters_rates_with_it(new_switch):
+    keys = externs.KEYS | {"entries": {"meter_entries": [{"meter": "ingress.host_rates"}]}}
+    switch = new_switch(**keys)
+    write(switch, insert=[externs.host(1, meter_config=externs.bursts(1, 2))])
+    before = switch.rig.client.entries(switch.name).table_entries
+    renamed = json.loads(externs.PROGRAM.replace(b"ingress.host_rates", b"ingress.other_rates"))
+    hold_and_replace(switch, externs.KEYS | {"program": renamed, "p4info": None}, "ingress.host_rates", keys)
+    assert switch.rig.client.entries(switch.name).table_entries == before
+
+
+def test_a_value_sets_written_members_go_only_with_a_version_that_accepts_the_loss_and_serves(new_switch):
+    keys = {"program": test_value_sets.program(), "p4info": None, "cpu_port": None, "entries": {}}
+    switch, renamed = new_switch(**keys), json.dumps(keys["program"]).replace('"pairs"', '"others"')
+    controller = switch.primary()
+    match = [{"field_id": n, "exact": {"value": value}} for n, value in ((1, b"\5"), (2, b"\7"))]
+    set_id = controller.get_pipeline().p4info.value_sets[0].preamble.id
+    controller.write((MODIFY, p4r.ValueSetEntry(value_set_id=set_id, members=[{"match": match}])))
+    with pytest.raises(grpc.RpcError, match="data_loss"):
+        controller.set_pipeline(Set.RECONCILE_AND_COMMIT, p4info=None, p4_device_config=renamed.encode())
+    hold_and_replace(switch, keys | {"program": json.loads(renamed)}, "pairs", keys)
+    assert test_value_sets.matches(switch, 5, 7)

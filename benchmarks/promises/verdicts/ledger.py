@@ -3,6 +3,7 @@
 The model is docs/entries.md. It follows a wrong reading, so that one breach is told once.
 """
 
+import itertools
 import math
 from bisect import bisect
 from collections import defaultdict
@@ -44,7 +45,8 @@ class Outcome:
     """The entries after a step, and the `file` that the writes are a difference from.
 
     `inserted` numbers the rows that writes added, in their order. `set_aside` has the writes that an edit did
-    not keep as writes, each with that number.
+    not keep as writes, each with that number. `returned` are the cells whose writes it brought back. It
+    `strands` if it, or a version before it that never served, removed a table with writes.
     """
 
     rows: Rows
@@ -52,6 +54,8 @@ class Outcome:
     inserted: dict[Cell, float] = field(default_factory=dict)
     set_aside: dict[Cell, tuple[int | None, float | None]] = field(default_factory=dict)
     discarded_rows: int = 0
+    returned: frozenset[Cell] = frozenset()
+    strands: bool = False
 
     def writes(self) -> dict[Cell, tuple[int | None, float | None]]:
         """Every value is drawn once, so no write leaves a row as its file has it."""
@@ -67,6 +71,7 @@ class Model:
     programs: dict[int, str] = field(default_factory=dict)
     beginnings: dict[int, Outcome] = field(default_factory=dict)
     serving: dict[int, Shown] = field(default_factory=dict)  # Each version that packets may still meet.
+    copies: dict[int, Rows] = field(default_factory=dict)  # Each version's rows, with all later writes.
     answers: dict[str, Note] = field(default_factory=dict)
 
     def take(self, step: Note, *, may_be_refused: bool = False) -> list[str]:
@@ -135,13 +140,23 @@ class Model:
     def _after_an_edit(self, step: Note) -> Outcome:
         present, tables, writes = self.present, TABLES[step["program"]], self.present.writes()
         file = self.beginnings[step["to"]].file if step["action"] == "undo" else _rows(step["rows"])
-        rows, on_top = file, {}
+        rows, on_top, served = file, {}, step.get("served")
+        is_stranded = present.strands and served in self.copies and served != self.version
+        stranded, returned = Outcome({}, {}), frozenset[Cell]()
+        if is_stranded and step["action"] == "edit" and step["keeps"] is not False:
+            stranded = self._stranded_in(served, tables)
+            present = replace(present, rows=present.rows | stranded.rows, file=present.file | stranded.file)
+            writes, returned = present.writes(), frozenset(stranded.writes())
         if step["action"] == "undo":
             for number in range(step["to"] + 1, self.version + 1):
-                on_top |= self.beginnings[number].set_aside
+                undone = self.beginnings[number]
+                on_top = {
+                    c: each for c, each in on_top.items() if c not in undone.returned
+                } | undone.set_aside
+            returned = frozenset(on_top)
             on_top |= writes
         elif step["keeps"]:
-            old_tables = TABLES[self.programs[self.version]]
+            old_tables = {*TABLES[self.programs[self.version]], *(table for table, _ in returned)}
             rows = {cell: value for cell, value in file.items() if cell[0] not in old_tables}
             on_top = {cell: (value, present.inserted.get(cell)) for cell, value in present.rows.items()}
         elif step["keeps"] is None:
@@ -153,7 +168,18 @@ class Model:
         rows = dict(sorted(rows.items(), key=lambda row: inserted.get(row[0], -1)))
         gone = [cell for cell, (value, _) in writes.items() if rows.get(cell) != value]
         aside = {cell: each for cell, each in writes.items() if cell in gone or each[0] == file.get(cell)}
-        return Outcome(rows, file, inserted, aside, len(gone))
+        aside = {cell: aside[cell] for cell in aside.keys() - stranded.writes().keys()}
+        returned = frozenset(cell for cell in returned if rows.get(cell) != file.get(cell))
+        strands = step.get("keeps") is not False and (is_stranded or not _fit(writes, step["program"]))
+        return Outcome(rows, file, inserted, aside, len(gone), returned, strands)
+
+    def _stranded_in(self, served: int, tables: tuple[str, ...]) -> Outcome:
+        """Return those of the `tables` that the latest version lacks, and the serving one has writes to."""
+        whole = Outcome(self.copies[served], self.beginnings[served].file)
+        back = {t for t, _ in whole.writes() if t in tables and t not in TABLES[self.programs[self.version]]}
+        return Outcome(
+            *({c: v for c, v in each.items() if c[0] in back} for each in (whole.rows, whole.file))
+        )
 
     def _take_change(self, step: Note) -> list[str]:
         answer, flaws = step["answer"], []
@@ -163,6 +189,10 @@ class Model:
                 flaws.append(f"got revision {answer['revision']} after {self.revision}")
             self.revision = answer["revision"]
             self.serving = {number: _after(shown, step["changes"]) for number, shown in self.serving.items()}
+            for number, (how, table, key, value) in itertools.product(self.serving, step["changes"]):
+                self.copies[number][table, key] = value
+                if how == "delete":
+                    del self.copies[number][table, key]
             return flaws
         if self.present.discarded_rows != answer["discarded_rows"]:
             flaws.append(f"discarded {self.present.discarded_rows} rows, and got {answer}")
@@ -171,6 +201,7 @@ class Model:
         self.version, self.revision = self.version + 1, step["read"]["revision"]
         self.programs[self.version], self.beginnings[self.version] = step["program"], replace(self.present)
         self.serving[self.version] = _shown(self.present.rows)
+        self.copies[self.version] = dict(self.present.rows)
         return flaws
 
 

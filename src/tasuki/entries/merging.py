@@ -12,6 +12,7 @@ to a new log.
 """
 
 import contextlib
+import dataclasses
 import enum
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -57,6 +58,7 @@ from tasuki.entries.rows import (
 )
 from tasuki.entries.schema import Schema
 from tasuki.entries.updates import Rejection
+from tasuki.p4 import is_added
 from tasuki.p4.key_conversion import CannotFollowError
 
 MOST_MISFITS_NAMED = 10
@@ -104,6 +106,19 @@ class SetAside(msgspec.Struct, omit_defaults=True):
 
 
 @dataclass(frozen=True, slots=True)
+class Serving:
+    """The entries and the file of the version that serves, while the latest one waits.
+
+    Its writes to a table, profile or meter that the latest version lacks are *stranded*. They are not lost
+    until a version without them serves, so an edit merges them too.
+    """
+
+    catalog: Catalog
+    contents: Contents
+    file: Catalog
+
+
+@dataclass(frozen=True, slots=True)
 class Edit:
     """`given` is what the new version's document brings, and `file` what the next edit will compare with.
 
@@ -120,6 +135,7 @@ class Edit:
     last_file: Catalog
     undone: Sequence[SetAside] = ()
     saved: Sequence[SetAside] = ()
+    serving: Serving | None = None
 
 
 @dataclass(slots=True)
@@ -143,6 +159,8 @@ class Merged:
     successors: dict[str, Successors] = field(default_factory=dict)
     result: Contents = field(default_factory=Contents)
     """The new version's items, only to be read. A space that stays as it is shares the present items."""
+    stranded: SetAside | None = None
+    """The stranded writes that it does not keep. The edit that stranded them has set them aside already."""
 
 
 def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
@@ -174,12 +192,20 @@ class _Merge:
         self._result = self._merged.result
         self._const_rows: dict[Space, Rows] = {}
         """The program's const rows, in tables whose other rows can be written. They win over any write."""
+        self._stranded_rates: dict[Space, Rows] = {}
         self._originals: dict[Space, dict[bytes, Original]] = {}
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def run(self) -> Steps[Merged]:
-        for space in self._new_spaces | self._old_spaces:
+        serving = self._edit.serving
+        stranded = _MergeOfStranded(serving, self._edit, self) if serving else None
+        for space in self._new_spaces | self._old_spaces | (stranded._old_spaces if stranded else {}):
             yield
+            if stranded and space in self._old_spaces:
+                if not rates_table(self._origin, space):
+                    self._stranded_rates[space] = yield from stranded.rates(space)
+            elif stranded and ((yield from stranded.merge(space)) or space not in self._new_spaces):
+                continue
             yield from self._find_originals(space)
             stays = self._stays_as_it_is(space)
             if stays and self._has_the_same_file(space):
@@ -210,7 +236,9 @@ class _Merge:
         if self._edit.mode is Mode.REPLACE or space not in self._old_spaces or space not in self._new_spaces:
             return False
         old, new = item_spaces(origin, space), item_spaces(schema, space)
-        if old != new[: len(old)] or (space == SESSIONS and old != new) or self._originals.get(space):
+        if old != new[: len(old)] or (space == SESSIONS and old != new):
+            return False
+        if self._originals.get(space) or self._stranded_rates.get(space):
             return False
         if not schema.is_writable(space) and not rates_table(schema, space):
             return False
@@ -338,6 +366,7 @@ class _Merge:
         if edit.undone:
             yield from self._bring_back(space, rows, file, {key for key, _ in followed.values()})
         yield from self._set_aside(space, writes, followed, rows, file)
+        yield from self._add_stranded_rates(space, rows)
         successors, is_rekeyed = Successors(), self._follower.is_rekeyed(space)
         if is_rekeyed or rates_table(self._schema, space):
             successors = yield from self._successors(space, present, before, followed, rows)
@@ -349,6 +378,13 @@ class _Merge:
                     rows, (yield from self._ranks(space, rows, present, before, file))
                 )
             yield from self._lay_out(space, rows, present, successors)
+
+    def _add_stranded_rates(self, space: Space, rows: Rows) -> Steps[None]:
+        for key, rated in self._stranded_rates.get(space, {}).items():
+            if self._step.is_full_after(None):
+                yield
+            if key in rows:
+                rows[key] = replace(rows[key], rates=rated.rates)
 
     def _has_const_rows(self, space: Space) -> bool:
         table = self._schema.tables.get(space.name)
@@ -665,6 +701,62 @@ class _Merge:
     def _note_misfit(self, misfit: str) -> None:
         if len(self._merged.misfits) < MOST_MISFITS_NAMED:
             self._merged.misfits.append(misfit)
+
+
+class _MergeOfStranded(_Merge):
+    """Merges the serving version's stranded writes into the result of the `main` merge."""
+
+    def __init__(self, serving: Serving, edit: Edit, main: _Merge) -> None:
+        super().__init__(
+            serving.catalog, serving.contents, Edit(edit.mode, edit.given, edit.file, serving.file)
+        )
+        main._merged.stranded = own = self._merged.set_aside
+        self._main, self._base, self._result = main, main._base, main._result
+        self._merged = dataclasses.replace(main._merged, set_aside=own, successors={})
+
+    def merge(self, space: Space) -> Steps[bool]:
+        """Merge a space that the latest version lacks. If it has no writes, do nothing and return False."""
+        writes, _ = yield from self._writes_and_file(space)
+        if writes and space not in self._new_spaces:
+            self._merged.set_aside.writes[space] = writes
+        elif writes:
+            yield from self._merge(space)
+            file = yield from self._file_rows(space)
+            keys = yield from self._keys_returned(space, Returned(self._origin, {space: list(writes)}), file)
+            rows = yield from rows_in(self._result.spaces, self._schema, space)
+            yield from self._main._note_returned(space, keys, rows, file)
+        return bool(writes)
+
+    def rates(self, space: Space) -> Steps[Rows]:
+        """Return, by their new keys, the rows that keep written rates of a stranded direct meter."""
+        kept = Rows()
+        if not rates_table(self._origin, space):
+            return kept
+        writes, before = yield from self._writes_and_file(space)
+        if not rates_table(self._schema, space):
+            if space in self._new_spaces:
+                self._merged.set_aside.writes[space] = writes
+            return kept
+        file = yield from self._file_rows(space)
+        for key, row in writes.items():
+            if self._step.is_full_after(None):
+                yield
+            stays = self._edit.mode is Mode.KEEP or not self._file_has_changed(space, key, before, file)
+            if row and row.rates and stays:
+                with contextlib.suppress(CannotFollowError):
+                    kept[self._follower.key(space, key, file)] = row
+        return kept
+
+    def _writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
+        if space not in self._old_spaces or (is_added(space.name) and not is_a_meter(space)):
+            return {}, {}
+        present = yield from rows_in(self._contents.spaces, self._origin, space)
+        before = yield from file_rows(self._edit.last_file, self._origin, space)
+        return (yield from written_rows(present, before, self._origin, space)), before
+
+    def _stays_as_it_is(self, space: Space) -> bool:
+        """The new version goes on with the latest version's log, which has none of these writes."""
+        return False
 
 
 def _row_in(held: Items, key: bytes) -> Row | None:

@@ -10,7 +10,7 @@ from msgspec import structs
 
 from tasuki.entries import Catalog, Change, Contents, Rejection, Schema, Space, View
 from tasuki.entries.items import ORDER_BITS, encode
-from tasuki.entries.merging import Edit, Merged, SetAside, merge, writes_in
+from tasuki.entries.merging import Edit, Merged, Serving, SetAside, merge, writes_in
 from tasuki.entries.runs import Run
 from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError
@@ -295,6 +295,11 @@ class DeploymentWrites:
         """Merge an edit into version `origin`. `on_a_copy`, writes may go on between the steps."""
         opened = self._opened_for(origin)
         return merge(opened.catalog, opened.contents.copy_to_read() if on_a_copy else opened.contents, edit)
+
+    def as_serving(self, version: int, file: Catalog) -> Serving:
+        """Return a copy of a version's entries, for an edit that starts from a later version."""
+        opened = self._opened_for(version)
+        return Serving(opened.catalog, opened.contents.copy_to_read(), file)
 
     def writes_to(self, version: int, file: Catalog) -> Generator[None, None, SetAside]:
         """Return all that a version's entries differ by from a file."""

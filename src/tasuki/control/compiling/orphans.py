@@ -1,11 +1,11 @@
-"""Finds the written rows that an edit discards because their table, action profile or meter is gone."""
+"""Finds the written rows that an edit discards because their table, profile, meter or value set is gone."""
 
 from collections import Counter
 
 from tasuki import p4
-from tasuki.entries import Kind
+from tasuki.entries import Kind, Schema
 from tasuki.entries.items import Step
-from tasuki.entries.merging import Merged
+from tasuki.entries.merging import Merged, SetAside
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Steps, is_a_meter, rates_table, spaces_of
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
@@ -13,9 +13,25 @@ from tasuki.fabric.refusal import DATA_LOSS
 
 def orphaned_rows(merged: Merged) -> Steps[tuple[Reason, ...]]:
     """Return a reason for each owner of such rows. A row that a write has deleted is no loss."""
-    origin, schema = merged.set_aside.schema, merged.catalog.schema
+    reasons: tuple[Reason, ...] = ()
+    for set_aside in filter(None, (merged.set_aside, merged.stranded)):
+        reasons += yield from _orphans_in(set_aside, merged.catalog.schema)
+    return reasons
+
+
+def orphaned_value_set(name: str) -> Reason:
+    return Reason(DATA_LOSS, f"Value set {name} is gone, with its written members.", subjects=(name,))
+
+
+def lacks_a_written_space(merged: Merged) -> bool:
+    """Say whether an edit removes a table, profile or meter that has any writes, even only deletions."""
+    return not merged.set_aside.writes.keys() <= set(spaces_of(merged.catalog.schema))
+
+
+def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[tuple[Reason, ...]]:
+    origin = set_aside.schema
     remaining, counts, step = set(spaces_of(schema)), Counter[tuple[str, str]](), Step(ITEMS_IN_A_STEP)
-    for space, writes in merged.set_aside.writes.items():
+    for space, writes in set_aside.writes.items():
         is_gone, rates = space not in remaining, rates_table(origin, space)
         if is_gone and is_a_meter(space):
             owner = "Meter", space.name.removeprefix(p4.RATES_PREFIX)

@@ -111,24 +111,40 @@ def with_settings(body: bytes, added: Settings) -> bytes | None:
 
 @dataclass(frozen=True, slots=True)
 class KeptSettings:
-    """A document with the settings that it keeps, if it lacked any, and the written value sets that go."""
+    """A document with the settings that it keeps, if it lacked any, and the written value sets that go.
+
+    The `orphaned` sets go because the program no longer has them, and had members.
+    """
 
     body: bytes | None
     discarded: tuple[str, ...]
+    orphaned: tuple[str, ...]
 
 
 def keep_settings(
-    latest: bytes, last_file: bytes, body: bytes, mode: Mode, written_tables: Set[str]
+    latest: bytes,
+    last_file: bytes,
+    body: bytes,
+    mode: Mode,
+    written_tables: Set[str],
+    stranded_by: bytes | None = None,
 ) -> KeptSettings:
     """Add to a document the settings that it lacks and keeps from the latest version.
 
     A meter or a digest stays named while its table has writes, which could not be kept otherwise. An undo
     goes back to its own value sets and CRCs, since each change of those is a version.
+
+    With `stranded_by`, only the meters and value sets that the program of that document lacks are looked at.
     """
     earlier, file, keys = (_keys_in(each) for each in (latest, last_file, body))
     entries = _entries_in(keys)
     own = read_settings(msgspec.json.encode(entries))
     present, before = (_settings_in(each, keys["program"], _p4info_in(keys)) for each in (earlier, file))
+    as_they_are, as_given = (
+        read_settings(msgspec.json.encode(_entries_in(each))) for each in (earlier, file)
+    )
+    if stranded_by:
+        present, as_they_are = (_stranded(each, stranded_by) for each in (present, as_they_are))
     written = Settings(
         rated_meters=frozenset(
             name for name in present.rated_meters if RATES_PREFIX + name in written_tables
@@ -143,12 +159,13 @@ def keep_settings(
         Mode.UNDO: written,
     }[mode]
     value_sets = {**own.value_sets, **kept.value_sets}
-    as_they_are, as_given = (
-        read_settings(msgspec.json.encode(_entries_in(each))) for each in (earlier, file)
-    )
     changed = as_they_are.changed_since(as_given).value_sets
     followed = {name: present.value_sets.get(name, members) for name, members in changed.items()}
     discarded = tuple(sorted(name for name in followed if value_sets.get(name, []) != followed[name]))
+    gone = () if mode is Mode.REPLACE else (name for name in discarded if name not in present.value_sets)
+    orphaned = tuple(gone)
+    if stranded_by:  # They were counted when they were stranded.
+        discarded = tuple(name for name in discarded if name not in orphaned)
     lacking = Settings(
         rated_meters=kept.rated_meters - own.rated_meters,
         digests=kept.digests - own.digests,
@@ -156,12 +173,22 @@ def keep_settings(
         crcs={name: crc for name, crc in kept.crcs.items() if name not in own.crcs},
     )
     if lacking == Settings():
-        return KeptSettings(None, discarded)
+        return KeptSettings(None, discarded, orphaned)
     extended: dict[str, object] = dict(entries)
     for key, added in msgspec.structs.asdict(lacking.as_file()).items():
         extended[key] = [*msgspec.json.decode(entries.get(key, b"[]"), type=list[msgspec.Raw]), *added]
     extended["value_set_entries"] = Settings(value_sets=value_sets).as_file().value_set_entries
-    return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded)
+    return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded, orphaned)
+
+
+def _stranded(settings: Settings, by: bytes) -> Settings:
+    declared = load_externs(program_in(by))
+    return Settings(
+        rated_meters=settings.rated_meters.difference(declared.meters),
+        value_sets={
+            name: each for name, each in settings.value_sets.items() if name not in declared.value_sets
+        },
+    )
 
 
 def _keys_in(body: bytes) -> dict[str, msgspec.Raw]:

@@ -24,7 +24,7 @@ from tasuki.control.compiling.key_changes import (
     inherit_key_changes,
     tables_to_check,
 )
-from tasuki.control.compiling.orphans import orphaned_rows
+from tasuki.control.compiling.orphans import lacks_a_written_space, orphaned_rows, orphaned_value_set
 from tasuki.control.compiling.pipeline_configs import keep_settings
 from tasuki.control.leading.leader import Document, Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
@@ -32,7 +32,7 @@ from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, View
 from tasuki.entries.items import encode
-from tasuki.entries.merging import Edit, Merged, Mode, SetAside
+from tasuki.entries.merging import Edit, Merged, Mode, Serving, SetAside
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Submission, owner_of, reconciler, version_key
@@ -148,11 +148,12 @@ class _Edit:
         undone = self._set_aside_since(self.submission.restores or self.known.version)
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
+        is_plain &= not self._stranded_in
         if not (self.dry or is_plain or mode is Mode.REPLACE):
             entries.release_writes(self.known)
-        document, discarded = await self._with_settings_kept()
+        document, discarded, orphans = await self._with_settings_kept()
         document, is_rekeyed = await self._with_key_changes(document)
-        change = EntriesChange(file)
+        change, strands_writes = EntriesChange(file), bool(self.heritage.stranded_in)
         try:
             if is_rekeyed:
                 document, merging = await self._merged_with_state(document, file, undone, is_plain=is_plain)
@@ -167,7 +168,8 @@ class _Edit:
             blob = encode(merged.set_aside) if merged.set_aside.writes and not self.dry else b""
             change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
             if mode is not Mode.REPLACE:
-                change = replace(change, orphaned_rows=await in_steps(orphaned_rows(merged)))
+                orphans += await in_steps(orphaned_rows(merged))
+                strands_writes |= lacks_a_written_space(merged)
             revise = partial(self._revised, merged.catalog.schema)
             blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
             document = replace(document, kept=kept, blobs=blobs, revise=revise)
@@ -177,9 +179,13 @@ class _Edit:
         if document.kept is None:
             meter_rates = await entries.meter_rates(self.known, self._origin)
             document = replace(document, meter_rates=meter_rates, revise=partial(self._revised, None))
-        return Submitted(
-            await self._ask(document, replace(change, discarded_rows=discarded.total())), discarded
+        change = replace(
+            change,
+            discarded_rows=discarded.total(),
+            orphaned_rows=orphans,
+            strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
         )
+        return Submitted(await self._ask(document, change), discarded)
 
     async def _merged_with_state(
         self, document: Document, file: str, undone: list[str], *, is_plain: bool
@@ -229,6 +235,11 @@ class _Edit:
         """The version whose entries the edit starts from. A save sets the writes to an earlier save aside."""
         return self.known.version if self.submission.pauses else self.heritage.entries_of
 
+    @property
+    def _stranded_in(self) -> int | None:
+        """The version whose stranded writes the edit keeps. An undo has them from what was set aside."""
+        return self.heritage.stranded_in if self._mode in (Mode.MERGE, Mode.KEEP) else None
+
     def _version(self, number: int) -> Version:
         version = self.leader.state.versions.get(version_key(self.known.id, number))
         if version is None:
@@ -258,22 +269,26 @@ class _Edit:
         found = (versions.get(version_key(self.known.id, n)) for n in range(self.known.version, number, -1))
         return [version.set_aside for version in found if version and version.set_aside]
 
-    async def _with_settings_kept(self) -> tuple[Document, Counter[str]]:
-        """Add the settings that the document keeps, and count the value sets that it discards."""
-        leader, latest = self.leader, self._version(self._origin)
-        written = leader.entries.written_tables(self.known, self._origin)
-        if latest.document == latest.file and self._mode is not Mode.KEEP and not written:
-            return self.document, Counter()
-        present = last_file = self.document.body
-        with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
-            present = last_file = await leader.blobs.get(latest.document)
-            last_file = await leader.blobs.get(latest.file)
-        keep = partial(keep_settings, present, last_file, self.document.body, self._mode, written)
-        kept = await leader.workers.run(keep, self._tenant)
-        document = self.document
-        if kept.body:
-            document = await leader.read_amended(document, kept.body, self._tenant)
-        return document, Counter(kept.discarded)
+    async def _with_settings_kept(self) -> tuple[Document, Counter[str], tuple[Reason, ...]]:
+        """Add the settings that the document keeps. Count the value sets that go, and name the orphaned."""
+        leader, document, latest_body = self.leader, self.document, None
+        discarded, orphaned = Counter[str](), list[str]()
+        for number in filter(None, (self._origin, self._stranded_in)):
+            version, written = self._version(number), leader.entries.written_tables(self.known, number)
+            is_as_its_file = version.document == version.file and not written
+            if is_as_its_file and self._mode is not Mode.KEEP and not self._stranded_in:
+                break
+            present = last_file = document.body
+            with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
+                present = last_file = await leader.blobs.get(version.document)
+                last_file = await leader.blobs.get(version.file)
+            keep = partial(keep_settings, present, last_file, document.body, self._mode, written, latest_body)
+            kept, latest_body = await leader.workers.run(keep, self._tenant), present
+            if kept.body:
+                document = await leader.read_amended(document, kept.body, self._tenant)
+            discarded.update(kept.discarded)
+            orphaned += kept.orphaned
+        return document, discarded, tuple(map(orphaned_value_set, orphaned))
 
     async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
         """Add the document's `key_changes`, and say whether they differ from the latest version's."""
@@ -295,24 +310,30 @@ class _Edit:
         others = list({latest.file, *([] if has_its_own else [file])})
         given, *found = await asyncio.gather(
             self._given_by(document.body, *document.request.row_texts.values()),
-            *map(self._earlier_file, others),
+            *(self._earlier_file(each, self._origin) for each in others),
         )
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
         saved = [SetAside.decode(await blobs.get(each)) for each in self._set_aside_since(self._origin + 1)]
         next_file = given if has_its_own else files[file]
-        return Edit(self._mode, given, next_file, files[latest.file], set_aside, saved)
+        return Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())
+
+    async def _serving(self) -> Serving | None:
+        if (number := self._stranded_in) is None:
+            return None
+        file = await self._earlier_file(self._version(number).file, number)
+        return await self.leader.entries.as_serving(self.known, number, file)
 
     async def _given_by(self, body: bytes, row_texts: bytes = b"") -> Catalog:
         reading = partial(catalog_of, self.known.name, body, row_texts)
         return Catalog.decode(await self.leader.workers.run(reading, self._tenant, deployment=self.known.id))
 
-    async def _earlier_file(self, document: str) -> Catalog:
-        """Load an earlier file's entries. The latest version's base replaces a damaged or unreadable file."""
+    async def _earlier_file(self, document: str, version: int) -> Catalog:
+        """Load an earlier file's entries. The base of `version` replaces a damaged or unreadable file."""
         try:
             return await self._given_by(*await self.leader.blobs.get_with_texts(document))
         except (NotFoundError, InputError, UnsupportedError):
-            return await self.leader.entries.base(self.known, self._origin)
+            return await self.leader.entries.base(self.known, version)
 
     async def _revised(self, kept: Schema | None, document: Document, compiled: Compiled) -> Document | None:
         """Prepare the stored cells for a build, and say how to make it again if writes have made it wrong.

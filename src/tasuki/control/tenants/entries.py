@@ -33,7 +33,7 @@ from tasuki.entries.documents import read_runs
 from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.items import encode
 from tasuki.entries.keeping import rates_of_direct_meters
-from tasuki.entries.merging import Edit, Merged, Mode
+from tasuki.entries.merging import Edit, Merged, Mode, Serving
 from tasuki.entries.runs import Checked, Run, count_updates
 from tasuki.errors import (
     DeposedError,
@@ -318,6 +318,10 @@ class Entries:
         """Return the entries that a version started from."""
         async with self._opened(deployment) as writes:
             return writes.catalog_of(origin)
+
+    async def as_serving(self, deployment: Deployment, version: int, file: Catalog) -> Serving:
+        async with self._opened(deployment) as writes:
+            return writes.as_serving(version, file)
 
     async def merge(
         self, deployment: Deployment, origin: int, edit: Edit, *, dry: bool

@@ -62,6 +62,8 @@ class Version:
     """The blobs that its documents name: see `entries/large_files.py`."""
     given_presets: str | None = None
     """As in its `Build`, for an undo to go back to."""
+    strands_writes: bool = False
+    """Whether it may lack a table, profile, meter or value set that has writes in the version that served."""
 
     @property
     def submitted(self) -> str:
@@ -83,7 +85,8 @@ class EntriesChange:
     restored_rows: int = 0
     row_texts: tuple[str, ...] = ()
     orphaned_rows: tuple[Reason, ...] = ()
-    """One reason for each table, profile or meter that is gone, and had written rows."""
+    """One reason for each table, profile, meter or value set that is gone, and had written rows."""
+    strands_writes: bool = False
 
 
 @dataclass(frozen=True, slots=True)

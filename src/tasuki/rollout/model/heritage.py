@@ -39,6 +39,8 @@ class Heritage:
     """For an undo, the `given_presets` of the version that it restores."""
     entries_of: int = 0
     """The version whose entries, settings and key changes it starts from."""
+    stranded_in: int | None = None
+    """The version that serves, if it may have writes that version `entries_of` has no place for."""
 
     @classmethod
     def of(cls, build: Build) -> "Heritage":
@@ -61,7 +63,8 @@ def heritage_of_next(state: State, deployment: Deployment | None, restores: int 
     """Return what a deployment's next version would take over, if it were acknowledged now.
 
     Rows are read and written in the latest version, so they come from there. The exception is a controller's
-    config that is saved and not committed: an edit replaces it, and starts from the rows that serve.
+    config that is saved and not committed: an edit replaces it, and starts from the rows that serve. So does
+    it for a table, profile, meter or value set that was removed by a version which has not served.
 
     A clearing that a controller has committed is owed through any pause or save, and only an undo calls it
     off.
@@ -79,6 +82,10 @@ def heritage_of_next(state: State, deployment: Deployment | None, restores: int 
         entries_of, epoch = serving.version, heritage.counter_epoch
     if epoch > heritage.counter_epoch:
         heritage = Heritage(counter_epoch=epoch)
+    elif serving and entries_of != serving.version:
+        waiting = state.versions.get(version_key(deployment.id, entries_of))
+        if waiting and waiting.strands_writes:
+            heritage = replace(heritage, stranded_in=serving.version)
     restored_presets = restored.given_presets if restored else None
     return replace(heritage, entries_of=entries_of, restored_presets=restored_presets)
 

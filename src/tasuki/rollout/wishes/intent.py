@@ -297,6 +297,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         as_submitted=edit.as_submitted,
         counter_epoch=build.counter_epoch,
         given_presets=build.given_presets,
+        strands_writes=edit.entries.strands_writes,
     )
     _forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
