@@ -20,17 +20,18 @@ MEMBERS = ("store-0", "store-1", "store-2")
 
 
 @contextmanager
-def members_file(folder):
-    """The rest of the cluster is given to a machine that never starts."""
+def members_file(folder, homes=("here", "here", "here"), spare=()):
+    """`homes` are the members' machines. The rest of the cluster is given to a machine that never starts."""
     if find_etcd() is None:
         pytest.skip("etcd is not installed: run `make etcd`")
     authority = Authority()
-    machines = {name: authority.certify(name, LOOPBACK) for name in ("here", "absent")}
+    machines = {name: authority.certify(name, LOOPBACK) for name in (*homes, *spare, "absent")}
     with closing(PortClaims()) as ports:
         blueprint = drafting.blank(machines, "etcd", authority=authority.pem)
         blueprint = drafting.with_control(blueprint, clos(), ["absent"], ports.take, orchestrators=1)
         members = {
-            name: replace(blueprint.processes[name], machine="here") for name in blueprint.names(Role.STORE)
+            name: replace(blueprint.processes[name], machine=home)
+            for name, home in zip(blueprint.names(Role.STORE), homes, strict=True)
         }
         replace(blueprint, processes={**blueprint.processes, **members}).write(folder / "members.cluster")
         yield folder / "members.cluster"

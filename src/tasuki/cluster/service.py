@@ -20,6 +20,7 @@ import structlog
 
 from tasuki import priorities
 from tasuki.cluster.agent import Agent, TakePort, can_spare, check_software
+from tasuki.cluster.former_seats import FormerSeats
 from tasuki.cluster.layout import membership, rotation
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
 from tasuki.cluster.processes.children import open_fork_servers
@@ -45,6 +46,7 @@ _POLL_S = 0.1
 _FIRST_REPORT_S = 3.0
 _LATE_ORCHESTRATOR_S = 30.0
 """How long to wait for an orchestrator, once another one leads."""
+_GIVE_UP_SEAT_WITHIN_S = 15.0
 _CHECK_WITHIN_S = 120.0
 _TRIM_LOGS_EVERY_S = 60.0
 _LOG_TAIL_LINES = 12
@@ -75,6 +77,7 @@ class Conduct:
 
 class Service:
     _supervisor: Supervisor
+    _former_seats: FormerSeats
 
     def __init__(self, machine: str, state: StateFolder, conduct: Conduct, take_port: TakePort) -> None:
         self._machine = machine
@@ -187,6 +190,7 @@ class Service:
         for fork_server in fork_servers:
             tasks.create_task(fork_server.follow())
         stack.callback(self._close_witnesses)
+        self._former_seats = FormerSeats(self._machine, self._state, fork_servers[-1], tasks)
         self._follow_members(blueprint)
         await self._supervisor.start_all()
         return tasks
@@ -197,6 +201,7 @@ class Service:
         for name in self._members.keys() - wanted.keys():
             del self._members[name]
             self._witnesses.pop(name).close()
+        self._former_seats.follow(blueprint)
         for name, fresh in wanted.items():
             self._members.setdefault(name, fresh).blueprint = blueprint
         for name in self._members.keys() - self._witnesses.keys():
@@ -210,7 +215,8 @@ class Service:
         """Take on a later layout, or stop if it no longer has this machine."""
         supervisor, change = self._supervisor, partial(membership.with_later_layout, other=from_file)
         staying = change(supervisor.blueprint).share(self._machine)
-        for name in [name for name, each in self._members.items() if each.is_running and name not in staying]:
+        leaving = [name for name, each in self._members.items() if each.is_running and name not in staying]
+        for name in leaving:
             if not await can_spare(name, supervisor.blueprint, self._state):
                 raise ConflictError(
                     f"Another store member is down, so the store cannot do without {name} yet."
@@ -218,9 +224,23 @@ class Service:
         if self._machine in from_file.machines:
             await supervisor.adopt(change, self._follow_members)
         else:
+            self._former_seats.require_idle()
+            for name in leaving:
+                await self._give_up_seat(name)
             log.info("this machine has been removed from the cluster, and stops")
             replace_file(self._state.removal_file, from_file.layout.encode())
             self._told_to_stop.set()
+
+    async def _give_up_seat(self, name: str) -> None:
+        """A removed machine bears no witness, so the other members must first know that they need none."""
+        await self._supervisor.stop(name)
+        try:
+            async with asyncio.timeout(_GIVE_UP_SEAT_WITHIN_S):
+                while not await self._members[name].give_up_seat():  # noqa: ASYNC110
+                    await asyncio.sleep(_POLL_S)
+        except TimeoutError:
+            await self._supervisor.start(name)
+            raise ConflictError(f"The other store members have not taken over from {name} yet.") from None
 
     def _listen_for_stop(self, *, is_to_save: bool) -> None:
         """Handle signals.
@@ -336,6 +356,7 @@ class Service:
         for name, member in self._members.items():
             if self._supervisor.boot_of(name) and not member.is_running:
                 raise ConflictError(f"{name} is waiting to join the store. Upgrade once it has.")
+        self._former_seats.require_idle()
         if (lock := self._state.lock) is not None:
             os.set_inheritable(lock, True)
             inheritance = msgspec.structs.replace(inheritance, lock=lock)

@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from dataclasses import replace
 
+from tasuki.cluster.former_seats import FormerSeats
 from tasuki.cluster.layout.blueprint import Blueprint, install_certificate
 from tasuki.cluster.layout.machines import certified_machine
 from tasuki.cluster.layout.ports import PortClaims
@@ -57,7 +58,8 @@ async def serve_members(blueprint: Blueprint, state: StateFolder, on_start: Call
         raise ConflictError("The other commands reach this cluster's store by themselves.")
     machine = certified_machine(tls.certificate.read_bytes())
     members = {name: blueprint.processes[name] for name in blueprint.names(Role.STORE)}
-    if not any(each.machine == machine and state.disk(name).exists() for name, each in members.items()):
+    seats = (seat for name in members for seat in blueprint.seats_of(name))
+    if not any(seat.machine == machine and state.disk(seat.name).exists() for seat in seats):
         raise NotFoundError(f"No store member has a disk in {state.path}. If that was lost, run `tasuki up`.")
     told_to_stop = asyncio.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
@@ -98,6 +100,7 @@ async def _running_members(blueprint: Blueprint, machine: str, state: StateFolde
                 restart=True,
             )
             await supervisor.start_all()
+            FormerSeats(machine, state, servers[-1], tasks).follow(blueprint)
             await asyncio.Event().wait()  # Until it is cancelled, which ends the members.
 
     supervising = asyncio.create_task(supervise())

@@ -21,7 +21,7 @@ that it could be part of lacks a write:
 A member that rule 4 or 5 passes over is held back in turn, unless its log is the longest and undamaged.
 
 The first rule is for a single member's return, and `member` applies it. The other rules, in this module, are
-for a restart of all three.
+for a restart of all three. While a member moves, `seats` says which machine speaks for it.
 """
 
 from collections.abc import Mapping
@@ -33,21 +33,34 @@ _FIRST_ELECTED_TERM = 2
 
 
 @dataclass(frozen=True, slots=True)
+class Roster:
+    """The URLs of the `peers` in etcd's membership, and of those that were seen in it and have `left`."""
+
+    peers: frozenset[str] = frozenset()
+    left: frozenset[str] = frozenset()
+
+
+@dataclass(frozen=True, slots=True)
 class Standing:
     """What a member's supervisor says of it.
 
     `is_failing` says that it keeps crashing. If its files are damaged as well, `committed_before_damage` is
-    the last entry that its log shows to be committed.
+    the last entry that its log shows to be committed. A supervisor of Tasuki 0.5.0 tells no `roster`.
     """
 
     position: LogPosition
     in_doubt: bool
     is_failing: bool = False
     committed_before_damage: LogPosition | None = None
+    roster: Roster | None = None
 
     @property
     def has_had_a_leader(self) -> bool:
         return self.position.term >= _FIRST_ELECTED_TERM
+
+
+VACANT = Standing(LogPosition(index=-1), in_doubt=True)
+"""Stands for a member between two seats. It cannot run, so it ranks below an empty disk."""
 
 
 def may_vote(name: str, standings: Mapping[str, Standing]) -> bool:

@@ -5,7 +5,7 @@ import shutil
 import socket
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
@@ -13,22 +13,29 @@ from typing import Any
 import msgspec
 import structlog
 
-from tasuki.cluster.etcd.admission import Standing, may_vote
+from tasuki.cluster.etcd.admission import VACANT, Roster, Standing, may_vote
 from tasuki.cluster.etcd.audit import failing_keys, until_found_damaged
 from tasuki.cluster.etcd.damage import committed_before_damage, database_file, restore_length
-from tasuki.cluster.etcd.reseating import take_seat
+from tasuki.cluster.etcd.reseating import listed_members, remove_seat, take_seat
+from tasuki.cluster.etcd.seats import (
+    ask_witness,
+    hear_witnesses,
+    last_on_its_disk,
+    may_be_taken,
+    seats_known_to,
+)
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
-from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint
+from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint, Seat
 from tasuki.cluster.state import Role, StateFolder, replace_file
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.wire.listener import Listener, tcp_listener
 from tasuki.wire.peers import Origin
-from tasuki.wire.security import client_context, server_context
+from tasuki.wire.security import server_context
 
 _CALL_TIMEOUT_S = 0.5
 _MOST_ASKERS = 64
-_WITNESS_TIMEOUT_S = 5.0
+_HAND_OVER_TIMEOUT_S = 5.0
 _RETRY_PAUSE_S = 0.1
 _COMPLAIN_EVERY_S = 10.0
 _CRASHES_OF_A_FAILING_MEMBER = 3
@@ -60,16 +67,23 @@ def find_etcd() -> str | None:
 
 
 class Member:
-    def __init__(self, name: str, blueprint: Blueprint, state: StateFolder) -> None:
+    """With a `former_seat`, it is what a member has left behind on this machine (see `former_seats`)."""
+
+    def __init__(
+        self, name: str, blueprint: Blueprint, state: StateFolder, *, former_seat: Seat | None = None
+    ) -> None:
         if (etcd := find_etcd()) is None:
             raise TasukiError("etcd is not installed: run `make etcd`, or put it on PATH.")
         self._name = name
+        self._former_seat = former_seat
         self._others = [other for other in blueprint.names(Role.STORE) if other != name]
         self.blueprint = blueprint
         self._tls = blueprint.store_tls(state)
         self._disk = state.disk(name)
         self._settings_file = state.path / f"{name}.json"
         self._seal = self._disk / "member" / "seal"
+        self._roster_file = self._disk / "member" / "roster.json"
+        self._noting_roster = asyncio.Lock()
         self._seal_at_start: _Identity | None = None
         self._trusted_disk: _Identity | None = None
         self._running = False
@@ -79,6 +93,10 @@ class Member:
         self._is_found_damaged = False
         self._examination: tuple[_Identity, asyncio.Task[LogPosition | None]] | None = None
         self.command = (etcd, "--config-file", str(self._settings_file))
+
+    @property
+    def seat(self) -> Seat:
+        return self._former_seat or self.blueprint.seat(self._name)
 
     async def admit(self, release: Callable[[], None]) -> None:
         """Call `release`, which lets `command` run, once that is safe (see `admission`).
@@ -99,9 +117,10 @@ class Member:
         if await asyncio.to_thread(restore_length, self._disk):
             log.warning("a store member's database had been cut short", name=self._name)
         if not self._in_doubt():
-            await self._give_the_lead_to_the_sounder()
+            await self._give_the_lead_to_the_sounder(self._others_by_layout())
         founding = await self._wait_for_admission() if self._in_doubt() else False
-        settings = msgspec.json.encode(self.settings(founding=founding))
+        others = None if log_files(self._disk) else await self._seated_others()
+        settings = msgspec.json.encode(self.settings(founding=founding, others=others))
         try:
             replace_file(self._settings_file, settings, durable=False)
             self._disk.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -113,9 +132,12 @@ class Member:
 
     async def audit(self, kill: Callable[[], None]) -> None:
         """Call `kill` if this member's keys turn out to be damaged. It will then start afresh."""
+        while not await self._note_roster():  # noqa: ASYNC110
+            await asyncio.sleep(_CALL_TIMEOUT_S)
         with ExitStack() as stack:
             own, *others = (
-                stack.enter_context(closing(self._connect(name))) for name in [self._name, *self._others]
+                stack.enter_context(closing(self._connect(seat)))
+                for seat in [self.seat, *self._others_by_layout()]
             )
             await until_found_damaged(own, others, rank=self.blueprint.names(Role.STORE).index(self._name))
         log.error("a store member holds damaged data", name=self._name)
@@ -156,21 +178,45 @@ class Member:
             with closing(transport):
                 transport.write(msgspec.json.encode(await self._standing()) + b"\n")
 
-        address = self.blueprint.address(self._name, "witness")
+        address = self.seat.address("witness")
         return Listener([tcp_listener(address)], tell, most_strangers=_MOST_ASKERS)
 
-    def settings(self, *, founding: bool) -> dict[str, Any]:
-        url, members = self.blueprint.store_member_url, self.blueprint.names(Role.STORE)
-        ports = self.blueprint.processes[self._name].ports
-        peer_ports = [port for port in (PLAIN_PEER_PORT, "peer") if port in ports]
+    async def is_needed(self) -> bool:
+        """Say whether this seat may be in the membership while one of the other members does not answer."""
+        with suppress(UnavailableError):
+            await self._read_from(await self._seated_others())
+            return False
+        rosters = []
+        for other in self._others_by_layout():
+            with suppress(UnavailableError):
+                rosters += await self._rosters_of([other])
+        return may_be_taken(self.seat, self.blueprint, [self._roster(), *rosters])
+
+    async def give_up_seat(self) -> bool:
+        """Take this stopped member out of the membership. Say whether both others have noted that it is."""
+        with suppress(UnavailableError):
+            others, url = await self._seated_others(), self.seat.url("peer")
+            await self._read_from(others)
+            await self._rosters_of(others)  # A roster shows a seat as left only if it has listed it.
+            with closing(self._connect(others[0])) as other:
+                await remove_seat(url, other)
+            await self._read_from(others)
+            return all(roster.peers and url not in roster.peers for roster in await self._rosters_of(others))
+        return False
+
+    def settings(self, *, founding: bool, others: Sequence[Seat] | None = None) -> dict[str, Any]:
+        """With an empty disk, etcd starts only if the `others` are just those of its membership."""
+        url = self.seat.url
+        seats = sorted([self.seat, *(others or self._others_by_layout())], key=lambda seat: seat.name)
+        peer_ports = [port for port in (PLAIN_PEER_PORT, "peer") if port in self.seat.ports]
         settings = _TUNING | {
             "name": self._name,
             "data-dir": str(self._disk),
-            "listen-client-urls": url(self._name, "client"),
-            "advertise-client-urls": url(self._name, "client"),
-            "listen-peer-urls": ",".join(url(self._name, port) for port in peer_ports),
-            "initial-advertise-peer-urls": url(self._name, peer_ports[0]),
-            "initial-cluster": ",".join(f"{name}={url(name, peer_ports[0])}" for name in members),
+            "listen-client-urls": url("client"),
+            "advertise-client-urls": url("client"),
+            "listen-peer-urls": ",".join(map(url, peer_ports)),
+            "initial-advertise-peer-urls": url(peer_ports[0]),
+            "initial-cluster": ",".join(f"{seat.name}={seat.url(peer_ports[0])}" for seat in seats),
             "initial-cluster-token": self.blueprint.id,
             "initial-cluster-state": "new" if founding else "existing",
         }
@@ -194,30 +240,58 @@ class Member:
         complain_at = loop.time() + _COMPLAIN_EVERY_S
         while True:
             with suppress(UnavailableError):
-                await self._see_others_catch_up()
-                if await self._takes_a_new_seat() and log_files(self._disk):
-                    self._set_disk_aside()  # The disk is from an earlier stay on this machine.
-                if self._is_found_damaged or (self._is_failing() and not self._has_started_afresh):
-                    self._set_disk_aside()
-                await self._give_the_lead_to_the_sounder()
-                return False
-            with suppress(OSError, msgspec.DecodeError):
-                standings = {name: await self._ask_witness(name) for name in [self._name, *self._others]}
-                if may_vote(self._name, standings):
+                if not self._former_seat:  # Beside two sound members, a former seat has only to be given up.
+                    await self._prepare_to_follow(await self._seated_others())
+                    return False
+            why = "Its log may lack writes."
+            try:
+                standings = await self._hear_all()
+                if standings[self._name] is not VACANT and may_vote(self._name, standings):
                     founding = not any(standing.has_had_a_leader for standing in standings.values())
                     if founding or log_files(self._disk) or await self._can_fetch_membership():
                         return founding
+            except UnavailableError as error:
+                why = str(error)
             if loop.time() > complain_at:
                 complain_at += _COMPLAIN_EVERY_S
-                log.warning("a store member waits to hear from both others", name=self._name)
+                log.warning("a store member waits to hear from both others", name=self._name, why=why)
             await asyncio.sleep(_RETRY_PAUSE_S)
 
-    async def _takes_a_new_seat(self) -> bool:
-        """Say whether this member has moved here, and has yet to run. etcd then knows of the move."""
+    async def _hear_all(self) -> dict[str, Standing]:
+        """Return each member's standing. This member's is `VACANT` unless its seat's log is on this disk."""
+        standings = dict.fromkeys([self._name, *self._others], VACANT)
+        for seat, standing in (await hear_witnesses(self.blueprint, self._tls)).items():
+            if seat.name != self._name or last_on_its_disk(seat, self.blueprint) == self.seat:
+                standings[seat.name] = standing
+        return standings
+
+    async def _prepare_to_follow(self, others: Sequence[Seat]) -> None:
+        """Apply rule 1 of `admission`.
+
+        The two others swap the lead, since an etcd leader never resends what it was once told is saved.
+        """
+        await self._read_from(others)
+        is_new = await self._takes_a_new_seat(others)
+        first, second = map(self._connect, others)
+        with closing(first), closing(second):
+            await _hand_over(*await _leader_first(first, second))
+        if is_new and log_files(self._disk):
+            self._set_disk_aside()  # The disk is from an earlier stay on this machine.
+        if self._is_found_damaged or (self._is_failing() and not self._has_started_afresh):
+            self._set_disk_aside()
+        await self._give_the_lead_to_the_sounder(others)
+
+    async def _takes_a_new_seat(self, others: Sequence[Seat]) -> bool:
+        """Say whether this member has moved here, and has yet to run. Both others then know of the move."""
         if not self.blueprint.former_peers:
             return False
-        with closing(self._connect(self._others[0])) as other:
-            return await take_seat(self._name, self.blueprint, other)
+        await self._rosters_of(others)  # A roster shows the former seat as left only if it has listed it.
+        with closing(self._connect(others[0])) as other:
+            if not await take_seat(self._name, self.blueprint, other):
+                return False
+        if any(self.seat.url("peer") not in roster.peers for roster in await self._rosters_of(others)):
+            raise UnavailableError(f"Another member has yet to note that {self._name} has moved.")
+        return True
 
     def _set_disk_aside(self) -> None:
         """Start afresh, now that both others are known to hold every write. The old files are kept."""
@@ -232,29 +306,40 @@ class Member:
             self._has_started_afresh = True
             log.warning("a store member starts afresh", name=self._name, old_files=aside)
 
-    def _connect(self, name: str) -> EtcdConnection:
-        return EtcdConnection(str(self.blueprint.address(name, "client")), self._tls)
+    def _connect(self, seat: Seat) -> EtcdConnection:
+        return EtcdConnection(str(last_on_its_disk(seat, self.blueprint).address("client")), self._tls)
 
-    async def _see_others_catch_up(self) -> None:
-        """Apply rule 1 of `admission`.
+    def _others_by_layout(self) -> list[Seat]:
+        return [self.blueprint.seat(name) for name in self._others]
 
-        The two other members then swap the lead, since an etcd leader never resends what it was once told is
-        saved.
-        """
-        first, second = map(self._connect, self._others)
-        with closing(first), closing(second):
-            for connection in (first, second):
-                await connection.call(
-                    "KV/Range", messages.RangeRequest(key=b"any"), timeout_s=_CALL_TIMEOUT_S
-                )
-            await _hand_over(*await _leader_first(first, second))
+    def _possible_others(self) -> list[Seat]:
+        """List the other members' seats, and then the seat that one of them may still be moving from."""
+        last_left = self.blueprint.former_seats[-1:]
+        moving = [self.blueprint.seats_of(seat.name)[:-1] for seat in last_left if seat.name != self._name]
+        return [*self._others_by_layout(), *(seat for seats in moving for seat in reversed(seats))]
 
-    async def _give_the_lead_to_the_sounder(self) -> None:
+    async def _seated_others(self) -> list[Seat]:
+        """List the other seats in etcd's membership, or those of the layout if no member runs to tell."""
+        for other in self._possible_others() if self.blueprint.former_seats else ():
+            with suppress(UnavailableError):
+                seats = await seats_known_to(other, self.blueprint, self._tls)
+                return [seat for seat in seats if seat.name != self._name]
+        return self._others_by_layout()
+
+    async def _read_from(self, others: Sequence[Seat]) -> None:
+        """Raise `UnavailableError` unless two other members answer a linearizable read."""
+        if len(others) != len(self._others):
+            raise UnavailableError("A store member is between two seats.")
+        for seat in others:
+            with closing(self._connect(seat)) as other:
+                await other.call("KV/Range", messages.RangeRequest(key=b"any"), timeout_s=_CALL_TIMEOUT_S)
+
+    async def _give_the_lead_to_the_sounder(self, others: Sequence[Seat]) -> None:
         """Make the sounder member lead, since a member that lags far is sent its leader's database.
 
         If the others do not answer, the quorum may need this member at once. The audit then mends it later.
         """
-        first, second = map(self._connect, self._others)
+        first, second = map(self._connect, others)
         with closing(first), closing(second), suppress(UnavailableError, OSError):
             leader, follower = await _leader_first(first, second)
             latest = (await _status(follower)).raftIndex
@@ -264,18 +349,35 @@ class Member:
                 log.warning("etcd's leader holds damaged data, and must hand over", returning=self._name)
                 await _hand_over(leader, follower)
 
-    async def _ask_witness(self, name: str) -> Standing:
-        address = self.blueprint.address(name, "witness")
-        async with asyncio.timeout(_WITNESS_TIMEOUT_S):
-            context = client_context(self._tls)
-            reader, writer = await asyncio.open_connection(address.host, address.port, ssl=context)
-            with closing(writer):
-                return msgspec.json.decode(await reader.readline(), type=Standing)
+    async def _rosters_of(self, seats: Sequence[Seat]) -> list[Roster]:
+        return [roster for seat in seats if (roster := (await ask_witness(seat, self._tls)).roster)]
+
+    def _roster(self) -> Roster:
+        try:
+            return msgspec.json.decode(self._roster_file.read_bytes(), type=Roster)
+        except (OSError, msgspec.DecodeError):
+            return Roster()
+
+    async def _note_roster(self) -> bool:
+        """Save the membership that this member has applied. Say whether the saved roster is now current."""
+        if not self.blueprint.authority:  # Without a cluster file, no member can move.
+            return True
+        if not self._running:
+            return False
+        with suppress(UnavailableError, OSError), closing(self._connect(self.seat)) as own:
+            async with self._noting_roster:
+                members, earlier = await listed_members(own, timeout_s=_CALL_TIMEOUT_S), self._roster()
+                peers = frozenset(url for member in members for url in member.peerURLs)
+                if peers != earlier.peers:
+                    roster = Roster(peers, left=(earlier.left | earlier.peers) - peers)
+                    await asyncio.to_thread(replace_file, self._roster_file, msgspec.json.encode(roster))
+            return True
+        return False
 
     async def _can_fetch_membership(self) -> bool:
         """With an empty disk, etcd gives up unless a running member tells it who the members are."""
-        for name in self._others:
-            address = self.blueprint.address(name, "peer")
+        for seat in self._possible_others():
+            address = seat.address("peer")
             with suppress(OSError):
                 async with asyncio.timeout(_CALL_TIMEOUT_S):
                     _, writer = await asyncio.open_connection(address.host, address.port)
@@ -284,13 +386,16 @@ class Member:
         return False
 
     async def _standing(self) -> Standing:
-        files = self._files()
+        await self._note_roster()
+        files, roster = self._files(), self._roster()
         committed = await self._examine(files) if self._is_failing() else None
         # In this order, a member that is still in doubt cannot have moved since its position was read.
         position = await asyncio.to_thread(log_position, self._disk)
         if not self._is_failing() or self._files() != files:
-            return Standing(position, self._in_doubt())
-        return Standing(position, self._in_doubt(), is_failing=True, committed_before_damage=committed)
+            return Standing(position, self._in_doubt(), roster=roster)
+        return Standing(
+            position, self._in_doubt(), is_failing=True, committed_before_damage=committed, roster=roster
+        )
 
     async def _examine(self, files: _Identity) -> LogPosition | None:
         """Look for damage once for each state of the files, since it takes longer than an asker waits."""
@@ -322,7 +427,7 @@ async def _leader_first(one: EtcdConnection, other: EtcdConnection) -> tuple[Etc
 
 async def _hand_over(leader: EtcdConnection, follower: EtcdConnection) -> None:
     move = messages.MoveLeaderRequest(targetID=(await _status(follower)).header.member_id)
-    await leader.call("Maintenance/MoveLeader", move, timeout_s=_WITNESS_TIMEOUT_S)
+    await leader.call("Maintenance/MoveLeader", move, timeout_s=_HAND_OVER_TIMEOUT_S)
 
 
 def _identify(files: list[Path]) -> _Identity:

@@ -48,6 +48,22 @@ class Process:
 
 
 @dataclass(frozen=True, slots=True)
+class Seat:
+    """A store member's stay on one machine. etcd knows it by its peer's URL, which is never used twice."""
+
+    name: str
+    machine: str
+    host: str
+    ports: Mapping[str, int] = field(hash=False)
+
+    def address(self, port: str) -> Address:
+        return Address(self.host, self.ports[port])
+
+    def url(self, port: str) -> str:
+        return f"{'http' if port == PLAIN_PEER_PORT else 'https'}://{self.address(port)}"
+
+
+@dataclass(frozen=True, slots=True)
 class Secrets:
     """All that a rotation replaces. `machines` have their certificates, and `number` counts rotations."""
 
@@ -94,6 +110,8 @@ class Blueprint:
     removed_machines: tuple[str, ...] = ()
     former_peers: tuple[str, ...] = ()
     """Where store members have listened for their peers, before they moved."""
+    former_seats: tuple[Seat, ...] = ()
+    """The same moves in full, oldest first, but for any that Tasuki 0.5.0 made."""
 
     @property
     def layout(self) -> str:
@@ -172,7 +190,15 @@ class Blueprint:
         return _tls_files(state) if self.authority or self.local_store_tls else None
 
     def store_member_url(self, name: str, port: str) -> str:
-        return f"{'http' if port == PLAIN_PEER_PORT else 'https'}://{self.address(name, port)}"
+        return self.seat(name).url(port)
+
+    def seat(self, member: str) -> Seat:
+        process = self.processes[member]
+        return Seat(member, process.machine, self.machines[process.machine].host, process.ports)
+
+    def seats_of(self, member: str) -> list[Seat]:
+        """List a store member's seats in all layouts so far, oldest first."""
+        return [*(each for each in self.former_seats if each.name == member), self.seat(member)]
 
     def install(self, state: StateFolder, machine: str) -> None:
         """Put in the state folder what this machine's processes read when they start."""

@@ -108,8 +108,13 @@ def _moved(blueprint: Blueprint, names: Sequence[str], to: str) -> Blueprint:
         processes[name] = replace(
             processes[name], machine=to, ports=dict(zip(processes[name].ports, ports, strict=False))
         )
-    former = tuple(blueprint.store_member_url(name, "peer") for name in members)
-    return replace(blueprint, processes=processes, former_peers=blueprint.former_peers + former)
+    former = tuple(map(blueprint.seat, members))
+    return replace(
+        blueprint,
+        processes=processes,
+        former_peers=(*blueprint.former_peers, *(seat.url("peer") for seat in former)),
+        former_seats=blueprint.former_seats + former,
+    )
 
 
 def _unused_ports(blueprint: Blueprint, machine: str) -> Iterator[int]:
@@ -176,5 +181,5 @@ def resumed(from_file: Blueprint, last: Blueprint) -> Blueprint:
 def _with_layout_and_nodes_of(last: Blueprint, from_file: Blueprint) -> Blueprint:
     if from_file.layout != last.layout and from_file.secrets_number > last.secrets_number:
         raise ConflictError(rotation.OF_ANOTHER_LAYOUT)
-    kept = "fabric", "processes", "probe_ports", "layouts", "removed_machines", "former_peers"
+    kept = "fabric", "processes", "probe_ports", "layouts", "removed_machines", "former_peers", "former_seats"
     return replace(from_file, **{name: getattr(last, name) for name in kept})
