@@ -16,6 +16,7 @@ from tasuki.rollout.model.room import charge_for
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import buffering
 from tasuki.rollout.routing.links import is_severed
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Situation
 
 NO_ROUTES = Routing(
@@ -86,6 +87,7 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         # A severed rack does not hear of the new routes, so whatever still flows there goes on.
         release = situation.state.releases[proposal.release]
         unaffected = pairs_at(release, severed_racks(situation, release))
+        unaffected |= new_pairs_at_lost_racks(situation, situation.state.release(current.release), release)
         reasons = tuple(reason for reason in reasons if reason.subjects not in unaffected)
     for register, holders in old.holders.items():
         unheard = set(holders) - situation.observed.dead
@@ -111,9 +113,30 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
 
 def severed_racks(situation: Situation, release: Release) -> frozenset[str]:
     """Return its racks that are severed together with all their switches."""
-    racks, neighbours = {port.endpoint for port in release.chain.service.ports}, situation.fabric.neighbours
+    racks, neighbours = _racks_of(release), situation.fabric.neighbours
     hidden = (rack for rack in racks & neighbours.keys() if not any(map(situation.up, neighbours[rack])))
     return frozenset(rack for rack in hidden if is_severed(situation, rack))
+
+
+def new_pairs_at_lost_racks(
+    situation: Situation, serving: Release | None, coming: Release
+) -> set[tuple[str, ...]]:
+    """Return the pairs of ports that a flip adds at racks which no packet can reach."""
+
+    def is_lost(node: str) -> bool:
+        return is_gone(situation, node) or is_severed(situation, node)
+
+    neighbours = situation.fabric.neighbours
+    lost = (
+        rack
+        for rack in _racks_of(coming) & neighbours.keys()
+        if is_lost(rack) or all(map(is_lost, neighbours[rack]))
+    )
+    return pairs_at(coming, frozenset(lost)) - (pairs_at(serving, _racks_of(serving)) if serving else set())
+
+
+def _racks_of(release: Release) -> frozenset[str]:
+    return frozenset(port.endpoint for port in release.chain.service.ports)
 
 
 def pairs_at(release: Release, racks: frozenset[str]) -> set[tuple[str, ...]]:

@@ -26,6 +26,7 @@ from tasuki.rollout.routing.flips import counted_on, is_a_repair, release_to_run
 from tasuki.rollout.routing.harms import (
     NO_ROUTES,
     harm,
+    new_pairs_at_lost_racks,
     pairs_at,
     severed_racks,
     unrouted_hand_overs,
@@ -51,14 +52,16 @@ def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generati
     known = {port.port for port in serving.chain.service.ports} if serving else set()
     awaited = {port.endpoint for port in coming.chain.service.ports if port.port in known}
     awaited = {rack for rack in awaited if not is_given_up(situation, rack)}
-    return excusing(flip.routing, coming, severed_racks(situation, coming) - awaited)
+    routing = excusing(flip.routing, coming, severed_racks(situation, coming) - awaited)
+    return _excusing_pairs(routing, new_pairs_at_lost_racks(situation, serving, coming))
 
 
 def excusing(routing: Routing, release: Release, racks: frozenset[str]) -> Routing:
     """Return routes in which the flows of these racks do not count as stranded."""
-    if not racks:
-        return routing
-    excused = pairs_at(release, racks)
+    return _excusing_pairs(routing, pairs_at(release, racks)) if racks else routing
+
+
+def _excusing_pairs(routing: Routing, excused: set[tuple[str, ...]]) -> Routing:
     return replace(routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused))
 
 
