@@ -11,7 +11,9 @@ from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.place import Network
 from tasuki.rollout import Deployment, Observed, Situation, State, Totals
 from tasuki.rollout.counts import accounts, counters
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_partitions import cut_off, idle
 
 SEGMENT = "a:x"
 COPY = counters.CopyId("s", SEGMENT, "first", 7)
@@ -45,7 +47,7 @@ def test_a_crash_takes_only_what_was_counted_since_the_checkpoint_and_is_reporte
     assert [event.kind for event in situation.state.events.values()] == ["counts_lost"]
 
 
-def test_a_switch_that_stays_dead_is_reported_at_once_and_not_again_when_it_restarts():
+def with_a_counting_switch() -> tuple[Scenario, str]:
     world = Scenario()
     world.deploy("a", "x")
     segment = world.leader.state.target(world.deployment("a")).chain.segments[0].id
@@ -57,6 +59,23 @@ def test_a_switch_that_stays_dead_is_reported_at_once_and_not_again_when_it_rest
     )
     process.stirred, process._last_report = True, ()
     world.until(lambda: world.leader.state.tallies[switch].counting)
+    return world, switch
+
+
+def test_the_counts_of_a_switch_are_reported_as_lost_once_it_is_given_up():
+    world, switch = with_a_counting_switch()
+    cut_off(world, {switch})
+    idle(world, 3)
+    world.change(intent.request_maintenance, "off", (switch,), "operator", allow_drops=True)
+    idle(world, 30)
+    assert world.leader.state.totals.get("a", Totals()).counter_losses == 0
+    idle(world, 40)
+    assert world.leader.state.totals.get("a", Totals()).counter_losses == 1
+
+
+def test_a_switch_that_stays_dead_is_reported_at_once_and_not_again_when_it_restarts():
+    world, switch = with_a_counting_switch()
+    process = world.wiring.processes[switch]
     world.fail_node(switch, "kill", 20)
     world.wait(10)
     assert world.leader.state.totals["a"].counter_losses == 1

@@ -6,6 +6,7 @@ from tasuki.rollout import AdminState, SituationJob, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.hardware import outages
+from tasuki.rollout.view import giving_up
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_domains import machines, nodes_of
@@ -112,7 +113,7 @@ def with_a_machine_said_off(racks: tuple[int, ...], domains: str = "z", no_hosts
     build, avoid = cluster.build("a", "x", racks=racks), frozenset(f"{each}-spine" for each in no_hosts)
     cluster.acknowledge("a", build, cluster.propose("a", build, avoid=avoid))
     cluster.settle()
-    cut_off(cluster, set(outages.nodes_on(cluster.situation, "z")))
+    cut_off(cluster, set(giving_up.nodes_on(cluster.situation, "z")))
     cluster.wait(10)
     cluster.change(outages.say_off, "z", "operator")
     return cluster
@@ -141,7 +142,7 @@ def with_a_pod_given_up() -> Scenario:
     fabric = small_clos(pods=3, racks=1)
     cluster = Scenario(fabric.on_machines({n: "z" if "pod0" in n else "a" for n in fabric.neighbours}))
     cluster.deploy("a", "x", racks=(2, 0))
-    cut_off(cluster, set(outages.nodes_on(cluster.situation, "z")))
+    cut_off(cluster, set(giving_up.nodes_on(cluster.situation, "z")))
     cluster.wait(10)
     cluster.change(outages.say_off, "z", "operator")
     cluster.promises.given_up_racks = {"pod0-rack0"}

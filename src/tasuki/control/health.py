@@ -22,8 +22,8 @@ from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.views.hardware import Presence
 from tasuki.errors import UnavailableError
 from tasuki.rollout import AdminState, Situation, State
-from tasuki.rollout.hardware.outages import is_said_off, nodes_on
-from tasuki.rollout.view.giving_up import missed_since_s
+from tasuki.rollout.hardware.outages import is_said_off
+from tasuki.rollout.view.giving_up import missed_since_s, nodes_on
 from tasuki.store import Store
 
 LOOK_EVERY_S = 1.0

@@ -36,6 +36,7 @@ from tasuki.rollout.counts.counters import (
     last_known,
     set_counters,
 )
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.wishes import repeats
 
 MOST_ATTEMPTS = 20
@@ -63,18 +64,20 @@ class CounterWrite:
 class Counts:
     """`arrays` has the sums of one `epoch`, and `live` what each copy that could be reached held.
 
-    The sums lack the latest counts of the `silent` copies, which may yet come back with them.
+    The sums lack the latest counts of the `silent` copies, which may yet come back with them. Only the
+    `awaited` switches hold anything up: the others have been given up, and their counts reported as lost.
     """
 
     arrays: Arrays
     live: Mapping[CopyId, Arrays]
     unreachable: tuple[str, ...]
     silent: tuple[CopyId, ...]
+    awaited: tuple[str, ...]
     epoch: int = 0
 
     def require_whole(self) -> None:
-        if self.silent:
-            switches = ", ".join(sorted({copy.switch for copy in self.silent}))
+        if self.awaited:
+            switches = ", ".join(self.awaited)
             raise UnavailableError(f"The counters are not known while {switches} cannot be reached.")
 
 
@@ -118,7 +121,7 @@ async def wait_for_counts(
     deadline_s = time.monotonic() + LONGEST_WAIT_FOR_A_COPY_S
     while True:
         counts = await read_counts(leader, deployment, of=of)
-        if not counts.silent or time.monotonic() >= deadline_s:
+        if not counts.awaited or time.monotonic() >= deadline_s:
             return counts
         await asyncio.sleep(_ASK_COPIES_AGAIN_AFTER_S)
 
@@ -171,8 +174,9 @@ async def read_counts(
     ]
     unreachable.update(copy.switch for copy in missing)
     silent = tuple(copy for copy in missing if copy.switch not in before.observed.dead)
+    awaited = tuple(sorted({copy.switch for copy in silent if not is_gone(before, copy.switch)}))
     sums = of_epoch(await _summed([totals, *latest.values()], only), epoch)
-    return Counts(sums, live, tuple(sorted(unreachable)), silent, epoch)
+    return Counts(sums, live, tuple(sorted(unreachable)), silent, awaited, epoch)
 
 
 def _in_epoch(by_counter: Mapping[str, Answer], epoch: int) -> dict[str, Answer]:

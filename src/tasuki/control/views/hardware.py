@@ -8,8 +8,9 @@ from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Fabric, dump_fabric
 from tasuki.fabric.changes import Ends, difference
 from tasuki.rollout import AdminState, Situation
-from tasuki.rollout.hardware import changes, machines, moves, outages
+from tasuki.rollout.hardware import changes, machines, moves
 from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.view import giving_up
 
 _STOPPING_S = 5.0
 """A change is shown as done after this long, even if a machine has yet to say that it has heard."""
@@ -85,10 +86,10 @@ class Presence:
 
 
 def machine(situation: Situation, name: str, presence: Presence) -> api.Machine:
-    shown, nodes = situation.state.machines[name], outages.nodes_on(situation, name)
+    shown, nodes = situation.state.machines[name], giving_up.nodes_on(situation, name)
     down = [node for node in nodes if node in situation.observed.down]
     has_failures = presence.silent_s or any(situation.admin_state(n) is not AdminState.DRAINED for n in down)
-    off_in_s = outages.seconds_until_off(situation, name)
+    off_in_s = giving_up.seconds_until_off(situation, name)
     is_silent = presence.is_silent or off_in_s is not None
     return api.Machine(
         name=name,

@@ -16,6 +16,7 @@ from tasuki.forwarding.epochs import in_epoch, of_epoch
 from tasuki.rollout.model.count_records import Arrays, Cells, Checkpoint, Tally, Totals
 from tasuki.rollout.model.state import Event, State
 from tasuki.rollout.model.totals import add_cells, add_to_totals, owner_of, uncleared
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Situation
 
 Doomed = Mapping[str, Set[int]]
@@ -207,10 +208,11 @@ def retire_pipeline(state: State, switch: str, now_s: float) -> None:
 
 
 def book_deaths(situation: Situation) -> None:
-    """Book the copies that were counting on switches which have died. Those may never restart."""
+    """Book the copies that were counting on switches which are gone. Those may never restart."""
     state = situation.state
-    for switch in sorted(situation.observed.dead):
-        if (tally := state.tallies.get(switch)) and tally.counting and not tally.is_loss_booked:
+    for switch in sorted({*situation.observed.down, *situation.observed.dead}):
+        tally = state.tallies.get(switch)
+        if tally and tally.counting and not tally.is_loss_booked and is_gone(situation, switch):
             _book_lost_copies(state, switch, tally, situation.now_s)
             state.tallies[switch] = structs.replace(tally, is_loss_booked=True)
 

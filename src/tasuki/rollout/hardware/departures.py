@@ -14,10 +14,10 @@ from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
-from tasuki.rollout.hardware import outages
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 
 
@@ -163,7 +163,7 @@ def _held_by_queues(situation: Situation, node: str, departure: Departure) -> Wa
         return (
             None if has_had_its_turn and ports_that_keep(state, node) else Wait(f"{node} to hand over {what}")
         )
-    if allows_drops(state, node) or outages.has_ended(situation, node):
+    if allows_drops(state, node) or giving_up.is_gone(situation, node):
         return None
     remedy = "Wait until it answers again. Or allow drops, or say that its machine is off."
     reason = Reason(

@@ -14,6 +14,7 @@ from tasuki.rollout.counts.losses import Damage
 from tasuki.rollout.hardware import outages, restarts
 from tasuki.rollout.model.records import Home, Machine
 from tasuki.rollout.model.state import State
+from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.tenancy import OPERATOR
 from tasuki.software import Software
@@ -133,7 +134,7 @@ def advance(situation: Situation) -> None:
         _give_turn(situation)
         return
     machine = state.machines[name]
-    if outages.is_off(situation, name):
+    if giving_up.is_off(situation, name):
         state.machines[name] = replace(machine, has_turn=False)
         return
     if not restarts.may_restart(state, machine):
@@ -155,7 +156,7 @@ def _give_turn(situation: Situation) -> None:
     state = situation.state
     for name, machine in sorted(state.machines.items()):
         may_begin = restarts.may_restart(state, machine) or _outdated_control(situation, machine)
-        if (machine.outdated or machine.is_upgrading) and may_begin and not outages.is_off(situation, name):
+        if (machine.outdated or machine.is_upgrading) and may_begin and not giving_up.is_off(situation, name):
             state.machines[name] = replace(machine, has_turn=True)
             situation.record(
                 "restarting", f"Machine {name} begins to restart {len(machine.outdated)} processes."

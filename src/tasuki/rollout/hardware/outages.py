@@ -9,15 +9,9 @@ from dataclasses import replace
 
 from tasuki.errors import ConflictError
 from tasuki.rollout.model.state import State
-from tasuki.rollout.view import giving_up
-from tasuki.rollout.view.giving_up import maintenance_of
+from tasuki.rollout.view.giving_up import maintenance_of, nodes_on
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
-
-
-def nodes_on(situation: Situation, machine: str) -> list[str]:
-    running_on = situation.fabric.machines
-    return [node for node in situation.fabric.neighbours if running_on.get(node) == machine]
 
 
 def say_off(given: Situation, machine: str, author: str) -> State:
@@ -31,30 +25,6 @@ def say_off(given: Situation, machine: str, author: str) -> State:
 
 def is_said_off(state: State, machine: str) -> bool:
     return maintenance_of(machine) in state.maintenance
-
-
-def seconds_until_off(situation: Situation, machine: str) -> float | None:
-    """Return the seconds until a machine counts as off.
-
-    None if it was not declared off, or a node has answered.
-    """
-    request = situation.state.maintenance.get(maintenance_of(machine))
-    if request is None or request.said_off != request.switches:
-        return None
-    nodes = nodes_on(situation, machine)
-    if not situation.observed.down.keys() >= set(nodes):
-        return None
-    until_stored_s = 0.0 if request.given_up == request.said_off else situation.policy.tick_s
-    return max(until_stored_s, giving_up.seconds_to_go(situation, nodes)) if nodes else 0.0
-
-
-def is_off(situation: Situation, machine: str) -> bool:
-    return seconds_until_off(situation, machine) == 0
-
-
-def has_ended(situation: Situation, node: str) -> bool:
-    """Say whether a node's process is gone, by the word of its supervisor or of the operator."""
-    return giving_up.is_gone(situation, node) or is_off(situation, situation.fabric.machines.get(node, ""))
 
 
 def end_for_those_back(situation: Situation) -> None:

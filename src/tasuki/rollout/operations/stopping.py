@@ -29,6 +29,7 @@ from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import PlannedStop, State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.view.situation import Situation
 
@@ -248,7 +249,9 @@ def _unsaved(situation: Situation, deployment: Deployment) -> list[str]:
     silent = _still_counting(state, deployment)
     for generation in state.generations_of(deployment.id):
         silent.update(_silent_racks(situation, generation))
-    return unsaved + [f"the latest counts on {node}" for node in sorted(silent - situation.observed.dead)]
+    return unsaved + [
+        f"the latest counts on {node}" for node in sorted(silent) if not is_gone(situation, node)
+    ]
 
 
 def _silent_racks(situation: Situation, generation: Generation) -> list[str]:

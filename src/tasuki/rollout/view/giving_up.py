@@ -12,6 +12,7 @@ in them.
 
 from collections.abc import Iterable
 from dataclasses import replace
+from fnmatch import fnmatchcase
 
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.view.situation import Situation, in_words
@@ -20,6 +21,11 @@ from tasuki.rollout.view.situation import Situation, in_words
 def maintenance_of(machine: str) -> str:
     """Name the request that says that a whole machine is off. It ends by itself if the machine returns."""
     return f"machine {machine} is off"
+
+
+def is_about_a_machine(request_name: str) -> bool:
+    """Say whether a request was named by `maintenance_of`."""
+    return fnmatchcase(request_name, maintenance_of("*"))
 
 
 def in_service_on_return(situation: Situation) -> set[str]:
@@ -88,6 +94,32 @@ def is_given_up(situation: Situation, node: str) -> bool:
     return situation.state.given_up().issuperset(rack.switches if rack else (node,))
 
 
+def nodes_on(situation: Situation, machine: str) -> list[str]:
+    running_on = situation.fabric.machines
+    return [node for node in situation.fabric.neighbours if running_on.get(node) == machine]
+
+
+def seconds_until_off(situation: Situation, machine: str) -> float | None:
+    """Return the seconds until a machine counts as off.
+
+    None if it was not declared off, or a node has answered.
+    """
+    request = situation.state.maintenance.get(maintenance_of(machine))
+    if request is None or request.said_off != request.switches:
+        return None
+    nodes = nodes_on(situation, machine)
+    if not situation.observed.down.keys() >= set(nodes):
+        return None
+    until_stored_s = 0.0 if request.given_up == request.said_off else situation.policy.tick_s
+    return max(until_stored_s, seconds_to_go(situation, nodes)) if nodes else 0.0
+
+
+def is_off(situation: Situation, machine: str) -> bool:
+    return seconds_until_off(situation, machine) == 0
+
+
 def is_gone(situation: Situation, node: str) -> bool:
     """Say whether a node runs no more, by the word of its supervisor or of the operator."""
-    return node in situation.observed.dead or is_given_up(situation, node)
+    if node in situation.observed.dead or is_given_up(situation, node):
+        return True
+    return is_off(situation, situation.fabric.machines.get(node, ""))
