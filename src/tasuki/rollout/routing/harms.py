@@ -121,10 +121,18 @@ def severed_racks(situation: Situation, release: Release) -> frozenset[str]:
 def new_pairs_at_lost_racks(
     situation: Situation, serving: Release | None, coming: Release
 ) -> set[tuple[str, ...]]:
-    """Return the pairs of ports that a flip adds at racks which no packet can reach."""
+    """Return the pairs of ports that a flip adds at racks which are down. They take no flow's path.
+
+    If the flip also removes a port number, a new pair may be an old flow. Silence is then not enough, since
+    only the control plane may miss the rack.
+    """
+    kept = {port.port for port in coming.chain.service.ports}
+    only_adds = serving is None or all(port.port in kept for port in serving.chain.service.ports)
+    long_ago_s = situation.now_s - situation.policy.short_absence_s
 
     def is_lost(node: str) -> bool:
-        return is_gone(situation, node) or is_severed(situation, node)
+        is_long_down = situation.observed.down.get(node, situation.now_s) < long_ago_s
+        return is_long_down and (only_adds or is_gone(situation, node) or is_severed(situation, node))
 
     neighbours = situation.fabric.neighbours
     lost = (
