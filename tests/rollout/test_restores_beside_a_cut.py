@@ -2,6 +2,7 @@
 
 import pytest
 
+from tasuki.rollout.hardware import outages
 from tasuki.rollout.wishes import intent
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_open_waits import Writing
@@ -50,3 +51,86 @@ def test_a_cut_off_switch_is_not_called_drained():
     cluster.change(intent.request_maintenance, "m", ("z-leaf1",), "operator", allow_drops=False)
     idle(cluster, 10)
     assert [reason.code for reason in progress(cluster).blocked["z-leaf1"]] == ["out_of_reach"]
+
+
+@pytest.mark.parametrize("restores", [1, 2])
+def test_a_cut_off_switch_is_not_called_drained_if_the_backup_lacks_its_deployment(restores):
+    cluster = Writing(machines("xyz"))
+    idle(cluster, 1)
+    backup = cluster.leader.state
+    cluster.deploy("a", "x", racks=(0, 1, 2), copies=3)
+    cut_off(cluster, nodes_of(cluster, "z"))
+    idle(cluster, 3)
+    del cluster.promises.acknowledged["a"]
+    for _ in range(restores):
+        restore(cluster, backup)
+        idle(cluster, 12)
+    assert cluster.leader.state.named("a") is None
+    is_drained_only_once_it_is_heard(cluster)
+
+
+def test_a_cut_off_switch_is_not_called_drained_if_its_deployment_is_deleted_after_the_restore():
+    cluster = restored_beside_a_cut_off_machine(1)
+    del cluster.promises.acknowledged["a"]
+    cluster.change(intent.delete, "a", "operator")
+    idle(cluster, 10)
+    is_drained_only_once_it_is_heard(cluster)
+
+
+def is_drained_only_once_it_is_heard(cluster: Writing) -> None:
+    cluster.change(intent.request_maintenance, "m", ("z-leaf1",), "operator", allow_drops=False)
+    idle(cluster, 10)
+    assert [reason.code for reason in progress(cluster).blocked.get("z-leaf1", ())] == ["out_of_reach"]
+    heal(cluster)
+    idle(cluster, 20)
+    assert "z-leaf1" in progress(cluster).drained
+    assert all(each.target for each in cluster.leader.state.deployments.values())
+
+
+def test_a_switch_that_was_drained_in_the_backup_and_has_served_since_is_not_called_drained():
+    cluster = Writing(machines("xyz"))
+    cluster.deploy("a", "x", racks=(0, 1, 2), copies=3)
+    cluster.change(intent.request_maintenance, "m", ("z-leaf1",), "operator", allow_drops=False)
+    idle(cluster, 20)
+    assert "z-leaf1" in progress(cluster).drained
+    backup = cluster.leader.state
+    cluster.change(intent.end_maintenance, "m", "operator")
+    idle(cluster, 30)
+    cut_off(cluster, nodes_of(cluster, "z"))
+    idle(cluster, 3)
+    restore(cluster, backup)
+    idle(cluster, 12)
+    is_drained_only_once_it_is_heard(cluster)
+
+
+def said_off() -> Writing:
+    fabric = machines("xyz")
+    cluster = Writing(fabric.on_machines({node: node[0] for node in fabric.neighbours}))
+    idle(cluster, 1)
+    cut_off(cluster, nodes_of(cluster, "z"))
+    idle(cluster, 3)
+    cluster.change(outages.say_off, "z", "operator")
+    idle(cluster, 65)
+    assert cluster.leader.state.given_up()
+    return cluster
+
+
+def test_a_restore_does_not_bring_back_the_word_that_a_machine_is_off():
+    cluster = said_off()
+    backup = cluster.leader.state
+    heal(cluster)
+    idle(cluster, 10)
+    cut_off(cluster, nodes_of(cluster, "z"))
+    restore(cluster, backup)
+    idle(cluster, 70)
+    assert not cluster.leader.state.given_up()
+    assert not cluster.leader.state.maintenance
+
+
+def test_a_machine_that_is_off_during_a_restore_stays_given_up():
+    cluster = said_off()
+    backup, given_up = cluster.leader.state.draft(), cluster.leader.state.given_up()
+    backup.maintenance = {}
+    restore(cluster, backup)
+    idle(cluster, 12)
+    assert cluster.leader.state.given_up() == given_up

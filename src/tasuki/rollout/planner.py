@@ -20,7 +20,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import restoring, stopping
-from tasuki.rollout.routing import drain_plan, generations, links, routes
+from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, routes
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.routing.routes import Need
@@ -288,6 +288,8 @@ def _forget(situation: Situation) -> None:
     for deployment in [each for each in unsettled_deployments(state) if each.target is None]:
         remaining = state.generations_of(deployment.id)
         if any(each.release is not None or each.stage is Stage.PENDING for each in remaining):
+            continue
+        if any(ended_routes.admitting_racks(situation, each) for each in remaining):
             continue
         del state.deployments[deployment.id]
         for generation in remaining:

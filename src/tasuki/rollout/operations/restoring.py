@@ -27,6 +27,7 @@ from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import Event, Node, Nodes, State
 from tasuki.rollout.model.totals import add_to_totals, is_kept
 from tasuki.rollout.routing.generations import empty_generation, empty_successor
+from tasuki.rollout.view.giving_up import is_about_a_machine
 from tasuki.rollout.view.misfits import conflicts_of_edit
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.occupancies import occupancy
@@ -74,7 +75,10 @@ def restored(
             add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
     _keep_queues(state, latest)
     state.vni_owners.update(latest.vni_owners if latest else {})
-    _fit_maintenance(state, saved, fabric)
+    _keep_what_is_said_off(state, latest)
+    _fit_maintenance(state, saved, latest, fabric)
+    if latest:
+        _keep_routes_that_the_backup_lacks(situation, latest)
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
@@ -92,14 +96,32 @@ def _take_back(situation: Situation, deployment: Deployment, latest: State | Non
     if latest is None or replaced is None:
         accounts.report_count_gap(situation, deployment.id, "No store has what was counted after the backup.")
         add_to_totals(state, deployment.id, counter_losses=1)
-    elif replaced.run_state is not RunState.STOPPED and (racks := _racks(situation, latest, replaced)):
-        ended = replace(empty_generation(situation, deployment.id), stage=Stage.CLOSED, unheard=racks)
-        state.generations[ended.number] = _with_routes_of(ended, latest, situation.fabric)
+    else:
+        _end_routes(situation, replaced, latest)
     if saved_current:
         empty = empty_successor(situation, saved_current)
         state.generations[empty.number] = empty
     situation.change_run_state(deployment, RunCause.RESTORE)
     situation.update_deployment(deployment, stuck=())
+
+
+def _keep_routes_that_the_backup_lacks(situation: Situation, latest: State) -> None:
+    """Keep each deployment that the restore removes as a deleted one, for as long as a rack may serve it."""
+    state = situation.state
+    for name in sorted(latest.deployments.keys() - state.deployments.keys()):
+        removed = latest.deployments[name]
+        _end_routes(situation, removed, latest)
+        if ended := state.current(name):
+            state.deployments[name] = Deployment(name, removed.name, "", removed.version, target=None)
+            empty = empty_successor(situation, ended)
+            state.generations[empty.number] = empty
+
+
+def _end_routes(situation: Situation, replaced: Deployment, latest: State) -> None:
+    """Add the closed generation that stands for a deployment's routes in the state that is replaced."""
+    if replaced.run_state is not RunState.STOPPED and (racks := _racks(situation, latest, replaced)):
+        ended = replace(empty_generation(situation, replaced.id), stage=Stage.CLOSED, unheard=racks)
+        situation.state.generations[ended.number] = _with_routes_of(ended, latest, situation.fabric)
 
 
 def _with_routes_of(ended: Generation, latest: State, fabric: Fabric) -> Generation:
@@ -133,6 +155,8 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
         if not (gone or final):
             continue
         ended = situation.update_generation(ended, unheard=ended.unheard - gone - final)
+        if deployment.target is None:
+            continue
         if gone:
             _book_unreported_entries(situation.state, ended, gone)
             why = f"The last counts of {in_words(gone)} were lost in a restore."
@@ -185,15 +209,29 @@ def _keep_queues(state: State, latest: State | None) -> None:
             state.stored_queues[name] = replace(queue, summary=replace(summary, waiting=0))
 
 
-def _fit_maintenance(state: State, saved: State, fabric: Fabric) -> None:
-    for name, request in saved.maintenance.items():
+def _keep_what_is_said_off(state: State, latest: State | None) -> None:
+    """The word that a switch is off covers one silence, so only the state that is replaced can give it."""
+    present = latest.maintenance if latest else {}
+    for name, request in list(state.maintenance.items()):
+        now = present.get(name)
+        if is_about_a_machine(name):
+            del state.maintenance[name]
+        elif now and now.said_off and request.allow_drops and now.switches == request.switches:
+            state.maintenance[name] = replace(now, links=request.links)
+        else:
+            state.maintenance[name] = replace(request, said_off=(), said_off_s=0.0, given_up=())
+    state.maintenance.update({name: each for name, each in present.items() if is_about_a_machine(name)})
+
+
+def _fit_maintenance(state: State, saved: State, latest: State | None, fabric: Fabric) -> None:
+    for name, request in list(state.maintenance.items()):
         switches = tuple(switch for switch in request.switches if switch in fabric.switches)
         links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
         state.maintenance[name] = replace(request, switches=switches, links=links)
     state.maintenance.pop(RETIREMENT, None)
     for switch in state.requested():
-        # The operator may have unplugged the switch.
-        if saved.node(switch).admin_state is AdminState.DRAINED:
+        # The operator may have unplugged the switch. But one that has served since must be drained again.
+        if all(each.node(switch).admin_state is AdminState.DRAINED for each in (saved, latest or saved)):
             state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
 
 
