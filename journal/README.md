@@ -104,6 +104,7 @@ One that is *superseded in part* says at its top by what.
 - [Noticing a silent node without spending the machine on it](decisions/probing-idle-nodes.md)
 - [Election, fencing and timeouts from one key](decisions/one-chain-of-writes.md)
 - [A store member that returns with an old or an empty disk](decisions/a-store-member-with-an-old-disk.md)
+- [Who speaks for a store member that is moving](decisions/who-speaks-for-a-moving-member.md)
 - [What fills the store](decisions/what-fills-the-store.md)
 - [The age of counts comes from the reports that they came from](decisions/the-age-of-counts.md)
 
@@ -228,7 +229,7 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
-- [An old disk votes while a store member moves](bugs/store/an-old-disk-votes-while-a-member-moves.md)
+- [A program's clock jumps between machines](bugs/registers/a-programs-clock-jumps-between-machines.md)
 - [A new leader forgets a tenant's small blobs](bugs/store/a-new-leader-forgets-small-blobs.md)
 - [Two string types that an edit merges can disagree](bugs/controllers/merged-string-types-can-disagree.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)

@@ -1,6 +1,5 @@
 """Where the store still breaks a promise. Each is in docs/known-issues.md."""
 
-
 from tasuki.store import open_store
 from tests.store.test_term import leading, noise
 from tests.support.known_issues import expect_once_mended, known_issue
