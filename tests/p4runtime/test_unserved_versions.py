@@ -13,8 +13,9 @@ from tests.p4runtime import test_value_sets
 from tests.p4runtime.test_heritage import losses
 from tests.p4runtime.test_keeping import met, rates, submit, undo, with_cells, write
 from tests.p4runtime.test_merging import reconcile
+from tests.p4runtime.test_pipelines_and_arrays import HOST
 from tests.support import externs
-from tests.support.p4runtime import MODIFY, Set
+from tests.support.p4runtime import IDS, INSERT, MODIFY, Set, frame
 from tests.support.programs.lab import Shape, route, rule
 
 PLAIN, WITH_OFFSET = Shape(), Shape(has_offset=True)
@@ -126,3 +127,15 @@ def test_a_value_sets_written_members_go_only_with_a_version_that_accepts_the_lo
         controller.set_pipeline(Set.RECONCILE_AND_COMMIT, p4info=None, p4_device_config=renamed.encode())
     hold_and_replace(switch, keys | {"program": json.loads(renamed)}, "pairs", keys)
     assert test_value_sets.matches(switch, 5, 7)
+
+
+@pytest.mark.parametrize("index", [{"index": 0}, None], ids=["one cell", "all cells"])
+def test_a_count_that_was_set_to_0_after_a_save_is_0_after_a_reconcile(switch, index):
+    controller = switch.primary()
+    controller.write((INSERT, HOST))
+    switch.mark_of(frame(1))
+    controller.set_pipeline(Set.VERIFY_AND_SAVE)
+    zero = p4r.CounterEntry(counter_id=IDS["seen"], index=index, data={"packet_count": 0})
+    assert controller.write((MODIFY, zero)) == ["OK"]
+    controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
+    assert {each.data.packet_count for each in controller.read(zero)} == {0}

@@ -16,7 +16,7 @@ from collections.abc import (
     Mapping,
     Sequence,
 )
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
 from typing import TypeVar
@@ -66,6 +66,8 @@ class Counts:
 
     The sums lack the latest counts of the `silent` copies, which may yet come back with them. Only the
     `awaited` switches hold anything up: the others have been given up, and their counts reported as lost.
+
+    If the epoch does not serve yet, `serving` has the sums of the one that does.
     """
 
     arrays: Arrays
@@ -74,6 +76,7 @@ class Counts:
     silent: tuple[CopyId, ...]
     awaited: tuple[str, ...]
     epoch: int = 0
+    serving: Arrays = field(default_factory=dict)
 
     def require_whole(self) -> None:
         if self.awaited:
@@ -146,7 +149,9 @@ async def read_counts(
     With `of`, it reads only the cells that those writes would set, and takes no longer for a large table.
     """
     epoch = latest_epoch(leader.state, deployment) if epoch is None else epoch
-    only = None if of is None else _in_epoch(_cells_of(of), epoch)
+    serving_epoch = leader.state.deployments.get(deployment.id, deployment).counter_epoch
+    cells = None if of is None else _cells_of(of)
+    only = None if cells is None else _in_epoch(cells, epoch) | _in_epoch(cells, serving_epoch)
     for _ in range(MOST_ATTEMPTS):
         await leader.checkpoints.take(
             [c for c in _copies(leader.state, deployment) if is_overruled(leader.state, c)]
@@ -175,8 +180,9 @@ async def read_counts(
     unreachable.update(copy.switch for copy in missing)
     silent = tuple(copy for copy in missing if copy.switch not in before.observed.dead)
     awaited = tuple(sorted({copy.switch for copy in silent if not is_gone(before, copy.switch)}))
-    sums = of_epoch(await _summed([totals, *latest.values()], only), epoch)
-    return Counts(sums, live, tuple(sorted(unreachable)), silent, awaited, epoch)
+    sums = await _summed([totals, *latest.values()], only)
+    serving = of_epoch(sums, serving_epoch) if serving_epoch < epoch else {}
+    return Counts(of_epoch(sums, epoch), live, tuple(sorted(unreachable)), silent, awaited, epoch, serving)
 
 
 def _in_epoch(by_counter: Mapping[str, Answer], epoch: int) -> dict[str, Answer]:
@@ -226,23 +232,25 @@ async def _change_aside(
 async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arrays:
     """Return the cells that do not have the counts which these writes give them.
 
-    A cell that has ever counted may be ahead on the silent copies, and is set even if it seems right.
+    A cell that has ever counted may be ahead on the silent copies, and is set even if it seems right. So is a
+    cell that the serving epoch has counted in, since an edit may yet go back from a saved config to that.
     """
     wanted: dict[str, dict[int, tuple[int, int]]] = defaultdict(dict)
     pace = Pace()
     for write in writes:
-        cells = (
-            [*counts.arrays.get(write.name, ()), *wanted[write.name]] if write.cells is None else write.cells
+        known = (
+            cell for each in (counts.arrays, counts.serving, wanted) for cell in each.get(write.name, ())
         )
+        cells = list(known) if write.cells is None else write.cells
         wanted[write.name].update(dict.fromkeys(cells, write.count))
         await pace.step()
     changes: dict[str, dict[int, tuple[int, int]]] = {}
     for name, cells_wanted in wanted.items():
         present = counts.arrays.get(name, {})
-        doubtful = present if counts.silent else {}
+        doubtful, serving = present if counts.silent else {}, counts.serving.get(name, {})
         for indexes in _in_chunks(cells_wanted):
             for cell in indexes:
-                if present.get(cell, (0, 0)) != cells_wanted[cell] or cell in doubtful:
+                if present.get(cell, (0, 0)) != cells_wanted[cell] or cell in doubtful or cell in serving:
                     changes.setdefault(name, {})[cell] = cells_wanted[cell]
             await pace.step()
     return changes

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from tasuki.errors import ConflictError
-from tasuki.forwarding.epochs import in_epoch, of_epoch
+from tasuki.forwarding.epochs import epoch_and_counter, in_epoch, of_epoch
 from tasuki.rollout.model.count_records import Arrays, Cells, Checkpoint, Tally, Totals
 from tasuki.rollout.model.state import Event, State
 from tasuki.rollout.model.totals import add_cells, add_to_totals, owner_of, uncleared
@@ -102,6 +102,10 @@ def set_counters(
     held = [_held_among(wanted, part) for part in counted]
     present = {name: add_cells(part.get(name, {}) for part in held) for name in wanted}
     add_to_totals(state, deployment, counters=_differences(wanted, present))
+    serving_epoch = known.counter_epoch if (known := state.deployments.get(deployment)) else 0
+    if ahead := [name for name in wanted if epoch_and_counter(name)[0] > serving_epoch]:
+        # `carry_set_counts_over` must also find the cells that needed no correction.
+        add_to_totals(state, deployment, counters={n: dict.fromkeys(wanted[n], (0, 0)) for n in ahead})
     return state
 
 
