@@ -7,10 +7,11 @@ from tasuki.forwarding.machine.custody import holder
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.traffic.marks import Marks
-from tasuki.forwarding.messages import Broken
+from tasuki.forwarding.messages import Broken, Writes
 from tasuki.forwarding.terms import Conclusion, ReplicaSet, Vote
 from tasuki.rollout.counts import accounts
 from tasuki.rollout.routing import custody
+from tests.rollout.test_lone_holders import counting_on, holders, three_hosts
 from tests.simulator.promises import BrokenPromiseError
 from tests.simulator.registers import RegisterWorld
 from tests.simulator.verdicts import FORK, REORDER, UNDONE
@@ -35,8 +36,16 @@ def goes_on_alone_after_a_vote(patch):
     _needs_no_receipt(patch, when=lambda stamp: stamp.is_unpaired)
 
 
+def _follows_whatever_its_vote(patch):
+    def follows(self, message):
+        return isinstance(message, Writes) and message.updates[0].stamp.is_unpaired
+
+    patch.setattr(Voter, "follows", follows)
+    patch.setattr(Voter, "_term", property(lambda self: self.stamp.term))
+
+
 def has_no_arbiter(patch):
-    goes_on_alone_after_a_vote(patch)
+    _follows_whatever_its_vote(patch)
     patch.setattr(holder.Holder, "_has_won", property(lambda self: self.end_in_use is None))
 
 
@@ -52,6 +61,7 @@ def votes_twice(patch):
             self.vote = Vote()
         take(self, message)
 
+    _follows_whatever_its_vote(patch)
     patch.setattr(Voter, "take", forgetful)
 
 
@@ -80,7 +90,6 @@ MUTANTS = {
     goes_on_alone_after_a_vote: {FORK, UNDONE},
     recovers_without_the_arbiter: {UNDONE},
     has_no_arbiter: {FORK, UNDONE},
-    votes_twice: {FORK, UNDONE},
     begins_before_the_last_generation_has_ended: {FORK, UNDONE},
     takes_silence_for_death: {FORK, UNDONE},
     reports_no_loss: {UNDONE},
@@ -106,3 +115,23 @@ def test_a_broken_rule_is_caught_on_a_seed_that_passes_otherwise(mutate, monkeyp
         return promise in MUTANTS[mutate] and not broken_promise(seed)
 
     assert any(map(is_caught, range(300)))
+
+
+def pause_each_holder_in_turn() -> None:
+    """The standby wakes once the arbiter has lost the owner too, with no leader. Few seeds have that."""
+    cluster = counting_on(three_hosts())
+    owner, standby = holders(cluster)
+    with cluster.stalled():
+        cluster.fail_node(standby, "pause", 5)
+        cluster.wait(3)
+        cluster.fail_node(owner, "pause", 10)
+        cluster.wait(6)
+        cluster.promises.check_histories(cluster.stored)
+
+
+def test_a_second_vote_in_one_round_is_caught_in_a_history_that_passes_otherwise(monkeypatch):
+    pause_each_holder_in_turn()
+    votes_twice(monkeypatch)
+    with pytest.raises(BrokenPromiseError) as caught:
+        pause_each_holder_in_turn()
+    assert caught.value.promise in {FORK, UNDONE}
