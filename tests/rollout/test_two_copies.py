@@ -18,8 +18,10 @@ from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_lone_holders import counting_on, expect_no_shown_write_lost, three_hosts, two_hosts
 from tests.rollout.test_partitions import cut_off
+from tests.rollout.test_route_entries import with_entries
 from tests.rollout.test_stops import restart_all, restore
 from tests.simulator.histories import Write, includes
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def arbiter(cluster: Scenario) -> str | None:
@@ -181,7 +183,37 @@ def test_a_leader_leaves_no_owner_alone_beside_a_silent_standby(ending):
     assert REGISTER not in cluster.leader.state.current("a").routing.holders
     if ending == "it dies":
         cluster.kill(standby)
+        cluster.out_of_reach.clear()
     cluster.until(lambda: owner in cluster.leader.state.current("a").routing.holders.get(REGISTER, ()), 10)
+
+
+@pytest.mark.parametrize("absence", ["drain", "crash"])
+def test_racks_that_wake_with_no_leader_meet_no_owner_without_a_standby(absence):
+    cluster = counting_on(two_hosts())
+    _, standby = holders(cluster)
+    for rack in cluster.fabric.endpoints:
+        cluster.fail_node(rack, "pause", 8)
+    cluster.wait(3)
+    if absence == "drain":
+        cluster.change(intent.request_maintenance, "m", (standby,), "operator", allow_drops=False)
+    else:
+        cluster.fail_node(standby, "kill", 100)
+    cluster.wait(4)
+    with cluster.stalled():
+        cluster.wait(4)
+    cluster.promises.check_histories(cluster.stored)
+    cluster.wait(5)
+    assert holders(cluster)[1] in cluster.fabric.endpoints
+    assert all_arrive(cluster)
+
+
+@known_issue("Routes with no standby are preferred to none, and the store stands in.")
+def test_no_write_is_shown_from_one_switch_where_the_way_to_every_rack_lacks_entries():
+    made = fabric("wd9 de9 wg9 ge9 dg9 dt9 tg9", "dg", from_rack="w", to_rack="e")
+    cluster = counting_on(with_entries(made, w=6, e=6))
+    cluster.fail_node("d", "kill", 100)
+    cluster.wait(3)
+    expect_once_mended(not any(write.was_shown_uncopied for write in cluster.promises.histories.writes))
 
 
 def test_an_owner_that_reaches_no_other_node_takes_no_write_from_a_controller():

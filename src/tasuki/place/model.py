@@ -421,7 +421,7 @@ class Routing:
     lacked_sram: Mapping[int, frozenset[str]] = field(default_factory=dict)
     """By segment that has no arbiter, the switches that were too full to keep its cells."""
     awaited_standbys: tuple[str, ...] = ()
-    """The holders out of reach for which a register has no owner, since nothing else could be its standby."""
+    """The nodes out of reach for which a register has no owner, since no other could be its standby."""
 
     @property
     def beside_pipelines(self) -> set[str]:

@@ -33,7 +33,7 @@ from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import early_routes
-from tasuki.rollout.view.giving_up import is_given_up
+from tasuki.rollout.view.giving_up import is_given_up, is_gone
 from tasuki.rollout.view.jobs import CellsRead
 from tasuki.rollout.view.situation import Situation, in_words
 
@@ -246,12 +246,17 @@ def keepers_for(situation: Situation, current: Generation | None, release: Relea
 def awaited_standbys(
     situation: Situation, current: Generation | None, routing: Routing
 ) -> dict[str, set[str]]:
-    """Find the registers whose owner has no standby here, with the holders that it cannot reach."""
+    """Find the registers whose owner has no standby here, with the holders that it cannot reach.
+
+    Silent racks count too. They could be its standby, and would send it packets as soon as they woke.
+    """
     found = {}
     for register, (owner, *standby) in routing.holders.items():
         if not standby and _is_the_tenants(register):
             view = situation.network.without(replace(situation.outage(), draining=frozenset()))
             others = {node for each in replica_sets(situation, current, register) for node in each.switches}
+            invited = situation.silent_endpoints().intersection(routing.entries)
+            others.update(rack for rack in invited if not is_gone(situation, rack))
             found[register] = {
                 each for each in others - {owner} if not situation.up(each) or view.hops(owner, each) >= FAR
             }
