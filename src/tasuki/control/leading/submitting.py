@@ -101,7 +101,7 @@ async def _run_edit(
         deployment = leader.state.named(submission.name)
         if deployment is None or deployment.id != known.id:
             raise NotFoundError(f"{submission.name} is deleted.")
-        return heritage_of_next(leader.state, deployment, submission.restores)
+        return heritage_of_next(leader.state, deployment, submission.restores, amends=submission.amends)
 
     while True:
         heritage = present_heritage()

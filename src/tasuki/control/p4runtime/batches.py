@@ -343,7 +343,7 @@ async def _edit_program(planner: Planner, batch: Batch, how: Write) -> _Edited:
         await pace.step()
     failure, awaited_version = None, 0
     try:
-        await configs.add_settings(switch, needed, how.repeatable, planner.confirm_latest)
+        await configs.add_settings(switch, needed, how.repeatable, partial(planner.confirm_value_sets, batch))
     except configs.HeldSettingsError as error:
         failure = GRPCError(Status.FAILED_PRECONDITION, f"This needs an edit of the program. {error}")
         awaited_version = switch.deployment.version

@@ -170,10 +170,8 @@ async def add_settings(
     """
     context, leader = switch.context, switch.leader
 
-    async def submit_unless_flipping() -> bool:
-        # To overtake a version would take back its presets if it is an undo, and the losses that it accepted.
-        if leader.state.awaits_flip(before := switch.deployment):
-            return False
+    async def amend_latest() -> None:
+        before = switch.deployment
         if settings.value_sets:
             await confirm()
         amend = partial(with_settings, await leader.blobs.get(switch.document(before.version)), settings)
@@ -191,15 +189,11 @@ async def add_settings(
                 of=before.id,
                 sent=sent,
                 has_a_file=False,
+                amends=True,
             )
-        return True
 
     async with switch.controllers.settings_turn:
-        while leader.state.awaits_flip(switch.deployment) or not await leader.in_edit_turn(
-            switch.found.name, submit_unless_flipping
-        ):
-            await asyncio.sleep(_POLL_S)
-            switch.require_access()
+        await leader.in_edit_turn(switch.found.name, amend_latest)
         version = switch.deployment.version
         while leader.entries.oldest_version(switch.found.id) < version:
             _require_unpaused(switch, HeldSettingsError if _has_settings_to_come(switch) else ConflictError)

@@ -169,6 +169,16 @@ class Planner:
     async def confirm_latest(self) -> None:
         await self.confirm(self.switch.leader.state.target(self.switch.deployment))
 
+    async def confirm_value_sets(self, batch: Batch) -> None:
+        """As `confirm_latest`, for a batch's value sets alone. An edit of anything else does not matter."""
+        try:
+            await self.confirm_latest()
+        except OvertakenError:
+            planned = {at: plan.settings for at, plan in batch.plans.items() if plan.sets_value_set}
+            renewed = await self._plan_each(lambda position, _: position in planned)
+            if {at: plan.settings for at, plan in renewed.plans.items()} != planned:
+                raise
+
     async def confirm_tables(self, ids: Iterable[int], release: Release) -> None:
         """As `confirm`, for a batch that has only rows of these tables, with no strings or counters."""
         old, new = self.basis.pipeline, (await self.switch.config(release.version)).pipeline

@@ -226,7 +226,8 @@ class Fitter:
         elif subject.clears_arrays:
             heritage = Heritage(counter_epoch=state.serial)  # Unlike a version, no restore winds that back.
         else:
-            heritage = heritage_of_next(state, known, subject.restores)
+            amends = subject.heritage is not None and subject.heritage.amends
+            heritage = heritage_of_next(state, known, subject.restores, amends=amends)
         job = CompileJob(
             subject.deployment, subject.name, subject.version, subject.document, limits, earlier, search_s
         )

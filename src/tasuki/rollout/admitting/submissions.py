@@ -60,6 +60,8 @@ class Submission:
     heritage: Heritage | None = None
     """What it must take over. Admission raises `HeritageChangedError` if it would get anything else."""
     accepts_loss: bool = False
+    amends: bool = False
+    """Whether it only adds settings to the latest version, and keeps its presets and accepted losses."""
 
 
 @dataclass(frozen=True, slots=True)

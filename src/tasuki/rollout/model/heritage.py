@@ -36,11 +36,13 @@ class Heritage:
     preset_banks: Mapping[str, str] = field(default_factory=dict, compare=False)
     """By the name of each register that has presets, the bank with them."""
     restored_presets: str | None = None
-    """For an undo, the `given_presets` of the version that it restores."""
+    """For an undo, the `given_presets` of the version that it restores. See also `amends`."""
     entries_of: int = 0
     """The version whose entries, settings and key changes it starts from."""
     stranded_in: int | None = None
     """The version that serves, if it may have writes that version `entries_of` has no place for."""
+    amends: bool = False
+    """Whether it only adds settings to the latest version, whose presets are then the `restored_presets`."""
 
     @classmethod
     def of(cls, build: Build) -> "Heritage":
@@ -59,7 +61,9 @@ class Heritage:
         return set(filter(None, (self.given_presets, self.restored_presets, *self.preset_banks.values())))
 
 
-def heritage_of_next(state: State, deployment: Deployment | None, restores: int | None = None) -> Heritage:
+def heritage_of_next(
+    state: State, deployment: Deployment | None, restores: int | None = None, *, amends: bool = False
+) -> Heritage:
     """Return what a deployment's next version would take over, if it were acknowledged now.
 
     Rows are read and written in the latest version, so they come from there. The exception is a controller's
@@ -87,11 +91,15 @@ def heritage_of_next(state: State, deployment: Deployment | None, restores: int 
         if waiting and waiting.strands_writes:
             heritage = replace(heritage, stranded_in=serving.version)
     restored_presets = restored.given_presets if restored else None
-    return replace(heritage, entries_of=entries_of, restored_presets=restored_presets)
+    if amends:  # The latest version may be an undo that has not flipped.
+        restored_presets = latest.build.given_presets
+    return replace(heritage, entries_of=entries_of, restored_presets=restored_presets, amends=amends)
 
 
 def require_heritage(state: State, name: str, restores: int | None, expected: Heritage | None) -> None:
     """Raise unless a deployment's next version would still get the heritage that its edit expects."""
     deployment = state.named(name)
-    if expected and deployment and heritage_of_next(state, deployment, restores) != expected:
+    if expected is None or deployment is None:
+        return
+    if heritage_of_next(state, deployment, restores, amends=expected.amends) != expected:
         raise HeritageChangedError(f"The rollout of {name} went on during this edit. Send it again.")

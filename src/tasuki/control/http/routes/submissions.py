@@ -327,6 +327,7 @@ async def submit_version(
     pauses: bool = False,
     clears_arrays: bool = False,
     has_a_file: bool = True,
+    amends: bool = False,
     rows_of: int | None = None,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
@@ -346,6 +347,8 @@ async def submit_version(
         pauses=pauses,
         clears_arrays=clears_arrays,
         has_a_file=has_a_file,
+        amends=amends,
+        accepts_loss=wanted.accepts_loss or amends,
     )
     outcome = (await submit(context.leader, wanted, document, of=of)).outcome
     if isinstance(outcome, Refusal):

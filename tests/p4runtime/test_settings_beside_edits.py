@@ -1,0 +1,70 @@
+"""A Write that needs an edit waits for no gap between rollouts, and takes nothing from one under way."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import replace
+
+import pytest
+from finsy.proto import p4r
+
+from tasuki.workload import RMT, clos
+from tests.p4runtime.test_keeping import submit
+from tests.p4runtime.test_leader_changes import deployed
+from tests.p4runtime.test_value_sets import matches, program
+from tests.support.cluster import running_rig
+from tests.support.p4runtime import MODIFY
+
+SLOW = clos(pods=1, racks=3, planes=2, spines=2, model=replace(RMT, stages=5, reprogram_ms=500))
+MOST_EDITS = 40
+
+
+def keys(mark: int, *, size: int = 8, preset: int | None = None) -> dict:
+    """A value set and a register. Each `mark` needs its switches reprogrammed."""
+    register = {"name": "cells", "id": 0, "size": size, "bitwidth": 16}
+    presets = [] if preset is None else [{"register": "cells", "index": 1, "value": preset}]
+    source = program(mask=f"{0xFFFF - mark:#06x}") | {"register_arrays": [register]}
+    return {"program": source, "p4info": None, "cpu_port": None, "entries": {"register_entries": presets}}
+
+
+@pytest.fixture
+def switch(tmp_path):
+    with running_rig(tmp_path, fabric=SLOW) as rig, ExitStack() as stack:
+        yield deployed(rig, stack, **keys(0, preset=5))
+
+
+def new_member(controller) -> tuple:
+    (value_set,) = controller.read(p4r.ValueSetEntry())
+    value_set.members.add(match=[{"field_id": n, "exact": {"value": b"\7"}} for n in (1, 2)])
+    return MODIFY, value_set
+
+
+@pytest.mark.parametrize("changes_the_p4info", [False, True])
+def test_a_value_set_is_written_while_edits_keep_overlapping(switch, changes_the_p4info):
+    controller, edits = switch.primary(), 1
+    update = new_member(controller)
+    submit(switch, **keys(edits))
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(controller.write, update)
+        while not writing.done() and edits < MOST_EDITS:
+            edits += 1
+            submit(switch, **keys(edits, size=8 + edits * changes_the_p4info))
+    assert writing.result() == ["OK"] and edits < MOST_EDITS
+    assert matches(switch, 7, 7)
+
+
+def test_a_value_sets_write_keeps_the_presets_of_an_undo_that_it_overtakes(switch):
+    switch.deploy(**keys(0))
+    for mark in (1, 2, 3):
+        switch.deploy(**keys(mark, preset=9))
+    controller = switch.primary()
+    update = new_member(controller)
+    switch.rig.client.restore(switch.name, 2)
+    assert controller.write(update) == ["OK"]
+    assert controller.read(p4r.RegisterEntry())[1].data.bitstring == b"\5"
+
+
+def test_a_value_sets_write_is_not_refused_for_a_loss_that_the_overtaken_edit_accepted(switch):
+    controller = switch.primary()
+    update = new_member(controller)
+    submit(switch, **keys(1, size=4), accept_loss=True)
+    assert controller.write(update) == ["OK"] and matches(switch, 7, 7)
