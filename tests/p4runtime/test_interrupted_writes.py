@@ -55,3 +55,31 @@ def test_a_row_has_its_given_count_whenever_its_call_is_cancelled(switch):
         call.cancel()
         eventually(lambda count=count: hits(controller) == count)
         controller.write((DELETE, HOST))
+
+
+class LostCountError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostCountError, reason="The repeat sets the row's count afresh.")
+def test_a_row_that_is_inserted_with_a_count_keeps_its_packets_though_the_leader_dies(tmp_path_factory):
+    other = exact("hosts", 2, action("forward", 2))
+    row = exact("hosts", 1, action("forward", 2), counter_data={"packet_count": 1000})
+    # These updates are checked between the commit of the rows and the commit of the counts.
+    delay = [(MODIFY, p4r.DirectCounterEntry(table_entry=other, data={"packet_count": 1}))] * 10_000
+    for _ in range(5):  # A kill may still come after both commits.
+        with running_rig(tmp_path_factory.mktemp("cluster")) as rig, ExitStack() as stack:
+            switch = deployed(rig, stack)
+            controller, leader = switch.primary(), rig.client.cluster().leader
+            controller.write((INSERT, other))
+            with ThreadPoolExecutor() as pool:
+                writing = pool.submit(with_key(controller, "valued").write, (INSERT, row), *delay)
+                while not controller.read(exact("hosts", 1)):
+                    assert not writing.done() or set(writing.result()) == {"OK"}
+                rig.cluster.signal(signal.SIGKILL, leader)
+            controller = switch.primary()
+            assert controller.write((INSERT, exact("hosts", 3, action("forward", 2)))) == ["OK"]
+            switch.mark_of(frame(1))
+            assert set(with_key(controller, "valued").write((INSERT, row), *delay)) == {"OK"}
+            if (count := hits(controller)) != 1001:
+                raise LostCountError(count)
