@@ -67,10 +67,11 @@ class PacketsIn:
 
 
 class RateLimit:
-    """The token bucket of one deployment's packet-ins."""
+    """The token bucket of one deployment's packet-ins. Once, it also admits what came in `backlog_s`."""
 
-    def __init__(self) -> None:
+    def __init__(self, backlog_s: float = 0.0) -> None:
         self._tokens, self._filled_s = 0.0, -math.inf
+        self._backlog = int(backlog_s * MOST_PPS)
 
     def admit(self, packets: int, now_s: float) -> int:
         """Say how many of them are within the rate."""
@@ -78,4 +79,6 @@ class RateLimit:
         self._filled_s = now_s
         admitted = min(packets, int(self._tokens))
         self._tokens -= admitted
-        return admitted
+        of_the_backlog = min(packets - admitted, self._backlog)
+        self._backlog -= of_the_backlog
+        return admitted + of_the_backlog

@@ -40,6 +40,16 @@ def test_packet_ins_beyond_a_burst_are_counted():
     assert (counted, ports.queued()) == ([("app", OVER_RATE, 7)], {"app": MOST_IN_A_BURST})
 
 
+def test_packet_ins_that_waited_for_a_planned_restart_are_no_burst():
+    counted, packets = [], 3 * MOST_PPS
+    ports = CpuPorts(lambda *loss: counted.append(loss), lambda: None)
+    ports.inherit([])
+    ports.put_packets(PacketsIn("app", record(0, b"frame") * packets, packets))
+    assert (counted, ports.queued()) == ([], {"app": packets})
+    ports.put_packets(PacketsIn("app", record(0, b"frame") * 20 * packets, 20 * packets))
+    assert OVER_RATE in [reason for _, reason, _ in counted]
+
+
 def test_packet_ins_after_a_burst_are_admitted_at_the_rate():
     rate = RateLimit()
     assert (rate.admit(MOST_IN_A_BURST, 0), rate.admit(30, 20.5 / MOST_PPS)) == (MOST_IN_A_BURST, 20)

@@ -32,6 +32,8 @@ from tasuki.wire.p4runtime.externs import NumberedPacketsOrder, QueueOrder
 
 _MOST_DEPLOYMENTS, _MOST_SENDERS = 4096, 256
 
+_LONGEST_RESTART_S = 20.0
+
 
 class Bequest(NamedTuple):
     """A queue that an endpoint leaves to its next process."""
@@ -85,6 +87,8 @@ class CpuPorts:
         ]
 
     def inherit(self, bequests: Iterable[Bequest]) -> None:
+        """Go on after a planned restart. The packet-ins that waited for it now come all at once."""
+        self._rates = defaultdict(lambda: RateLimit(backlog_s=_LONGEST_RESTART_S))
         for deployment, saved, is_sealed in bequests:
             queue = ControllerQueue.load(saved, time.monotonic())
             if is_sealed:
