@@ -160,3 +160,18 @@ def test_hosts_are_shown_a_raised_mtu_only_once_the_racks_have_it():
     cluster.deploy("a", "x")
     cluster.ask_for(replace(cluster.fabric, mtu_bytes=9000))
     cluster.until(has_ended)
+
+
+@pytest.mark.xfail(reason="Routes do not record their MTU.", raises=AssertionError, strict=True)
+def test_a_raised_mtu_is_not_shown_while_a_cut_off_rack_serves_with_the_old_one():
+    cluster = Refit(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 2, 4))
+    [[host, *_]] = cluster.stored.current("a").hosts
+    pod = cluster.fabric.switches[cluster.fabric.neighbours[min(cluster.fabric.endpoints)][0]].domain
+    switches = {name for name, each in cluster.fabric.switches.items() if each.domain == pod}
+    cut_off(cluster, {min(cluster.fabric.endpoints), host, *switches})
+    idle(cluster, 15)
+    cluster.ask_for(replace(cluster.fabric, mtu_bytes=9000))
+    idle(cluster, 15)
+    counts = views.Counts(packet_counts(cluster.stored), cluster.situation.counted)
+    assert views.deployment(cluster.situation, cluster.deployment("a"), counts, None).tenant_mtu_bytes < 8000
