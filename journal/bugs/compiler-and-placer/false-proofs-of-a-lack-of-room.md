@@ -11,3 +11,5 @@
 **Cost.** Such refusals take more splits. A swap of models is still refused in one step, though not as proven.
 
 **Found by.** A model that wrote none of the code.
+
+**A regression.** The first fix sharded such a table before other deployments were asked to make room for it, so it got needless bytes. `tests/live/test_making_room.py` showed that. They are now asked first.

@@ -85,16 +85,19 @@ class Admission:
             decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
             return unfinished.store(self._now(), self.placer, subject, decide)
 
+        def make_room() -> Procedure[State | None]:
+            decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
+            return self.fitter.make_room(subject, decide, tried)
+
         self._tenants_by_name[name] = submission.caller.tenant
         newcomers = self._now().memory.newcomers
         newcomers[edit.tenant] += edit.version == 1
         try:
             yield from self._check_ports(edit, submission)
             fit_draft = None if searches.inherited else store_from_a_draft
-            outcome = yield from self.fitter.first_split_that_fits(subject, store, fit_draft)
-            if isinstance(outcome, Refusal) and not outcome.is_final:
-                decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
-                outcome = (yield from self.fitter.make_room(subject, decide, tried)) or outcome
+            outcome = yield from self.fitter.first_split_that_fits(
+                subject, store, fit_draft, make_room=make_room
+            )
         except GeneratorExit:  # The request has timed out.
             self._note_cut_short(edit, searches)
             raise
@@ -163,14 +166,15 @@ class Admission:
             placement = outcome.target(outcome.deployments[edit.deployment]).placement
             return Proposal(build, placement, edit, splits[build.split])
 
-        yield from self._check_ports(edit, submission)
-        outcome = yield from self.fitter.first_split_that_fits(subject, propose)
-        if isinstance(outcome, Refusal) and not outcome.is_final:
+        def plan_room() -> Procedure[Proposal | None]:
             room_maker = self.fitter.room_maker(subject, decide)
             for build in worth_making_room_for(tried):
                 if plan := (yield from room_maker.plan(build)):
                     return Proposal(build, plan.placement, edit, splits[build.split], plan.moves)
-        return outcome
+            return None
+
+        yield from self._check_ports(edit, submission)
+        return (yield from self.fitter.first_split_that_fits(subject, propose, make_room=plan_room))
 
     # Checking
 

@@ -49,11 +49,18 @@ class Fitter:
     # Splitting
 
     def first_split_that_fits(
-        self, subject: Subject, fit: Fit[Fitted], fit_draft: FitDraft[Fitted] | None = None
+        self,
+        subject: Subject,
+        fit: Fit[Fitted],
+        fit_draft: FitDraft[Fitted] | None = None,
+        *,
+        make_room: Callable[[], Procedure[Fitted | None]] | None = None,
     ) -> Procedure[Fitted | Refusal]:
         """Give `fit` the best split, and then each next best, which gives up bytes to suit the room left.
 
         Before that, `fit_draft` is given any draft of the best split. Anything but None ends the fitting.
+        Other deployments `make_room` if no split fits. They also do so before a table that a larger model
+        holds is sharded for the usual one, since shards add bytes to every packet.
         """
         network, policy = self._now().network, self._now().policy
         kept: list[Attempt] = []
@@ -99,7 +106,12 @@ class Fitter:
                 attempts.append(attempt)
             room = occupancy(self._now(), besides=subject.deployment)
             limits = next_limits(network, subject.service, room, attempts, self._now().switches_to_avoid())
-        return refusal_of(kept + attempts)
+            is_to_be_sharded = limits and not limits.larger and attempts[-1].needs_larger
+            if make_room and is_to_be_sharded and (fitted := (yield from make_room())) is not None:
+                return fitted
+        refusal = refusal_of(kept + attempts)
+        fitted = (yield from make_room()) if make_room and not refusal.is_final else None
+        return refusal if fitted is None else fitted
 
     def _may_take_the_last_idle_switches(self, subject: Subject, chain: Chain) -> bool:
         state = self._now().state
