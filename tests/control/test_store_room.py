@@ -50,3 +50,10 @@ async def test_the_operator_may_fill_the_store_further_than_tenants_but_not_comp
         require_room(term, "acme")
     with pytest.raises(QuotaError):
         require_room(term, None, 20 * MIB)
+
+
+async def test_cells_for_a_backup_need_room_for_their_checkpoint_too(term):
+    term.usage = Usage(0, 32 * MIB)
+    require_room(term, None, 12 * MIB, in_the_ledger=True)
+    with pytest.raises(QuotaError):
+        require_room(term, None, 18 * MIB, in_the_ledger=True)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from tasuki.control.leading.leader import Leader
@@ -19,14 +19,19 @@ _TRIES, _TRY_AGAIN_AFTER_S = 20, 0.1
 
 async def store_all_registers(leader: Leader) -> list[str]:
     """Return the names of the deployments that have a register which could not be stored."""
-    turn = asyncio.Semaphore(_DEPLOYMENTS_AT_ONCE)
+    turn, added_bytes = asyncio.Semaphore(_DEPLOYMENTS_AT_ONCE), 0
+
+    def take_room(size_bytes: int) -> None:
+        nonlocal added_bytes  # The store's usage is measured too seldom to show what the others have added.
+        require_room(leader.term, None, added_bytes + size_bytes, in_the_ledger=True)
+        added_bytes += size_bytes
 
     async def store(deployment: str) -> bool:
         stored: set[str] = set()
         with contextlib.suppress(QuotaError):
             for _ in range(_TRIES):
                 async with turn:
-                    if await _store_the_rest(leader, deployment, stored):
+                    if await _store_the_rest(leader, deployment, stored, take_room):
                         return True
                 await asyncio.sleep(_TRY_AGAIN_AFTER_S)
         return False
@@ -36,7 +41,9 @@ async def store_all_registers(leader: Leader) -> list[str]:
     return [each.name for each, is_stored in zip(deployments, outcomes, strict=True) if not is_stored]
 
 
-async def _store_the_rest(leader: Leader, deployment: str, stored: set[str]) -> bool:
+async def _store_the_rest(
+    leader: Leader, deployment: str, stored: set[str], take_room: Callable[[int], None]
+) -> bool:
     """Store the registers that are not yet `stored`, and add them. Say whether none is left."""
     situation = leader.situation()
     if (current := situation.state.current(deployment)) is None:
@@ -47,9 +54,7 @@ async def _store_the_rest(leader: Leader, deployment: str, stored: set[str]) -> 
     found = await read_cells(leader.fleet, in_reach)
     found = {each: read for each, read in found.items() if read.answered}
     if found:
-        require_room(
-            leader.term, None, sum(len(page.packed) for each in found.values() for page in each.pages)
-        )
+        take_room(sum(len(page.packed) for each in found.values() for page in each.pages))
         await leader.change(partial(_with_cells, read_in=current, found=found))
         if (latest := leader.state.current(deployment)) and latest.number == current.number:
             stored.update(found)

@@ -21,12 +21,18 @@ _SMALL_SHARE = 1 / 8192
 """A tenant that has its share may still make an edit that adds so little, such as an undo."""
 
 
-def require_room(term: Term, tenant: str | None, added_bytes: int = 0) -> None:
-    """Raise if the store is too full for this caller to add to it. None is the operator."""
+def require_room(
+    term: Term, tenant: str | None, added_bytes: int = 0, *, in_the_ledger: bool = False
+) -> None:
+    """Raise if the store is too full for this caller to add to it. None is the operator.
+
+    What is added `in_the_ledger` needs as much again at each checkpoint.
+    """
     usage, share = term.usage, _TENANTS_SHARE if tenant else _OPERATORS_SHARE
     if usage is None:
         return
-    beside_a_checkpoint = _SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes - term.checkpoint_bytes
+    checkpoint_bytes = term.checkpoint_bytes + in_the_ledger * added_bytes
+    beside_a_checkpoint = _SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes - checkpoint_bytes
     if usage.used_bytes + added_bytes > min(share * usage.capacity_bytes, beside_a_checkpoint):
         remedy = "Ask the operator to make room." if tenant else "Delete deployments to make room."
         raise QuotaError(f"The store is too full for new versions or entries. {remedy}")
