@@ -90,6 +90,15 @@ def test_a_planned_stop_saves_every_queue(cluster):
     cluster.check_accounts()
 
 
+def test_a_planned_stop_names_a_silent_switch_that_may_hold_digests(cluster):
+    switch = cluster.busiest_switch()
+    cluster.expect_every_message()
+    idle(cluster, 1)
+    cluster.out_of_reach.add(switch)
+    unsaved = answer_to(cluster, cluster.leader.ask(reconciler.Stop("operator")))
+    assert f"the messages for controllers on {switch}" in unsaved
+
+
 def test_stored_queues_end_with_their_deployment(cluster):
     cluster.drain(cluster.busiest_switch(), until="ready")
     assert cluster.stored.stored_messages

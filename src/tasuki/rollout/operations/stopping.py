@@ -220,10 +220,16 @@ def _is_empty(situation: Situation, deployment: Deployment) -> bool:
     )
 
 
+@inverted
+def _deployments_with_queues(tally: Tally) -> dict[str, bool]:
+    return dict.fromkeys((*tally.queued, *(each.deployment for each in tally.sealed_queues.values())), True)
+
+
 def _with_messages(situation: Situation, deployment: Deployment) -> set[str]:
-    """Name the nodes that have reported packet-ins or digests of a deployment which the store lacks."""
-    nodes = situation.state.tallies.with_queues
-    return {node for node in nodes if deployment.id in with_unsaved_messages(situation, node)}
+    """Name the nodes that may have packet-ins or digests of a deployment which the store lacks."""
+    nodes = _deployments_with_queues(situation.state.tallies).get(deployment.id, ())
+    living = (node for node in nodes if not is_gone(situation, node))
+    return {node for node in living if deployment.id in with_unsaved_messages(situation, node)}
 
 
 @inverted
