@@ -208,8 +208,9 @@ def test_the_version_that_serves_is_not_moved_as_if_the_stalled_edit_behind_it_h
     kill_for_good(cluster, "c_rack")
     cluster.wait(2)
     for name in "ab":
-        assert cluster.submit(name, "y", blocks=9, copies=1, racks=(0, 1, 2)) is None
+        assert cluster.submit(name, "y", blocks=9, copies=1, racks=(0, 2)) is None
     cluster.wait(2)
+    assert [cluster.deployment(name).live_version for name in "ab"] == [1, 1]
     ask_for(cluster, "m", "h")
     cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=20)
 
