@@ -59,8 +59,8 @@ class OneRow:
 
     def __init__(self) -> None:
         self.switches = {"a": DirectCounter(), "b": DirectCounter()}
-        self._watch = IdleWatch(Schema.of(large_program(1)).tables["big"])
-        self._row = self._watch._rows[b""] = WatchedRow(b"", TimedRow(b"", 0), cell=7, timeout_s=3)
+        self.watch = IdleWatch(Schema.of(large_program(1)).tables["big"])
+        self._row = self.watch._rows[b""] = WatchedRow(b"", TimedRow(b"", 0), cell=7, timeout_s=3)
 
     def is_idle(self, now_s: float, hosts: str = "a", generation: int = 1) -> bool:
         async def read(counter, cells):
@@ -71,7 +71,7 @@ class OneRow:
 
         counters = [HitCounter(name, "", "") for name in hosts]
         times_s = itertools.chain([now_s], itertools.repeat(now_s + 0.5))
-        finding = self._watch.find_idle(
+        finding = self.watch.find_idle(
             [self._row], {generation}, counters, read=read, read_last=read_last, clock=times_s.__next__
         )
         return bool(asyncio.run(finding))
@@ -103,6 +103,20 @@ def test_a_replaced_replica_hides_no_hit_and_delays_no_idle_row(host, hit_at):
     assert [row.is_idle(14, host), row.is_idle(16, host)] == [hit_at == "neither", hit_at != "neither"]
 
 
+@pytest.mark.parametrize("is_hit", [False, True])
+@pytest.mark.parametrize("host", "ab")
+def test_edits_that_end_between_two_reads_hide_no_hit_and_delay_no_idle_row(host, is_hit):
+    row = OneRow()
+    replicas = [Replica(row.switches["a"])]
+    assert not row.is_idle(10)
+    if is_hit:
+        replicas[0].hit()
+    for _ in range(3):
+        replicas[0] = Replica(row.switches[host])
+    row.watch.follow({2})
+    assert [row.is_idle(now_s, host, generation=2) for now_s in (12, 14, 16)] == [False, not is_hit, is_hit]
+
+
 @pytest.mark.parametrize("loss", ["restart", "quick edits", "unseen detour"])
 def test_a_row_counts_as_hit_when_hits_may_have_gone_unread(loss):
     row = OneRow()
@@ -110,9 +124,11 @@ def test_a_row_counts_as_hit_when_hits_may_have_gone_unread(loss):
     assert not row.is_idle(10)
     if loss == "restart":
         row.switches["a"] = DirectCounter()
-    for _ in range({"restart": 1, "quick edits": 3}.get(loss, 0)):
+    for _ in range({"restart": 1, "quick edits": 4}.get(loss, 0)):
         replicas[0] = Replica(row.switches["a"])
     generation = 3 if loss == "unseen detour" else 1
+    for each in range(1, generation + 1):
+        row.watch.follow({each})
     assert [row.is_idle(now_s, generation=generation) for now_s in (12, 14, 16)] == [False, False, True]
 
 

@@ -9,7 +9,7 @@ class Hits(msgspec.Struct, frozen=True):
     """A segment counts a table's hits apart for each of its replicas, whose ids are consecutive numbers.
 
     The first id is random, so the ids of different switches and boots differ. `packets` are by replica and by
-    a row's cell. The segment has nothing left of the replicas before `oldest_id`.
+    a row's cell. The replicas before `oldest_id` had stopped when the newest began.
     """
 
     packets: Mapping[int, Mapping[int, int]] = {}

@@ -27,8 +27,6 @@ _SEARCH_PAUSE_S = 50e-6
 """Between two searches of a whole table, for each of its rows."""
 _SWEEP_PAUSE_S, _PAUSE_SHARE = 200e-6, 1 / 32
 """Between two sweeps of a cohort, for each of its rows, but at most this share of its longest time-out."""
-_SHORTEST_UNSEEN_DETOUR_S = 1.0
-"""Routes are not taken to have moved to other hosts and back between two reads that are closer than this."""
 
 
 class HitCounter(NamedTuple):
@@ -76,9 +74,11 @@ class IdleWatch:
         self._unsorted: list[bytes] = []
         self._unsearched: list[bytes] = []
         self._revision = self._searched_items = 0
-        self._next_search_s = self._followed_s = 0.0
+        self._next_search_s = 0.0
         self._generations: Set[int] = frozenset()
         """The generations whose hosts were read last."""
+        self._generations_since: set[int] = set()
+        """Every generation that has existed since the last read."""
         self._next_ids: dict[HitCounter, int] = {}
         self._running: dict[int, HitCounter] = {}
         """The replicas that ran at the last read, by id."""
@@ -154,15 +154,14 @@ class IdleWatch:
         A row that stays idle is named again after each further time-out, in case a notification was lost.
         """
         asked_s, cells = clock(), tuple(row.cell for row in rows)
+        since = frozenset(self._generations_since)
         found = await asyncio.gather(*(read(counter, cells) for counter in counters))
         answers = dict(zip(counters, found, strict=True))
-        may_have_detoured = (
-            answers.keys() != self._next_ids.keys() or asked_s - self._followed_s > _SHORTEST_UNSEEN_DETOUR_S
-        )
-        has_missed_hosts = may_have_detoured and self._generations.isdisjoint(generations)
+        has_missed_hosts = bool(since - generations - self._generations)
         if has_missed_hosts or not await self._read_stopped_replicas(answers, read_last, clock):
             self._all_hit_s = clock()
-        self._generations, self._followed_s = generations, asked_s
+        self._generations = generations
+        self._generations_since -= since
         self._next_ids = {counter: hits.next_id for counter, hits in answers.items()}
         self._running = {replica: counter for counter, hits in answers.items() for replica in hits.packets}
         by_replica = sorted(each for hits in found for each in hits.packets.items())
@@ -179,10 +178,9 @@ class IdleWatch:
             row.packets = packets
         return idle
 
-    def follow(self, generations: Set[int], now_s: float) -> bool:
-        """Note which generations there are. Return True if their hosts are to be read before any sweep."""
-        if generations == self._generations:
-            self._followed_s = now_s
+    def follow(self, generations: Set[int]) -> bool:
+        """Note the generations after each change. Say whether their hosts are to be read before any sweep."""
+        self._generations_since |= generations
         return generations != self._generations
 
     async def _read_stopped_replicas(

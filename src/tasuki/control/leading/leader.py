@@ -42,6 +42,7 @@ from tasuki.errors import DeposedError, NotFoundError, TooLateError, Unavailable
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.p4 import FAN_OUT_TABLES
+from tasuki.p4runtime.idle import IdleWatch
 from tasuki.place import Network, Routing
 from tasuki.rollout import (
     DEFAULT_POLICY,
@@ -137,6 +138,8 @@ class Leader:
         absent_controllers: Collection[str] = (),
     ) -> None:
         self.term = term
+        self.idle_watches = weakref.WeakKeyDictionary[IdleWatch, str]()
+        """Each watch's deployment, of whose every generation it is told, however briefly that lasts."""
         self._clock = SteadyClock()
         self.network = network
         self.workers = workers
@@ -386,6 +389,8 @@ class Leader:
         await asyncio.sleep(min(time.monotonic() - began_s, LONGEST_BREATH_S))
 
     def _carry_out(self, outputs: list[reconciler.Output]) -> None:
+        for watch, watched in self.idle_watches.items():
+            watch.follow({each.number for each in self.state.generations_of(watched)})
         if any(isinstance(output, reconciler.Send | reconciler.Answer) for output in outputs):
             # No node or client may hear of a state before the writer does.
             self.entries.follow(self.situation())

@@ -52,6 +52,7 @@ async def watch_idle_rows(switch: Switch, offer: Offer) -> None:
             old, new = watches[name].table if name in watches else None, table.signature
             if old is None or (old.keys, old.key_changes) != (new.keys, new.key_changes):
                 watches[name] = IdleWatch(table.signature)
+                switch.leader.idle_watches[watches[name]] = switch.found.id
             with contextlib.suppress(*PASSING_ERRORS):
                 is_behind |= await _sweep(switch, pipeline, table, watches[name], offer)
 
@@ -63,11 +64,9 @@ async def _sweep(switch: Switch, pipeline: Pipeline, table: Table, watch: IdleWa
         return await switch.look(lambda view: pick(_of_table(table, view), now_s=time.monotonic(), **keys))
 
     await look(watch.find_rows)
-    generations = switch.leader.state.generations_of(switch.found.id)
-    if watch.follow({each.number for each in generations}, time.monotonic()):
-        await _find_idle(
-            switch, table, watch, ()
-        )  # A switch does not keep a stopped replica's hits for long.
+    if watch.follow({each.number for each in switch.leader.state.generations_of(switch.found.id)}):
+        # A switch does not keep a stopped replica's hits for long.
+        await _find_idle(switch, table, watch, ())
     keys = len(table.signature.keys) + remembered_keys(decode_key_changes(table.signature.key_changes))
     weight, is_behind = min(max(1, keys // _KEYS_OF_A_USUAL_ROW), _ROWS_IN_A_READ), watch.has_rows_to_sort
     for number in watch.due_cohorts(time.monotonic()):

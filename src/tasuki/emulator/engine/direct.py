@@ -4,6 +4,7 @@ import random
 import secrets
 import weakref
 from array import array
+from collections import deque
 from collections.abc import Iterable, Sequence
 from itertools import compress, count
 
@@ -12,6 +13,8 @@ from tasuki.emulator.engine.memory import WORD_BITS, Counts, zeroed
 from tasuki.p4runtime.hits import Hits
 
 _REPLICA_ID_BITS = 60
+_MOST_STOPPED_REPLICAS = 2
+"""A segment has two banks, whose replicas may stop together."""
 
 
 class RowCounters:
@@ -88,6 +91,9 @@ class DirectCounter:
     def __init__(self) -> None:
         self._shares: dict[int, tuple[weakref.ref[object], RowCounters]] = {}
         self._next_id = secrets.randbits(_REPLICA_ID_BITS)
+        self._is_watched = False
+        self._stopped: deque[tuple[int, RowCounters]] = deque(maxlen=_MOST_STOPPED_REPLICAS)
+        """The last replicas to leave `_shares`, kept for a leader that watches for idle rows."""
         self._of_earlier_replicas: Counts = {}
         self._sweep = ""
         self._offered: Counts = {}
@@ -97,6 +103,8 @@ class DirectCounter:
         for number, (earlier_holder, earlier_rows) in list(self._shares.items()):
             if earlier_holder() is None:
                 del self._shares[number]
+                if self._is_watched:
+                    self._stopped.append((number, earlier_rows))
                 if earlier_rows.remembers:
                     earlier_rows.add_to(self._of_earlier_replicas)
         self._shares[self._next_id] = weakref.ref(holder), rows
@@ -104,12 +112,13 @@ class DirectCounter:
 
     def hits(self, cells: Sequence[int], only_replica: int | None = None) -> Hits:
         """Count some cells' packets in each replica that still runs, or all cells' in `only_replica`."""
-        packets = {}
-        for number, (holder, rows) in self._shares.items():
+        self._is_watched, packets = True, {}
+        running = {number for number, (holder, _) in self._shares.items() if holder() is not None}
+        for number, rows in [*self._stopped, *((number, rows) for number, (_, rows) in self._shares.items())]:
             counts: Counts = {}
             if number == only_replica:
                 rows.add_to(counts)
-            elif only_replica is None and holder() is not None:
+            elif only_replica is None and number in running:
                 for cell in cells:
                     rows.add_cell_to(counts, cell)
             else:
