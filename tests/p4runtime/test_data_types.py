@@ -4,6 +4,7 @@ import json
 
 import pytest
 from finsy.proto import p4d, p4r, p4t
+from google.protobuf import text_format
 
 from tasuki.errors import InputError
 from tasuki.p4runtime.data_types import DataTypes
@@ -50,6 +51,20 @@ def test_a_cell_may_be_an_enum_or_of_a_new_type_that_is_signed(new_switch):
         cell = {"register_id": register.preamble.id, "index": {"index": 1}}
         assert controller.write((MODIFY, p4r.RegisterEntry(**cell, data=data))) == ["OK"]
         assert controller.read(p4r.RegisterEntry(**cell)) == [p4r.RegisterEntry(**cell, data=canonical)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An edit does not renumber an enum's cells.")
+def test_a_cell_keeps_its_enum_member_when_an_edit_adds_one_before_it(new_switch):
+    info = read_p4info(P4INFO_TEXT)
+    info.registers[0].type_spec.enum.name = "mood_t"
+    switch = new_switch(**KEYS | {"p4info": text_format.MessageToString(info)})
+    controller, cell = switch.primary(), {"register_id": info.registers[0].preamble.id, "index": {"index": 1}}
+    if controller.write((MODIFY, p4r.RegisterEntry(**cell, data={"enum": "ANGRY"}))) != ["OK"]:
+        pytest.fail("The cell was not written.")
+    members = [{"name": name} for name in ("GLAD", "CALM", "ANGRY")]
+    info.type_info.enums["mood_t"].CopyFrom(p4t.P4EnumTypeSpec(members=members))
+    switch.deploy(**KEYS | {"p4info": text_format.MessageToString(info)})
+    assert controller.read(p4r.RegisterEntry(**cell))[0].data.enum == "ANGRY"
 
 
 def test_a_struct_that_contains_itself_is_an_error():

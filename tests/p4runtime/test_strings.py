@@ -1,5 +1,7 @@
 """A row keeps its strings through edits, and no other string ever names it."""
 
+import copy
+
 import pytest
 from finsy.proto import p4r
 from google.protobuf import text_format
@@ -74,6 +76,35 @@ def test_rows_keep_their_strings_when_two_crowded_types_merge(new_switch):
     controller.write((INSERT, in_vrf(8, b"a")), (INSERT, in_vrf(9, b"b")), (INSERT, route(b"red", 1)))
     switch.deploy(**KEYS)
     assert routes(controller) == [route(b"red", 1)]
+
+
+@pytest.mark.parametrize("runs_out", [False, True])
+def test_an_undo_of_a_merge_brings_back_the_strings_that_disagreed(new_switch, runs_out):
+    switch = new_switch(**KEYS | {"p4info": split()})
+    controller, client = switch.primary(), switch.rig.client
+    rows = in_vrf(8, b"a"), in_vrf(9, b"b"), route(b"red", 1)
+    assert controller.write(*((INSERT, row) for row in rows)) == ["OK"] * 3
+    switch.deploy(**KEYS)
+    assert controller.write((MODIFY, rows[0])) == ["OK"]
+    if runs_out:  # Strings that no row has are then forgotten.
+        assert controller.write((INSERT, in_vrf(10, b"c")), (INSERT, in_vrf(11, b"d"))) != ["OK"] * 2
+    client.wait_until_live(switch.name, client.restore(switch.name, 1).version)
+    assert routes(controller) == [route(b"red", 1)]
+    assert controller.write((MODIFY, route(b"red", 2))) == ["OK"]
+    assert routes(controller) == [route(b"red", 2)]
+
+
+def test_ports_are_strings_if_the_parser_copies_one_to_a_string_key(new_switch):
+    info, program = read_p4info(P4INFO_TEXT), copy.deepcopy(KEYS["program"])
+    info.type_info.new_types["port_t"].translated_type.sdn_bitwidth = 32
+    table = next(each for each in program["pipelines"][0]["tables"] if each["name"] == "ingress.routes")
+    fields = table["key"][0]["target"], ["standard_metadata", "ingress_port"]
+    step = {"op": "set", "parameters": [{"type": "field", "value": each} for each in fields]}
+    program["parsers"][0]["parse_states"][0]["parser_ops"].append(step)
+    controller = new_switch(program=program, p4info=text_format.MessageToString(info)).primary()
+    group = {"multicast_group_id": 1, "replicas": [{"port": b"3"}, {"egress_port": 3}]}
+    with_the_port_twice = p4r.PacketReplicationEngineEntry(multicast_group_entry=group)
+    assert controller.write((INSERT, with_the_port_twice)) == ["INVALID_ARGUMENT"]
 
 
 @pytest.mark.parametrize(("port_type", "port"), [("sdn_string", 3), ("sdn_bitwidth", ord("3"))])

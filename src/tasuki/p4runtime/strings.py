@@ -27,6 +27,8 @@ MOST_STRING_BYTES = 512 << 10
 _BYTES_BESIDE_A_STRING = 8
 _MOST_NUMBER_BITS = 63
 _NO_ROOM = " Other strings have taken the room, in present entries or in those that an undo can bring back."
+_ASIDE_SEPARATOR = "\n"
+"""Strings that a merge sets aside are stored under their type's name and their fields', joined by this."""
 
 Numbers = Mapping[str, Mapping[bytes, int]]
 """Each string's number, by the name of its type."""
@@ -170,7 +172,8 @@ def carried_over(numbers: Numbers, old: FieldTypes, new: FieldTypes) -> tuple[Nu
     """Give each of a version's types the strings of the types that its fields had.
 
     Return the numbers and the fields' types as they are then to be stored. Fields that the version lacks go
-    with the rest of their type, since an undo may bring their rows back.
+    with the rest of their type, since an undo may bring their rows back. If two merged types disagree, the
+    moved fields' strings are set aside, and come back when just those fields return to their former type.
     """
     if new.items() <= old.items():
         return numbers, old
@@ -178,9 +181,24 @@ def carried_over(numbers: Numbers, old: FieldTypes, new: FieldTypes) -> tuple[Nu
     heirs = dict(moves) | {before: after for before, after in moves if before == after}
     carried = {name: each for name, each in numbers.items() if heirs.get(name, name) == name}
     for before, after in moves:
-        if before != after and before in numbers:
-            carried[after] = _merged(carried[after], numbers[before]) if after in carried else numbers[before]
+        if before == after or before not in numbers:
+            continue
+        moved = {each for each, name in new.items() if (old.get(each), name) == (before, after)}
+        restored = [
+            name
+            for name in carried
+            if name.startswith(after + _ASIDE_SEPARATOR) and moved <= fields_set_aside(name)
+        ]
+        for strings in (*map(carried.pop, restored), numbers[before]):
+            carried[after] = _merged(carried[after], strings) if after in carried else strings
+        if not restored and not numbers[before].items() <= carried[after].items():
+            carried[_ASIDE_SEPARATOR.join([before, *sorted(moved)])] = numbers[before]
     return carried, {**{each: heirs.get(name, name) for each, name in old.items()}, **new}
+
+
+def fields_set_aside(name: str) -> set[str]:
+    """Return the fields whose former strings `Numbers` has under this name. A type's own name has none."""
+    return set(name.split(_ASIDE_SEPARATOR)[1:])
 
 
 def _merged(own: Mapping[bytes, int], added: Mapping[bytes, int]) -> dict[bytes, int]:

@@ -14,6 +14,7 @@ from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4.expressions import Const, Expression, Field, Op, Param
 from tasuki.p4.program import EGRESS_PORT, EGRESS_SPEC, INGRESS_PORT
+from tasuki.p4.replication.usage import all_statements
 from tasuki.p4runtime.data_types import DataTypes
 from tasuki.p4runtime.strings import StringFields, StringType, field_name
 
@@ -103,13 +104,14 @@ def has_string_ports(info: p4i.P4Info, program: p4.Program, strings: StringField
 
 def _copies(info: p4i.P4Info, program: p4.Program) -> Iterator[tuple[Field, Field | str]]:
     """Yield the pairs of places that hold one value. What a controller sees goes by its `field_name`."""
+    for each in p4.flatten(all_statements(program)):
+        if isinstance(each, p4.Assign) and isinstance(source := _without_casts(each.value), Field):
+            yield each.target, source
     for table in program.tables().values():
         yield from ((key.field, field_name("key", table.name, key.name)) for key in table.keys)
         for action in table.actions:
-            for assign in (each for each in action.body if isinstance(each, p4.Assign)):
+            for assign in (each for each in p4.flatten(action.body) if isinstance(each, p4.Assign)):
                 match _without_casts(assign.value):
-                    case Field() as source:
-                        yield assign.target, source
                     case Param(index):
                         yield (
                             assign.target,

@@ -26,6 +26,7 @@ from tasuki.p4runtime.strings import (
     StringType,
     carried_over,
     field_name,
+    fields_set_aside,
     with_numbers_for,
 )
 from tasuki.rollout import Situation, State
@@ -64,6 +65,18 @@ async def numbered(switch: Switch, updates: Iterable[p4r.Update]) -> AsyncIterat
         yield
 
 
+async def store_missing_types(switch: Switch) -> None:
+    """Store the fields' types for strings from before schema 6, so that they follow a renamed type."""
+    state, deployment = switch.leader.state, switch.found.id
+    if deployment not in state.strings or deployment in state.string_types:
+        return
+    async with switch.controllers.strings_turn:
+        if deployment not in switch.leader.state.string_types:
+            numbers = state.strings[deployment]
+            types = await _types_in_kept_versions(switch, numbers, {})
+            await switch.leader.change(partial(_store, deployment=deployment, numbers=numbers, types=types))
+
+
 async def _types_in_kept_versions(switch: Switch, numbers: Numbers, stored: FieldTypes) -> FieldTypes:
     """Return the stored types of the fields that any kept version has.
 
@@ -88,13 +101,13 @@ async def _with_new_strings(
         after, has_all = with_numbers_for(wanted, numbers, in_use)
         if has_all:
             return after
-    in_use = await _numbers_in_use(switch, types)
+    in_use = await _numbers_in_use(switch, numbers, types)
     switch.controllers.numbers_in_use = {moment: in_use}
     after, has_all = with_numbers_for(wanted, numbers, in_use)
     return after if has_all else with_numbers_for(wanted, numbers, in_use, frees=True)[0]
 
 
-async def _numbers_in_use(switch: Switch, types: FieldTypes) -> dict[str, set[int]]:
+async def _numbers_in_use(switch: Switch, numbers: Numbers, types: FieldTypes) -> dict[str, set[int]]:
     """Return, by type, the numbers in all entries that are present or that an undo can bring back.
 
     An edit moves entries between the two, so the search starts again if one was acknowledged meanwhile.
@@ -110,11 +123,15 @@ async def _numbers_in_use(switch: Switch, types: FieldTypes) -> dict[str, set[in
         if switch.deployment.version == deployment.version:
             break
     in_use, pace = defaultdict[str, set[int]](set), Pace()
+    names = defaultdict(list, {field: [name] for field, name in types.items()})
+    for name in numbers:
+        for field in fields_set_aside(name):
+            names[field].append(name)
     for schema, entities in found:
         for entity in entities:
             for field, number in _numbers_in(entity, schema):
-                if field in types:
-                    in_use[types[field]].add(number)
+                for name in names[field]:
+                    in_use[name].add(number)
             await pace.step()
     return in_use
 
