@@ -117,6 +117,15 @@ def test_edits_that_end_between_two_reads_hide_no_hit_and_delay_no_idle_row(host
     assert [row.is_idle(now_s, host, generation=2) for now_s in (12, 14, 16)] == [False, not is_hit, is_hit]
 
 
+def test_many_replicas_that_are_collected_together_delay_no_idle_row():
+    row = OneRow()
+    replicas = [Replica(row.switches["a"]) for _ in range(5)]
+    assert not row.is_idle(10)
+    del replicas[:4]
+    replicas.append(Replica(row.switches["a"]))
+    assert [row.is_idle(12), row.is_idle(14)] == [False, True]
+
+
 @pytest.mark.parametrize("loss", ["restart", "quick edits", "unseen detour"])
 def test_a_row_counts_as_hit_when_hits_may_have_gone_unread(loss):
     row = OneRow()

@@ -6,15 +6,15 @@ import weakref
 from array import array
 from collections import deque
 from collections.abc import Iterable, Sequence
-from itertools import compress, count
+from itertools import chain, compress, count
 
 from tasuki.emulator.engine._packing import Slots
 from tasuki.emulator.engine.memory import WORD_BITS, Counts, zeroed
 from tasuki.p4runtime.hits import Hits
 
 _REPLICA_ID_BITS = 60
-_MOST_STOPPED_REPLICAS = 2
-"""A segment has two banks, whose replicas may stop together."""
+_STOPPED_BATCHES = 2
+"""Each new replica finds a batch of stopped ones, of any size, since they are collected as garbage."""
 
 
 class RowCounters:
@@ -92,7 +92,7 @@ class DirectCounter:
         self._shares: dict[int, tuple[weakref.ref[object], RowCounters]] = {}
         self._next_id = secrets.randbits(_REPLICA_ID_BITS)
         self._is_watched = False
-        self._stopped: deque[tuple[int, RowCounters]] = deque(maxlen=_MOST_STOPPED_REPLICAS)
+        self._stopped: deque[list[tuple[int, RowCounters]]] = deque(maxlen=_STOPPED_BATCHES)
         """The last replicas to leave `_shares`, kept for a leader that watches for idle rows."""
         self._of_earlier_replicas: Counts = {}
         self._sweep = ""
@@ -100,11 +100,12 @@ class DirectCounter:
 
     def add_replica(self, holder: object, rows: RowCounters) -> None:
         """`rows` may count for as long as `holder` exists."""
+        self._stopped.append([])
         for number, (earlier_holder, earlier_rows) in list(self._shares.items()):
             if earlier_holder() is None:
                 del self._shares[number]
                 if self._is_watched:
-                    self._stopped.append((number, earlier_rows))
+                    self._stopped[-1].append((number, earlier_rows))
                 if earlier_rows.remembers:
                     earlier_rows.add_to(self._of_earlier_replicas)
         self._shares[self._next_id] = weakref.ref(holder), rows
@@ -113,8 +114,9 @@ class DirectCounter:
     def hits(self, cells: Sequence[int], only_replica: int | None = None) -> Hits:
         """Count some cells' packets in each replica that still runs, or all cells' in `only_replica`."""
         self._is_watched, packets = True, {}
+        shares = [(number, rows) for number, (_, rows) in self._shares.items()]
         running = {number for number, (holder, _) in self._shares.items() if holder() is not None}
-        for number, rows in [*self._stopped, *((number, rows) for number, (_, rows) in self._shares.items())]:
+        for number, rows in chain(*self._stopped, shares):
             counts: Counts = {}
             if number == only_replica:
                 rows.add_to(counts)
