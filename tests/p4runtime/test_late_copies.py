@@ -4,6 +4,7 @@ import grpc
 import pytest
 from finsy.proto import p4r
 
+from tests.p4runtime.test_one_switch import status_of
 from tests.p4runtime.test_truthfulness import HOST, hits, with_key
 from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set, action, exact
 
@@ -51,3 +52,20 @@ def test_a_commit_that_found_no_saved_config_does_not_commit_a_later_one(switch)
         with pytest.raises(grpc.RpcError, match="No config is saved"):
             keyed.set_pipeline(Set.COMMIT)
         controller.set_pipeline(Set.VERIFY_AND_SAVE)
+
+
+@pytest.mark.parametrize("is_a_write", [True, False])
+def test_a_call_that_found_no_deployment_does_not_change_a_later_one(new_switch, is_a_write):
+    def send() -> list[str]:
+        if is_a_write:
+            return keyed.write((DELETE, HOST))
+        return status_of(keyed.set_pipeline, Set.VERIFY_AND_COMMIT)
+
+    switch = new_switch()
+    keyed = with_key(switch.primary(), f"missing {is_a_write}")
+    switch.rig.clear()
+    assert send() == ["NOT_FOUND"]
+    controller = new_switch().primary()
+    controller.write((INSERT, HOST))
+    assert send() == ["NOT_FOUND"]
+    assert controller.read(p4r.TableEntry(table_id=HOST.table_id)) == [HOST]

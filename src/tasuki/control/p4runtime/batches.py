@@ -26,10 +26,10 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
 from tasuki.control.inspection import arrays, registers
-from tasuki.control.p4runtime import configs, framing, numbering
+from tasuki.control.p4runtime import configs, framing, missing, numbering
 from tasuki.control.p4runtime.kinds import Reader, kind_of
 from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.switch import Switch, binding
 from tasuki.control.pacing import BulkPace, Pace
 from tasuki.entries import Verb, View
 from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
@@ -84,8 +84,13 @@ async def write(switch: Switch, call: Call) -> None:
     switch.require_device(request.device_id)
     updates = framing.Parts(p4r.Update, encoded)
     repeatable = switch.repeatable(call, request, encoded)
-    planner = Planner(switch, request, updates, await Basis.latest(switch))
-    async with switch.binding(repeatable, request.election_id):
+    try:
+        planner = Planner(switch, request, updates, await Basis.latest(switch))
+    except NotFoundError:  # The deployment was deleted while the request arrived.
+        name = calls.header(call, calls.DEPLOYMENT)
+        await missing.turn_down(switch.context, name, repeatable, request.election_id)
+        raise
+    async with binding(switch.context, switch.found.name, repeatable, request.election_id):
         batch = await _outcome(planner, repeatable, calls.age_s(call))
     batch.report()
     await calls.send(call, p4r.WriteResponse())

@@ -16,7 +16,7 @@ from tasuki import api, p4
 from tasuki.control.compiling.pipeline_configs import program_in, with_config, with_settings
 from tasuki.control.http.routes import submissions
 from tasuki.control.p4runtime import framing
-from tasuki.control.p4runtime.switch import Switch
+from tasuki.control.p4runtime.switch import Switch, binding
 from tasuki.errors import ConflictError
 from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
@@ -43,7 +43,7 @@ async def set_pipeline(switch: Switch, call: Call) -> None:
     request, config = await framing.take_apart(_Set, await calls.receive_request(call), "config")
     switch.require_device(request.device_id)
     repeatable = None if request.action == _Set.VERIFY else switch.repeatable(call, request, config)
-    async with switch.binding(repeatable, request.election_id):
+    async with binding(switch.context, switch.found.name, repeatable, request.election_id):
         await _set_once(switch, call, request, config, repeatable)
     await calls.send(call, p4r.SetForwardingPipelineConfigResponse())
 

@@ -140,6 +140,16 @@ class Controllers:
             await has_ended.wait()
 
 
+def binding(
+    context: RequestContext, full_name: str, repeatable: Repeatable | None, election_id: p4r.Uint128
+) -> contextlib.AbstractAsyncContextManager[None]:
+    """Serve a call after any copy of it that is under way, unless a copy has been turned down."""
+    if repeatable is None:
+        return contextlib.nullcontext()
+    keyed = context.keyed_by(f"{repeatable.key}\n{full_name}", repeatable.request)
+    return refusals.binding(context.leader, keyed, variant=f"{election_id.high} {election_id.low}")
+
+
 @dataclass(frozen=True, slots=True)
 class Switch:
     """`found` is the deployment as it was when the call came."""
@@ -244,15 +254,6 @@ class Switch:
         bare = copy.copy(request)
         bare.ClearField("election_id")
         return Repeatable.of(key, encode([bare.DESCRIPTOR.name, bare.SerializeToString(), *parts]))
-
-    def binding(
-        self, repeatable: Repeatable | None, election_id: p4r.Uint128
-    ) -> contextlib.AbstractAsyncContextManager[None]:
-        """Serve a call after any copy of it that is under way, unless a copy has been turned down."""
-        if repeatable is None:
-            return contextlib.nullcontext()
-        keyed = self.context.keyed_by(f"{repeatable.key}\n{self.found.name}", repeatable.request)
-        return refusals.binding(self.leader, keyed, variant=f"{election_id.high} {election_id.low}")
 
     def require_own(self, earlier: Written | None) -> None:
         """Raise if what is left of a repeated request was meant for a deployment that has been deleted."""
