@@ -10,11 +10,11 @@ from finsy.proto import p4r
 from tasuki.workload import RMT, clos
 from tests.p4runtime.test_keeping import submit
 from tests.p4runtime.test_leader_changes import deployed
-from tests.p4runtime.test_value_sets import matches, program
+from tests.p4runtime.test_value_sets import filled, matches, program
 from tests.support.cluster import running_rig
 from tests.support.p4runtime import MODIFY
 
-SLOW = clos(pods=1, racks=3, planes=2, spines=2, model=replace(RMT, stages=5, reprogram_ms=500))
+SLOW = clos(pods=1, racks=3, planes=2, spines=2, model=replace(RMT, stages=5, reprogram_ms=1000))
 MOST_EDITS = 40
 
 
@@ -23,7 +23,8 @@ def keys(mark: int, *, size: int = 8, preset: int | None = None) -> dict:
     register = {"name": "cells", "id": 0, "size": size, "bitwidth": 16}
     presets = [] if preset is None else [{"register": "cells", "index": 1, "value": preset}]
     source = program(mask=f"{0xFFFF - mark:#06x}") | {"register_arrays": [register]}
-    return {"program": source, "p4info": None, "cpu_port": None, "entries": {"register_entries": presets}}
+    entries = filled([1, 2]) | {"register_entries": presets}  # An empty set's mask is compiled away.
+    return {"program": source, "p4info": None, "cpu_port": None, "entries": entries}
 
 
 @pytest.fixture
@@ -54,11 +55,13 @@ def test_a_value_set_is_written_while_edits_keep_overlapping(switch, changes_the
 
 def test_a_value_sets_write_keeps_the_presets_of_an_undo_that_it_overtakes(switch):
     switch.deploy(**keys(0))
-    for mark in (1, 2, 3):
+    for mark in range(1, 7):  # Until no switch has the segments of version 2.
         switch.deploy(**keys(mark, preset=9))
     controller = switch.primary()
     update = new_member(controller)
+    switch.rig.client.pause(switch.name)  # Or switches are reprogrammed before the acknowledgement.
     switch.rig.client.restore(switch.name, 2)
+    switch.rig.client.resume(switch.name)
     assert controller.write(update) == ["OK"]
     assert controller.read(p4r.RegisterEntry())[1].data.bitstring == b"\5"
 
@@ -66,5 +69,7 @@ def test_a_value_sets_write_keeps_the_presets_of_an_undo_that_it_overtakes(switc
 def test_a_value_sets_write_is_not_refused_for_a_loss_that_the_overtaken_edit_accepted(switch):
     controller = switch.primary()
     update = new_member(controller)
+    switch.rig.client.pause(switch.name)  # Or switches are reprogrammed before the acknowledgement.
     submit(switch, **keys(1, size=4), accept_loss=True)
+    switch.rig.client.resume(switch.name)
     assert controller.write(update) == ["OK"] and matches(switch, 7, 7)
