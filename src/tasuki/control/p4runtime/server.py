@@ -17,7 +17,7 @@ from tasuki import api, errors
 from tasuki.control.http import access
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
-from tasuki.control.p4runtime import batches, configs, numbering, ports, streams
+from tasuki.control.p4runtime import batches, configs, missing, numbering, ports, streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
@@ -134,7 +134,13 @@ class P4RuntimeServer:
         context = access.RequestContext(caller, self._server, leader, access.Snapshot(), arrived_s, token)
         if not (name := calls.header(call, calls.DEPLOYMENT)):
             raise invalid(f"Name a deployment in the call's metadata, as `{calls.DEPLOYMENT}`.")
-        deployment = context.find(name)
+        try:
+            deployment = context.find(name)
+        except errors.NotFoundError:
+            if method in _CHANGES:
+                async with context.lasting(), self._turn(context.tenant, method):
+                    await missing.turn_down_call(context, name, call, is_a_write=method is service.WRITE)
+            raise
         owner = context.tenant or deployment.id
         async with context.lasting(), self._counted(owner, leader, deployment.id) as controllers:
             switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines)
