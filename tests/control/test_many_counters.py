@@ -21,7 +21,7 @@ from tests.rollout.test_custody import counting_cluster
 
 
 async def listed(cells_by_array):
-    counts = arrays.Counts(cells_by_array, {}, ("leaf",), ())
+    counts = arrays.Counts(cells_by_array, {}, ("leaf",), (), ("leaf",))
     return [chunk async for chunk in arrays._as_json(counts, 3)]
 
 
@@ -104,7 +104,7 @@ async def test_no_step_of_the_leader_goes_through_the_cells_that_are_cleared(is_
     another = partial(set_counters, deployment="a", wanted={"d": {0: (7, 7)}}, read={}, silent=())
     leader = TracedLeader(situation, another if is_overtaken else None)
 
-    counts = arrays.Counts({"c": dict.fromkeys(held, (2, 128))}, {copy: {"c": held}}, (), ())
+    counts = arrays.Counts({"c": dict.fromkeys(held, (2, 128))}, {copy: {"c": held}}, (), (), ())
     await arrays.write_counters(
         leader, situation.state.deployments["a"], counts, [arrays.CounterWrite("c", None)]
     )

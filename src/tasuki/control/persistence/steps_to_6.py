@@ -41,9 +41,9 @@ def _drop_votes_and_learners(tables: Tables) -> None:
 
 def _note_committed_clearings(tables: Tables) -> None:
     """A clearing that is rolling out was committed. One that a pause holds back is taken to be only saved."""
-    epochs = {each["serial"]: each["build"].get("counter_epoch", 0) for each in tables["releases"].values()}
+    epochs = {serial: each["build"].get("counter_epoch", 0) for serial, each in tables["releases"].items()}
     for deployment in tables["deployments"].values():
-        epoch = epochs.get(deployment.get("target"), 0)
+        epoch = epochs.get(str(deployment.get("target")), 0)
         if epoch > deployment.get("counter_epoch", 0) and not deployment.get("paused"):
             deployment["committed_epoch"] = epoch
 
