@@ -18,6 +18,7 @@ from h2.exceptions import H2Error
 from h2.settings import SettingCodes
 
 from tasuki import tcp
+from tasuki.grpc_connection import SharedConnection
 
 # uvloop raises RuntimeError on a write to a connection that has just closed.
 CONNECTION_FAILURES = (OSError, StreamTerminatedError, ProtocolError, H2Error, RuntimeError)
@@ -65,6 +66,14 @@ class GrpcChannel(Channel):
         super().__init__(
             host, port, ssl=context, codec=codec, status_details_codec=details_codec, config=config
         )
+
+    @property
+    def busy_s(self) -> float:
+        """When bulk data last got through, in either direction."""
+        return self._protocol.busy_s if isinstance(self._protocol, SharedConnection) else float("-inf")
+
+    def _protocol_factory(self) -> H2Protocol:
+        return SharedConnection(super()._protocol_factory())
 
     async def _create_connection(self) -> H2Protocol:
         protocol = await self._open()

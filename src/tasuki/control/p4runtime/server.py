@@ -29,12 +29,6 @@ from tasuki.wire.p4runtime.relay import Relay
 from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
 from tasuki.wire.security import client_context
 
-MOST_OPEN_CALLS = 256
-"""The most open calls of one tenant, streams included.
-
-Calls other than streams share the tenant's queue with its HTTP requests.
-"""
-
 _PASSED_ON = (AUTHORIZATION, calls.DEPLOYMENT, calls.DEVICE_ID)
 _MOST_REASONS = 5
 _STATUSES: Mapping[type[Exception], Status] = {
@@ -67,7 +61,7 @@ _HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
     calls.WATCH_PORTS: ports.subscribe,
 }
 # These calls bypass the tenant's queue: they are long-lived, or they tell a relay that the leader is alive.
-_NEVER_QUEUED = (service.STREAM, calls.WATCH_PORTS, service.CAPABILITIES)
+_NEVER_QUEUED = (*calls.LASTING, service.CAPABILITIES)
 _CHANGES = (service.WRITE, service.SET_PIPELINE)
 
 
@@ -80,7 +74,7 @@ class P4RuntimeServer:
         # A deployment's controllers are forgotten with their last call, as a switch forgets when it restarts.
         self._controllers: dict[tuple[int, str], Controllers] = {}
         self._calls_to: Counter[tuple[int, str]] = Counter()
-        self._calls_by: Counter[str] = Counter()
+        self._calls_by: Counter[tuple[str, str]] = Counter()
         self._awaited_until_s: TTLCache[tuple[int, str], float] = TTLCache(math.inf, RETURN_WITHIN_S)
 
     def new_connection(self, on_admitted: Callable[[], None], on_end: Callable[[], None]) -> GrpcConnection:
@@ -141,10 +135,9 @@ class P4RuntimeServer:
                 async with context.lasting(), self._turn(context.tenant, method):
                     await missing.turn_down_call(context, name, call, is_a_write=method is service.WRITE)
             raise
-        owner = context.tenant or deployment.id
-        async with context.lasting(), self._counted(owner, leader, deployment.id) as controllers:
+        async with context.lasting(), self._controllers_of(leader, deployment.id) as controllers:
             switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines)
-            async with self._turn(context.tenant, method):
+            async with self._turn(context.tenant, method, deployment.id):
                 if method in (service.STREAM, service.READ) and not leader.frozen:
                     await numbering.store_missing_types(switch)
                 await _HANDLERS[method](switch, call)
@@ -188,41 +181,42 @@ class P4RuntimeServer:
             await relay.forward(method, call, metadata)
             return
         holder = digest(token.encode())  # Only the leader knows which tenant has the token.
-        with self._counted_for(holder):
-            async with self._turn(holder, method):
-                await relay.forward(method, call, metadata)
+        async with self._turn(holder, method):
+            await relay.forward(method, call, metadata)
 
-    def _turn(self, tenant: str | None, method: Method) -> contextlib.AbstractAsyncContextManager[object]:
+    def _turn(
+        self, tenant: str | None, method: Method, deployment: str = ""
+    ) -> contextlib.AbstractAsyncContextManager[object]:
+        """Every call is bounded by its tenant's queue, or by a count. The operator's are by deployment."""
         if method in _NEVER_QUEUED:
-            return contextlib.nullcontext()
+            return self._counted((tenant or deployment, "streams" if method in calls.LASTING else "calls"))
         return self._server.queues.turn(tenant, is_read=method not in _CHANGES)
 
-    @contextlib.contextmanager
-    def _counted_for(self, owner: str) -> Iterator[None]:
-        if self._calls_by[owner] >= MOST_OPEN_CALLS:
-            raise errors.QuotaError(f"A tenant may have {MOST_OPEN_CALLS} calls open at once.")
-        self._calls_by[owner] += 1
+    @contextlib.asynccontextmanager
+    async def _counted(self, owner_and_kind: tuple[str, str]) -> AsyncIterator[None]:
+        if self._calls_by[owner_and_kind] >= (most := calls.MOST_LASTING_CALLS):
+            raise errors.QuotaError(f"A tenant may have {most} such {owner_and_kind[1]} open at once.")
+        self._calls_by[owner_and_kind] += 1
         try:
             yield
         finally:
-            self._calls_by[owner] -= 1
-            if not self._calls_by[owner]:
-                del self._calls_by[owner]
+            self._calls_by[owner_and_kind] -= 1
+            if not self._calls_by[owner_and_kind]:
+                del self._calls_by[owner_and_kind]
 
     @contextlib.asynccontextmanager
-    async def _counted(self, owner: str, leader: Leader, deployment: str) -> AsyncIterator[Controllers]:
+    async def _controllers_of(self, leader: Leader, deployment: str) -> AsyncIterator[Controllers]:
         switch = leader.term.epoch, deployment
-        with self._counted_for(owner):
-            if switch not in self._controllers:
-                self._controllers[switch] = self._inherit(leader, deployment)
-            self._calls_to[switch] += 1
-            try:
-                yield self._controllers[switch]
-            finally:
-                self._calls_to[switch] -= 1
-                if not self._calls_to[switch]:
-                    del self._calls_to[switch]
-                    self._forget(leader, deployment, self._controllers.pop(switch))
+        if switch not in self._controllers:
+            self._controllers[switch] = self._inherit(leader, deployment)
+        self._calls_to[switch] += 1
+        try:
+            yield self._controllers[switch]
+        finally:
+            self._calls_to[switch] -= 1
+            if not self._calls_to[switch]:
+                del self._calls_to[switch]
+                self._forget(leader, deployment, self._controllers.pop(switch))
 
     def _inherit(self, leader: Leader, deployment: str) -> Controllers:
         """Begin with the stored election ids, while their holders may still be on their way back."""

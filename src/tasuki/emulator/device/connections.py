@@ -11,6 +11,7 @@ from grpclib.protocol import H2Protocol
 from grpclib.server import Server, Stream
 
 from tasuki import tcp
+from tasuki.grpc_connection import SharedConnection
 from tasuki.wire.directory import Tls
 from tasuki.wire.http2 import FrameGate
 from tasuki.wire.peers import Origin, is_own_user
@@ -19,13 +20,13 @@ from tasuki.wire.security import server_context
 MOST_BYTES_FROM_A_STRANGER = 64 << 10
 
 
-class Connection(H2Protocol):
+class Connection(SharedConnection):
     """`settled` is set once the peer is trusted, or gone."""
 
     def __init__(
         self, plain: H2Protocol, sock: socket.socket, by_peer: dict[object, "Connection"], *, trusted: bool
     ) -> None:
-        super().__init__(plain.handler, plain.config, plain.h2_config)
+        super().__init__(plain)
         self.trusted = False
         self.settled = asyncio.Event()
         self._by_peer = by_peer

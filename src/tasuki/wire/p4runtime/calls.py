@@ -14,7 +14,9 @@ from grpclib.const import Cardinality, Handler, Status
 from grpclib.encoding.base import CodecBase, StatusDetailsCodecBase
 from grpclib.exceptions import GRPCError
 from grpclib.server import Server, Stream
+from h2.settings import SettingCodes
 
+from tasuki.grpc_connection import SharedConnection
 from tasuki.wire.http2 import FrameGate
 from tasuki.wire.p4runtime import service
 from tasuki.wire.p4runtime.service import Method
@@ -76,8 +78,12 @@ _LARGEST_BYTES = {
     GET_PORTS.path: LARGEST_QUESTION_BYTES,
 }
 
-# A stream that nobody reads fills its own window, which must leave room in the connection's window for other
-# streams.
+LASTING = (service.STREAM, WATCH_PORTS)
+MOST_LASTING_CALLS = 256
+"""The most streams and subscriptions of one tenant."""
+MOST_CALLS_ON_A_CONNECTION = MOST_LASTING_CALLS + 64
+"""A client keeps further calls until one ends, so those that last must never take every place."""
+
 WINDOWS = Configuration(http2_stream_window_size=256 << 10, http2_connection_window_size=4 << 20)
 
 _FRAME_BYTES = 5
@@ -125,7 +131,7 @@ class GrpcConnection(asyncio.Protocol):
     def __init__(self, serve: Callable[[Method, Call], Awaitable[None]], on_end: Callable[[], None]) -> None:
         self._serve, self._on_end = serve, on_end
         server = Server([self], codec=PlainBytes(), status_details_codec=PlainDetails(), config=WINDOWS)
-        self._http2 = server._protocol_factory()
+        self._http2 = SharedConnection(server._protocol_factory())
         self._transport: asyncio.BaseTransport | None = None
 
     def __mapping__(self) -> dict[str, Handler]:
@@ -152,8 +158,11 @@ class GrpcConnection(asyncio.Protocol):
         self._transport = transport
         self._http2.connection_made(transport)
         self._gate = FrameGate(cast(asyncio.Transport, transport), self._http2, self._http2.data_received)
+        http2 = self._http2.connection._connection
+        http2.update_settings({SettingCodes.MAX_CONCURRENT_STREAMS: MOST_CALLS_ON_A_CONNECTION})
+        self._http2.connection.flush()
         # A batch's statuses may take megabytes, which hpack would Huffman-code in quadratic time.
-        encoder: Any = self._http2.connection._connection.encoder
+        encoder: Any = http2.encoder
         encoder.encode = partial(encoder.encode, huffman=False)
 
     def prove(self) -> None:

@@ -42,6 +42,7 @@ TAKE_LEAVE_WITHIN_S = 1.0
 _RETRY_AFTER_S = 0.1
 _MOST_UNCONFIRMED, _MOST_UNCONFIRMED_BYTES = 1024, 512 << 10
 _LONGEST_UNREAD_S = 2.0
+_PLACES_FOR_PROBES = 8
 
 Metadata = Mapping[str, str]
 
@@ -53,10 +54,14 @@ They are kept here, since the event loop does not keep a task alive.
 
 
 class _Orchestrator:
-    """A connection to an orchestrator that may be the leader."""
+    """A connection to an orchestrator that may be the leader.
+
+    Probes share it with the calls, since it may fail by itself. Calls leave places on it free for them.
+    """
 
     def __init__(self, address: Address, tls: ssl.SSLContext | None, users: Collection[int]) -> None:
         self.lost = asyncio.Event()
+        self._places = asyncio.Semaphore(calls.MOST_CALLS_ON_A_CONNECTION - _PLACES_FOR_PROBES)
         self._channel = GrpcChannel(
             address.host,
             address.port,
@@ -74,6 +79,11 @@ class _Orchestrator:
 
     @contextlib.asynccontextmanager
     async def call(self, method: Method, metadata: Metadata) -> AsyncIterator[Stream[bytes, bytes]]:
+        async with self._places, self._open(method, metadata) as stream:
+            yield stream
+
+    @contextlib.asynccontextmanager
+    async def _open(self, method: Method, metadata: Metadata) -> AsyncIterator[Stream[bytes, bytes]]:
         """A failure of the connection is raised as UNAVAILABLE."""
         metadata = {**metadata, calls.RELAYED: "1"}
         try:
@@ -88,7 +98,7 @@ class _Orchestrator:
     async def probe(self, metadata: Metadata) -> GRPCError | None:
         """Return None if the orchestrator leads and accepts the caller."""
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S), self.call(service.CAPABILITIES, metadata) as stream:
+            async with self._until_silent(), self._open(service.CAPABILITIES, metadata) as stream:
                 await stream.send_message(b"", end=True)
                 await stream.recv_message()
         except TimeoutError:
@@ -96,6 +106,25 @@ class _Orchestrator:
         except GRPCError as error:
             return error
         return None
+
+    @contextlib.asynccontextmanager
+    async def _until_silent(self) -> AsyncIterator[None]:
+        """Time out, but not while the calls' bytes get through. A probe or its answer may be behind them."""
+        loop = asyncio.get_running_loop()
+
+        def check() -> None:
+            nonlocal timer
+            if (left_s := self._channel.busy_s + PROBE_TIMEOUT_S - time.monotonic()) > 0:
+                timer = loop.call_later(left_s, check)
+            else:
+                timeout.reschedule(loop.time())
+
+        async with asyncio.timeout(None) as timeout:
+            timer = loop.call_later(PROBE_TIMEOUT_S, check)
+            try:
+                yield
+            finally:
+                timer.cancel()
 
 
 @dataclass(eq=False, slots=True)
