@@ -18,7 +18,7 @@ from tasuki.p4.bmv2.annotations import annotated
 from tasuki.p4.bmv2.architectures import refuse_other_source
 
 P4C = "p4c-bm2-ss"
-_DEFINE = re.compile(r"[A-Za-z_][A-Za-z0-9_]*(=[^\n\0]*)?")
+_DEFINE = re.compile(r"[A-Za-z_]\w*(\([\w,. ]*\))?(=[^\n\0]*)?", re.ASCII)
 _WRITABLE_ENTRIES = re.compile(rb"(?<!const )\bentries = \{$", re.MULTILINE)
 """As p4c prints a program that it has parsed: with no comments or macros, and one property on a line."""
 
@@ -32,7 +32,7 @@ class Preprocessing:
 
     def overriding(self, other: "Preprocessing") -> "Preprocessing":
         """Merge with `other`. This object's definitions win, and its folders are searched first."""
-        by_name = {define.partition("=")[0]: define for define in (*other.defines, *self.defines)}
+        by_name = {re.split("[=(]", define)[0]: define for define in (*other.defines, *self.defines)}
         return Preprocessing(tuple(by_name.values()), (*self.include_dirs, *other.include_dirs))
 
     def arguments(self, source: Path) -> list[str]:
@@ -75,7 +75,7 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
         compiled, p4info, entries, parsed = (
             Path(folder, name) for name in ("program.json", "p4info.json", "entries.json", "parsed.p4")
         )
-        command = [str(Path(compiler).absolute()), f"./{source.name}", "-o", str(compiled)]
+        command = [str(Path(compiler).absolute()), *_naming(source), "-o", str(compiled)]
         command += preprocessing.arguments(source)
 
         def errors_of(*options: str) -> str | None:
@@ -86,7 +86,7 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
 
         no_p4info = errors_of("--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries))
         if no_p4info is None:
-            program = annotated(compiled.read_bytes(), p4info.read_bytes(), entries.read_bytes())
+            program = annotated(_written(compiled), _written(p4info), _written(entries))
         elif (errors := errors_of("--pp", str(parsed))) is not None:
             refuse_other_source(text, errors, str(source))
             raise InputError(f"{P4C} rejects {source}:\n{errors}")
@@ -96,5 +96,20 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
                 f"none:\n{no_p4info}\nMend that, or move those entries to the deployment's `entries`."
             )
         else:
-            program = compiled.read_bytes()  # All its `entries` are const, as JSON alone has them.
-    return msgspec.json.decode(program, type=dict[str, Any])
+            program = _written(compiled)  # All its `entries` are const, as JSON alone has them.
+    return msgspec.json.decode(program, type=dict[str, Any]) | {"program": f"./{source.name}"}
+
+
+def _naming(source: Path) -> list[str]:
+    """Return the arguments that name a source.
+
+    p4c pastes its input's name into a shell command, and escapes any quotes in it. So a name that needs
+    quotes goes to the preprocessor behind an option, which is pasted as it is.
+    """
+    name = f"./{source.name}"
+    return [name] if shlex.quote(name) == name else [os.devnull, f"-U_ -include {shlex.quote(name)}"]
+
+
+def _written(output: Path) -> bytes:
+    """p4c quotes the source's bytes, whatever the encoding of its comments."""
+    return output.read_bytes().decode(errors="replace").encode()

@@ -66,7 +66,7 @@ def test_every_reading_command_speaks_to_people_and_to_scripts(rig, tasuki, tmp_
     for line, expected in {
         "status": "app",
         "status app": "1 → 2",
-        f"plan {file}": "would go to version 2",
+        f"plan {file}": "would go to version 2 only with --force",
         "explain app": "m.step",
         "graph app": "cluster_1",
         f"trace app --port 1 --frame {samples.frame(a=1).hex()}": "set(to=1001)",

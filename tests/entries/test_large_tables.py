@@ -11,7 +11,7 @@ from tasuki import p4
 from tasuki.client.chunks import with_chunks_named
 from tasuki.control.compiling.file_rows import list_chunks, load_chunked_entries
 from tasuki.emulator.engine import Segment
-from tasuki.entries import Catalog, Contents, Kind, Schema, Space, banks, items
+from tasuki.entries import Catalog, Contents, Kind, Schema, Space, View, banks, items
 from tasuki.entries.large_files import Stored, as_sent, chunks_in, take_chunks_out, to_store, with_texts
 from tasuki.entries.merging import Edit, Mode, merge
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows
@@ -170,3 +170,9 @@ def test_a_merge_that_looks_only_at_changed_rows_agrees_with_the_full_one(mode, 
             assert bodies({**found.catalog.base[BIG], **kept, **rewritten}) == outcomes[0][1]
             patched += 1
     assert patched > 400
+
+
+def test_a_copy_for_a_replay_costs_its_tenant_far_less_than_a_listing():
+    view = View(Schema.of(PROGRAM), Contents({BIG: {b"%d" % key: b"" for key in range(COUNT)}}))
+    view.copy()
+    assert 0 < view.listed < COUNT / 100

@@ -5,9 +5,10 @@ import shutil
 
 import pytest
 
+from tasuki import p4
 from tasuki.client.files import read_deployment
 from tasuki.errors import InputError
-from tasuki.p4c import Preprocessing, has_p4c
+from tasuki.p4c import Preprocessing, compile_p4, has_p4c
 from tests.trial.firewall import EXAMPLES
 
 
@@ -37,3 +38,14 @@ def test_definitions_are_never_ignored(tmp_path, keys, words):
     )
     with pytest.raises(InputError, match=words):
         read_deployment(tmp_path / "own.json")
+
+
+@pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
+@pytest.mark.parametrize("name", ["own.p4", "my wall (2).p4", "pare-feu é.p4", "a;touch ran;'$x.p4"])
+def test_a_source_may_have_any_name_and_comments_in_any_encoding(tmp_path, name):
+    shutil.copy(EXAMPLES / "p4/common.p4", tmp_path)
+    source = (EXAMPLES / "p4/firewall.p4").read_bytes().replace(b"size = 4096", b"size = TWICE(64)")
+    (tmp_path / name).write_bytes(source.replace(b" = ", " = /* café */ ".encode("latin-1")))
+    program = compile_p4(tmp_path / name, Preprocessing(("WITH_REPUTATION", "TWICE(x)=2*x")))
+    assert p4.load_program(program).tables()["Firewall.reputations"].max_size == 128
+    assert {each.name for each in tmp_path.iterdir()} == {name, "common.p4"}

@@ -4,9 +4,30 @@ from collections.abc import Iterable
 
 from tasuki import api
 from tasuki.digests import chunk_name
+from tasuki.errors import InputError
+from tasuki.inputs import plain_request
+from tasuki.inputs.accepted_loss import take_accept_loss_out
+from tasuki.inputs.deployments import rows_in
+from tasuki.p4.limits import LARGE_ROWS_BYTES
 
 _MOST_VAIN_SEARCHES = 8
 """Each failed search reads the rest of the document."""
+_STAND_IN_ROWS = b'[{"table":"tasuki.rows that are stored as they were sent"}]'
+
+
+def as_stored(body: bytes, *, is_in_chunks: bool) -> bytes:
+    """Return what the cluster would keep of a document: no notes, and nothing that is for one request."""
+    rows = rows_in(body)
+    if len(rows) >= LARGE_ROWS_BYTES:
+        return body  # These rows are in no stored chunk, so no stored document is like this one.
+    try:
+        if is_in_chunks and rows:
+            plain = plain_request(body.replace(rows, _STAND_IN_ROWS, 1)).replace(_STAND_IN_ROWS, rows, 1)
+        else:
+            plain = plain_request(body)
+    except InputError:
+        return body  # The cluster says what is wrong with it.
+    return take_accept_loss_out(plain)[0]
 
 
 def with_chunks_named(body: bytes, chunks: Iterable[api.RowChunk]) -> bytes:

@@ -14,11 +14,10 @@ import msgspec
 import pydantic
 
 from tasuki import api
-from tasuki.client.chunks import with_chunks_named
+from tasuki.client.chunks import as_stored, with_chunks_named
 from tasuki.client.transport import Request, Transport
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError, UnavailableError
-from tasuki.inputs.accepted_loss import take_accept_loss_out
 from tasuki.p4 import require_within_limits
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 
@@ -121,14 +120,13 @@ class Client:
 
     def version_that_is(self, name: str, body: bytes) -> api.Version | None:
         """Return the latest version if submitting this body would change nothing, not even undo a write."""
-        body = take_accept_loss_out(body)[0]
         try:
             latest = self.versions(name)[-1]
             stored = self.row_chunks(name, latest.number) if len(body) >= LARGE_ROWS_BYTES else None
         except NotFoundError:
             return None
         body = with_chunks_named(body, stored.chunks) if stored else body
-        if (stored or latest).digest != digest(body):
+        if (stored or latest).digest != digest(as_stored(body, is_in_chunks=bool(stored and stored.chunks))):
             return None
         replaces = msgspec.json.decode(body).get("keep_entries") is False
         return None if replaces and not latest.has_only_its_file else latest

@@ -26,6 +26,8 @@ Tables' sizes alone would not bound them, since they do not count groups.
 MOST_BYTES_IN_A_WRITE = 256 << 20
 
 _TAKEN_BACK_IN_A_STEP = 500
+_COPIED_FOR_ONE_LISTED = 128
+"""A copy shares its items, so it costs far less than a listing, which decodes them."""
 _PAGE_BYTES = 1 << 20
 _DIGITS_FOR_A_BYTE, _LEAST_CALL_BYTES, _JSON_AROUND_A_NAME_BYTES = 3, 4, 24
 
@@ -291,7 +293,7 @@ class View:
     def copy(self) -> "View":
         """Return a view of the rows and default actions as they are now, which may go to another process."""
         contents = self._contents.copy_to_read()
-        self.listed += sum(map(len, contents.spaces.values()))
+        self.listed += sum(map(len, contents.spaces.values())) // _COPIED_FOR_ONE_LISTED
         return View(self.schema, contents)
 
     def entries(self, tables: Iterable[str]) -> p4.Entries:

@@ -20,6 +20,7 @@ from tasuki.digests import chunk_name, digest
 from tasuki.entries import _reading
 from tasuki.entries.runs import tables_named_in
 from tasuki.errors import InputError
+from tasuki.inputs.deployments import rows_in
 from tasuki.p4.faults import shown
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 
@@ -70,14 +71,6 @@ class ChunkedRows(msgspec.Struct, frozen=True):
     gaps: list[str]
     chunks: list[TextChunk]
     texts: str = ""
-
-
-class _Entries(msgspec.Struct):
-    table_entries: msgspec.Raw = msgspec.Raw()
-
-
-class _Deployment(msgspec.Struct):
-    entries: _Entries = msgspec.field(default_factory=_Entries)
 
 
 class Stored(NamedTuple):
@@ -163,15 +156,8 @@ def take_chunks_out(entries: msgspec.Raw | bytes) -> tuple[bytes, ChunkedRows | 
 
 
 def _around_rows(body: bytes) -> tuple[memoryview, memoryview, memoryview]:
-    """Cut a document before and after its `table_entries`.
-
-    An invalid document is left for its reader to report.
-    """
-    whole = memoryview(body)
-    try:
-        rows = memoryview(msgspec.json.decode(body, type=_Deployment).entries.table_entries)
-    except (ValueError, RecursionError):
-        rows = whole[:0]
+    """Cut a document before and after its `table_entries`."""
+    whole, rows = memoryview(body), rows_in(body)
     start = _address_of(rows) - _address_of(whole) if rows else 0
     return whole[:start], rows, whole[start + len(rows) :]
 

@@ -44,11 +44,18 @@ def plain_entries(entries: Mapping[str, Any]) -> Mapping[str, Any]:
     if is_plain(entries):
         return entries
     with Place("entries"):
-        file: dict[str, Any] = _known_keys(entries, p4.EntriesFile)
+        file: dict[str, Any] = _known_keys(_without_heading(entries), p4.EntriesFile)
         _replace_items(file, "table_entries", plain_row)
         _replace_items(file, "multicast_group_entries", functools.partial(_plain_copies, MulticastGroup))
         _replace_items(file, "clone_session_entries", functools.partial(_plain_copies, CloneSession))
     return file
+
+
+def _without_heading(entries: Mapping[str, Any]) -> Mapping[str, Any]:
+    """A listing of a deployment's entries is a file too. Its heading only says when it was made."""
+    if not all(type(entries.get(key)) is int for key in ("version", "revision")):
+        return entries
+    return {key: value for key, value in entries.items() if key not in ("version", "revision", "counts")}
 
 
 def _replace_items(keys: dict[str, Any], key: str, plain: Callable[[Mapping[str, Any]], object]) -> None:

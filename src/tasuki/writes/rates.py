@@ -22,13 +22,14 @@ class Rates:
         self._spent_until_s: dict[str, float] = {}
 
     def wait_s(self, tenant: str, updates: int, now_s: float) -> float:
-        """Charge a request, and say how long it must wait first."""
+        """Charge a request, and say how long it must wait first. No one request gets the next turned down."""
         start_s = max(self._spent_until_s.get(tenant, -BURST_S), now_s - BURST_S)
         if start_s > now_s + LONGEST_WAIT_S:
             raise TooFastError(
                 f"A tenant may make {WRITES_PER_S} requests, for {UPDATES_PER_S} rows, a second."
             )
-        self._spent_until_s[tenant] = start_s + max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
+        cost_s = max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
+        self._spent_until_s[tenant] = start_s + min(cost_s, LONGEST_WAIT_S)
         return max(0.0, start_s - now_s)
 
 

@@ -213,7 +213,7 @@ def differences(found: Sequence[Change]) -> Lines:
         yield indented(plain("no change to its program, entries or ports", "dim"))
 
 
-def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
+def plan(shown: api.Plan, changes: Sequence[Change], *, is_unchanged: bool = False) -> Lines:
     if shown.after is None:
         yield plain(f"{shown.name} would be refused.", "bold red")
         yield from reasons(shown.reasons)
@@ -223,7 +223,8 @@ def plan(shown: api.Plan, changes: Sequence[Change]) -> Lines:
     def change(figure: Callable[[api.Footprint], int]) -> str:
         return " → ".join(str(figure(each)) for each in footprints)
 
-    yield plain(f"{shown.name} would go to version {shown.base_version + 1}.", "bold")
+    condition = " only with --force, since it is unchanged" if is_unchanged else ""
+    yield plain(f"{shown.name} would go to version {shown.base_version + 1}{condition}.", "bold")
     if shown.base_version:
         yield from differences(changes)
     if shown.discarded_rows:

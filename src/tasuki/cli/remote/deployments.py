@@ -319,7 +319,8 @@ def plan(
         )
     for planned, (each, body) in zip(plans, bodies.items(), strict=True):
         changes = [] if planned.reasons else [*changes_from_live(client, each, body), *discards(planned)]
-        lines = display.plan(planned, changes)
+        is_unchanged = not changes and client.version_that_is(each, body) is not None
+        lines = display.plan(planned, changes, is_unchanged=is_unchanged)
         session.show({**planned.model_dump(), "changes": changes}, lambda _: lines)  # noqa: B023
     refused = [planned.name for planned in plans if planned.reasons]
     if files[1:] and not session.as_json:

@@ -90,7 +90,7 @@ class Entries:
         self._term, self._blobs, self._workers = term, blobs, workers
         self._writer = Writer(stored, situation)
         self._state = situation.state
-        self._rates, self._read_rates = Rates(), Rates()
+        self._rates, self._read_rates, self._glance_rates = Rates(), Rates(), Rates()
         self._byte_rates = ByteRates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._holds: set[str] = set()
@@ -297,9 +297,12 @@ class Entries:
         raise UnavailableError(f"Version {release.version} of {deployment.name} has just been replaced.")
 
     async def pay_for_listing(self, deployment: Deployment, count: int) -> None:
-        """Wait until a tenant's rate allows it to have read `count` entries."""
-        reader = deployment.tenant or deployment.id
-        await asyncio.sleep(self._read_rates.wait_s(reader, count, time.monotonic()))
+        """Wait until a tenant's rate allows it to have read `count` entries.
+
+        A read of none, as every command that writes makes first, does not wait for earlier listings.
+        """
+        rates = self._read_rates if count else self._glance_rates
+        await asyncio.sleep(rates.wait_s(deployment.tenant or deployment.id, count, time.monotonic()))
 
     # For the one edit of a deployment whose turn it is
 
