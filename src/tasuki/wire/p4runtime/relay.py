@@ -111,6 +111,7 @@ class _Orchestrator:
     async def _until_silent(self) -> AsyncIterator[None]:
         """Time out, but not while the calls' bytes get through. A probe or its answer may be behind them."""
         loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
 
         def check() -> None:
             nonlocal timer
