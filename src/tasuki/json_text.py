@@ -16,6 +16,22 @@ _LARGEST_EXACT_FLOAT = 1 << 53
 _MOST_BYTES_DECODED = 2 << 20
 
 
+class _Entries(msgspec.Struct):
+    table_entries: msgspec.Raw = msgspec.Raw()
+
+
+class _Deployment(msgspec.Struct):
+    entries: _Entries = msgspec.field(default_factory=_Entries)
+
+
+def rows_in(body: bytes) -> memoryview:
+    """Return a view of a request's `table_entries`. An invalid request is left for its reader to report."""
+    try:
+        return memoryview(msgspec.json.decode(body, type=_Deployment).entries.table_entries)
+    except (ValueError, RecursionError):
+        return memoryview(b"")
+
+
 def as_utf8(data: bytes) -> bytes:
     """Return text in UTF-8, without a byte order mark. Windows tools write the mark, and often UTF-16."""
     encoding = json.detect_encoding(data)

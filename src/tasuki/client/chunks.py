@@ -7,7 +7,7 @@ from tasuki.digests import chunk_name
 from tasuki.errors import InputError
 from tasuki.inputs import plain_request
 from tasuki.inputs.accepted_loss import take_accept_loss_out
-from tasuki.inputs.deployments import rows_in
+from tasuki.json_text import rows_in
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 
 _MOST_VAIN_SEARCHES = 8

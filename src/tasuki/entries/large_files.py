@@ -20,7 +20,7 @@ from tasuki.digests import chunk_name, digest
 from tasuki.entries import _reading
 from tasuki.entries.runs import tables_named_in
 from tasuki.errors import InputError
-from tasuki.inputs.deployments import rows_in
+from tasuki.json_text import rows_in
 from tasuki.p4.faults import shown
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 

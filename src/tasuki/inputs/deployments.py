@@ -31,22 +31,6 @@ _CONTROL_CHARACTER = re.compile(rb"[\x00-\x08]")
 """No text has such a character, but in a binary P4Info the tag of every id is one."""
 
 
-class _Entries(msgspec.Struct):
-    table_entries: msgspec.Raw = msgspec.Raw()
-
-
-class _Deployment(msgspec.Struct):
-    entries: _Entries = msgspec.field(default_factory=_Entries)
-
-
-def rows_in(body: bytes) -> memoryview:
-    """Return a view of a request's `table_entries`. An invalid request is left for its reader to report."""
-    try:
-        return memoryview(msgspec.json.decode(body, type=_Deployment).entries.table_entries)
-    except (ValueError, RecursionError):
-        return memoryview(b"")
-
-
 def read_file(path: Path) -> bytes:
     try:
         return path.read_bytes()
