@@ -135,6 +135,7 @@ One that is *superseded in part* says at its top by what.
 - [Closing the doors to a machine's other users](decisions/other-users.md)
 - [One tenant must not slow another](decisions/fair-shares.md)
 - [A planned stop, and what a restore is](decisions/a-planned-stop.md), *superseded in part*
+- [Cells left on disk](decisions/cells-left-on-disk.md)
 - [Registers through a restore](decisions/registers-through-a-restore.md)
 - [Changing the fabric while it carries traffic](decisions/changing-the-fabric.md)
 - [A rolling upgrade](decisions/a-rolling-upgrade.md)

@@ -23,3 +23,20 @@ def create_for_folders_owner(path: Path) -> None:
     ):
         if os.geteuid() == 0 and (folder := path.parent.stat()).st_uid != 0:
             os.fchown(file.fileno(), folder.st_uid, folder.st_gid)
+
+
+def replace_file(path: Path, content: bytes, *, durable: bool = True) -> None:
+    """Replace a file atomically, readable only by its owner, since most of these files hold secrets."""
+    draft = path.with_name(f".{path.name}.partial")
+    with create_private(draft) as file:
+        file.write(content)
+        if durable:
+            file.flush()
+            os.fsync(file.fileno())
+    draft.replace(path)
+    if durable:
+        folder = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)

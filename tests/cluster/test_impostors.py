@@ -24,8 +24,9 @@ from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine, Process
 from tasuki.cluster.layout.ports import LOOPBACK
 from tasuki.cluster.service import http_client
-from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, UnavailableError
+from tasuki.private_files import replace_file
 from tasuki.store import Backup, open_store, restore, write_backup
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.keyring import Keyring, Keys

@@ -24,7 +24,8 @@ def prometheus(folder: Annotated[Path, typer.Argument(help="The folder to write.
 
     import yaml
 
-    from tasuki.cluster.state import StateFolder, replace_file, shut_out_writers
+    from tasuki.cluster.state import StateFolder, shut_out_writers
+    from tasuki.private_files import replace_file
 
     cluster = StateFolder(state).read_info()
     job = {

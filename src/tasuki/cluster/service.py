@@ -27,8 +27,9 @@ from tasuki.cluster.processes.children import open_fork_servers
 from tasuki.cluster.processes.messages import Inheritance
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.requests import ChangeLayout, Reply, Request, Rotate, StartProcess, StopProcess, Upgrade
-from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, TasukiError
+from tasuki.private_files import replace_file
 from tasuki.software import THIS_SOFTWARE, Software
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keyring
@@ -57,7 +58,8 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _SAME_SIGNAL_S = 0.5
 """A wrapper such as `timeout` passes on a Ctrl-C that this process has had from the terminal already."""
 _NO_ORCHESTRATOR = "Every orchestrator is kept down, so none could save the registers and the latest counts."
-_CUT_SHORT = "The planned stop was cut short. Registers that it had not saved are lost, and so reported."
+_CUT_SHORT = "The planned stop was cut short, so the latest counts may not be saved."
+_LEFT_ON_DISK = "The switches were told to leave their registers in the state folder, for the next start."
 
 log = structlog.get_logger()
 
@@ -112,7 +114,7 @@ class Service:
         except* (TasukiError, OSError) as errors:
             raise errors.exceptions[0] from None
         if self._unsaved:
-            raise TasukiError(self._unsaved)
+            raise TasukiError(f"{self._unsaved} {_LEFT_ON_DISK}")
 
     async def _serve(self, blueprint: Blueprint, inheritance: Inheritance | None) -> None:
         self._listen_for_stop(is_to_save=len(blueprint.machines) == 1)

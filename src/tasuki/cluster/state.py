@@ -16,7 +16,7 @@ from urllib.parse import quote
 import msgspec
 
 from tasuki.errors import ConflictError, NotFoundError
-from tasuki.private_files import create_private
+from tasuki.private_files import replace_file
 
 _PROCESSES_END_WITHIN_S = 10.0
 _LONGEST_LOG_BYTES = 32 << 20
@@ -87,7 +87,7 @@ class StateFolder:
                         os.truncate(log, 0)
 
     def disk(self, name: str) -> Path:
-        """Only store members keep anything."""
+        """A store member keeps its log here, and a terminated node leaves its registers."""
         return self.path / "disks" / quote(name, safe="")
 
     def read_info(self) -> ClusterInfo:
@@ -194,20 +194,3 @@ def _require_ours(path: Path, owner: int) -> None:
             f"{path} belongs to user {owner}, who could read the cluster's secrets. "
             "Run the cluster as that user, or give it a folder of its own."
         )
-
-
-def replace_file(path: Path, content: bytes, *, durable: bool = True) -> None:
-    """Replace a file atomically, readable only by its owner, since most of these files hold secrets."""
-    draft = path.with_name(f".{path.name}.partial")
-    with create_private(draft) as file:
-        file.write(content)
-        if durable:
-            file.flush()
-            os.fsync(file.fileno())
-    draft.replace(path)
-    if durable:
-        folder = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import gc
 import os
+import signal
 import sys
 from collections.abc import AsyncIterator
+from pathlib import Path
 
 import uvloop
 
@@ -35,19 +37,21 @@ def run_switch(
     exact_timing: bool = False,
     boot: str | None = None,
     loader_slots: LoaderSlots | None = None,
+    disk: Path | None = None,
 ) -> None:
     """Runs a switch, which starts empty, until it is killed, hangs or is told to leave.
 
     A neighbour that is silent for `fence_s` is taken for dead.
 
     With `exact_timing` no batches are gathered, and links keep next to no unused capacity. The caller may
-    name the `boot`, to tell this process from the node's earlier and later ones.
+    name the `boot`, to tell this process from the node's earlier and later ones. SIGTERM makes it leave its
+    registers in the folder `disk`.
     """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader_slots))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader_slots, disk))
 
 
 def run_endpoint(
@@ -58,11 +62,12 @@ def run_endpoint(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     boot: str | None = None,
+    disk: Path | None = None,
 ) -> None:
     """Runs an endpoint. The options are those of `run_switch`."""
     if name not in fabric.endpoints:
         raise NotFoundError(f"The fabric has no endpoint named {name}.")
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, disk=disk))
 
 
 @contextlib.asynccontextmanager
@@ -75,6 +80,7 @@ async def serving(
     exact_timing: bool = False,
     boot: str | None = None,
     loader_slots: LoaderSlots | None = None,
+    disk: Path | None = None,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
     with contextlib.closing(
@@ -86,6 +92,7 @@ async def serving(
             exact_timing=exact_timing,
             boot=boot,
             loader_slots=loader_slots,
+            disk=disk,
         )
     ) as device:
         await device.node.start(awaits_ports=True)
@@ -102,6 +109,16 @@ async def leave(device: Device) -> None:
         await asyncio.wait_for(device.reporter.last_was_read.wait(), _LAST_REPORT_S)
 
 
+def _terminate(device: Device) -> None:
+    """No packet runs and no receipt leaves after the registers are copied, so the copies are final."""
+    with device.node.exclusive():
+        try:
+            device.left_cells.leave(device.node)
+        finally:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            signal.raise_signal(signal.SIGTERM)
+
+
 async def _serve_for_ever(
     name: str,
     fabric: Fabric,
@@ -110,6 +127,7 @@ async def _serve_for_ever(
     exact_timing: bool,
     boot: str | None,
     loader_slots: LoaderSlots | None = None,
+    disk: Path | None = None,
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     async with serving(
@@ -120,10 +138,12 @@ async def _serve_for_ever(
         exact_timing=exact_timing,
         boot=boot,
         loader_slots=loader_slots,
+        disk=disk,
     ) as device:
         with dying_if_hung(device.node.exclusive):
             told_to_leave = asyncio.Event()
             asyncio.get_running_loop().add_signal_handler(LEAVE_SIGNAL, told_to_leave.set)
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, _terminate, device)
             await told_to_leave.wait()
             await leave(device)
             os._exit(0)  # Whatever it did to close in order would only keep its successor waiting.

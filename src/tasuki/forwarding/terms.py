@@ -85,12 +85,21 @@ NO_VOTE = Vote(is_final=True)
 
 
 @dataclass(frozen=True, slots=True)
+class LeftCopy:
+    """A copy that a node's earlier process left on its disk, with its last standing in each generation."""
+
+    stamp: Stamp
+    standings: Mapping[int, Standing]
+
+
+@dataclass(frozen=True, slots=True)
 class Holding:
     """What a node reports of one register: the generation of its cells' stamp, and its part in each."""
 
     cells_of: int = 0
     standings: Mapping[int, Standing] = field(default_factory=dict)
     votes: Mapping[int, Vote] = field(default_factory=dict)
+    left: LeftCopy | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,7 +20,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import restoring, stopping
-from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, routes
+from tasuki.rollout.routing import drain_plan, ended_routes, generations, left_cells, links, routes
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.routing.routes import Need
@@ -37,6 +37,8 @@ def step(given: Situation) -> Procedure[State]:
     if stopping.has_restarted(given):
         return stopping.resume(given)
     situation = given.draft()
+    if not (yield from left_cells.take_up(situation)):
+        return given.state
     situation.memory.orders.forget_unused(situation.now_s)
     clock.restart_future_timers(situation)
     _take_in_reports(situation, before=given.state)

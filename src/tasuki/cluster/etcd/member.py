@@ -26,8 +26,9 @@ from tasuki.cluster.etcd.seats import (
 )
 from tasuki.cluster.etcd.wal import LogPosition, log_files, log_position
 from tasuki.cluster.layout.blueprint import PLAIN_PEER_PORT, Blueprint, Seat
-from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import TasukiError, UnavailableError
+from tasuki.private_files import replace_file
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.wire.listener import Listener, tcp_listener
 from tasuki.wire.peers import Origin

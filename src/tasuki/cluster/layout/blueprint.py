@@ -9,8 +9,9 @@ from urllib.parse import urlencode
 
 import msgspec
 
-from tasuki.cluster.state import Role, StateFolder, replace_file
+from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import InputError
+from tasuki.private_files import replace_file
 from tasuki.wire.directory import Address, Directory, NodeAddresses, Tls
 from tasuki.wire.keyring import Keyring, Keys
 

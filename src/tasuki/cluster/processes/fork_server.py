@@ -37,6 +37,8 @@ from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
 
 _GRACE_S = 2.0
+_NODES_GRACE_S = 120.0
+"""Nodes write their registers to the disk as they end. They are killed only if none ends for this long."""
 _CAUGHT_SIGNALS = (signal.SIGCHLD, signal.SIGTERM)
 # A socket's path has 107 bytes at most, and the solvers' socket lies 48 bytes below.
 _LONGEST_TEMPORARY_ROOT_BYTES = 59
@@ -49,6 +51,7 @@ class ForkServer:
         self._state = state
         self._nodes = NodeRunner(state)
         self._names: dict[int, str] = {}
+        self._node_names: set[str] = set()
         self._temporary_folders: dict[str, str] = {}
         self._pid = os.getpid()
         self._nodes_behind_by = priorities.go_before_nodes()
@@ -92,6 +95,7 @@ class ForkServer:
                 self._temporary_folders[request.name] = _new_temporary_folder()
         else:
             self._nodes.prepare()
+            self._node_names.add(request.name)
         gc.freeze()  # or a child's first collection would copy every page that it shares
         try:
             pid = os.fork()
@@ -166,9 +170,15 @@ class ForkServer:
         for pid in self._names:
             _end_group(pid)
         self._wait_for_all()
+        self._wait_for_nodes()
         for pid in self._names:
             os.kill(pid, signal.SIGKILL)
         self._wait_for_all()
+
+    def _wait_for_nodes(self) -> None:
+        while self._reap() and not self._node_names.isdisjoint(self._names.values()):
+            if not select.select([self._signalled], [], [], _NODES_GRACE_S)[0]:
+                return
 
     def _wait_for_all(self) -> None:
         deadline = time.monotonic() + _GRACE_S

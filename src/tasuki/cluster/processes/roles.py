@@ -51,7 +51,7 @@ class NodeRunner:
 
     def run(self, name: str, boot: str) -> None:
         configure_logging(name)
-        self._runs[name](boot=boot)
+        self._runs[name](boot=boot, disk=self._state.disk(name))
 
 
 def control_command(state: StateFolder, name: str) -> tuple[str, ...]:

@@ -48,7 +48,7 @@ async def _store_the_rest(
     situation = leader.situation()
     if (current := situation.state.current(deployment)) is None:
         return True
-    rest = {*current.routing.holders, *current.keepers} - stored
+    rest = {*current.routing.holders, *current.keepers} - stored - current.stored_whole
     sources = {each: custody.with_latest_writes(situation, current, each) for each in sorted(rest)}
     in_reach = {each: tuple(filter(situation.up, switches)) for each, switches in sources.items()}
     found = await read_cells(leader.fleet, in_reach)

@@ -478,8 +478,8 @@ class Leader:
                 routings = await self.workers.route(order.job) or {}
                 left_out = tuple(job for job in order.job.jobs if job.deployment not in routings)
                 return routings | await self._route_here(order.ticket, replace(order.job, jobs=left_out))
-            case ReadCellsJob(holders):
-                return await read_cells(self.fleet, holders)
+            case ReadCellsJob(holders, are_left):
+                return await read_cells(self.fleet, holders, are_left=are_left)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)

@@ -41,23 +41,25 @@ Each is stored less often if there are many, or they are large.
 Read = dict[CopyId, Arrays]
 
 
-async def read_cells(fleet: Fleet, holders: Mapping[str, tuple[str, ...]]) -> dict[str, CellsRead]:
+async def read_cells(
+    fleet: Fleet, holders: Mapping[str, tuple[str, ...]], *, are_left: bool = False
+) -> dict[str, CellsRead]:
     """Carry out a `ReadCellsJob`. It takes as long as pages keep coming, and each has its own time limit."""
     turn = asyncio.Semaphore(_REGISTERS_AT_ONCE)
 
     async def read(register: str) -> CellsRead:
         async with turn:
-            return await _read_register(fleet, register, holders[register])
+            return await _read_register(fleet, RegisterQuery(register, 0, are_left), holders[register])
 
     return dict(zip(holders, await asyncio.gather(*map(read, holders)), strict=True))
 
 
-async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) -> CellsRead:
+async def _read_register(fleet: Fleet, query: RegisterQuery, holders: tuple[str, ...]) -> CellsRead:
     """Ask every holder for its first page, and the one with the highest stamp for the rest."""
     firsts: dict[str, NextPage] = {}
     for switch in holders:
         with contextlib.suppress(TasukiError):
-            firsts[switch] = await fleet.read_page(switch, RegisterQuery(register, 0))
+            firsts[switch] = await fleet.read_page(switch, query)
     may_change = any(first.may_change for first in firsts.values())
     while firsts:
         switch = max(firsts, key=lambda each: firsts[each].stamp)
@@ -66,7 +68,7 @@ async def _read_register(fleet: Fleet, register: str, holders: tuple[str, ...]) 
         try:
             while page:
                 pages.append(structs.replace(page, term=firsts[switch].stamp.term))
-                page = (await fleet.read_page(switch, RegisterQuery(register, page.stop))).page
+                page = (await fleet.read_page(switch, structs.replace(query, start=page.stop))).page
         except TasukiError:
             del firsts[switch]
         else:

@@ -126,6 +126,8 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
         stop = query.stop if isinstance(query, externs.OwnerQuery) else cells.size
         return cells, cells.copy_of(cells.next_written(query.start, stop))
 
+    if isinstance(query, externs.RegisterQuery) and query.is_left:
+        return device.left_cells.next_page(query.register_id, query.start)
     may_change, marks = device.node.may_write(query.register_id), b""
     if isinstance(query, externs.OwnerQuery):
         cells, span = await device.node.use_cells(query.register_id, query.generation, copy)

@@ -11,6 +11,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 import structlog
@@ -20,6 +21,7 @@ from tasuki.emulator.device.buffer_notes import BufferNotes
 from tasuki.emulator.device.compiling import BackgroundCompiler
 from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
+from tasuki.emulator.device.left_cells import LeftCells
 from tasuki.emulator.device.loader_slots import LoaderSlots
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
@@ -63,11 +65,13 @@ class Device:
         exact_timing: bool,
         boot: str | None = None,
         loader_slots: LoaderSlots | None = None,
+        disk: Path | None = None,
     ) -> None:
         self.name = name
         self.reporter = Reporter(self._look_at_counts, self._is_a_source)
         self.readers = OneAtATime()
         self.tables = Tables()
+        self.left_cells = LeftCells(disk)
         self.routes: dict[int, NodeRoutes] = {}
         self.node = Node(
             name,
@@ -194,7 +198,7 @@ class Device:
             has_left=self.node.has_left,
             strays=self.node.strays(),
             last_transfer=self.node.last_transfer(),
-            registers=self.node.holdings(),
+            registers=self.left_cells.holdings() | self.node.holdings(),
             queued_packet_ins={} if self._model else self._queued(running),
             queued_digests=self._queued(running) if self._model else {},
             inherited_notes=self._notes.inherited if self._notes else (),
@@ -268,6 +272,7 @@ class Device:
                 apply_routes(self.node, change, before, routes)
             self._digests.follow(routes, tables)
             self._drop_cleared_counts(change.commits)
+            self.left_cells.clear_the_disk()
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()

@@ -158,6 +158,7 @@ def _serve(connection: Connection) -> NoReturn:
     """Ends with its switch, whose end of the connection then closes."""
     try:
         gc.disable()
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
         # A link must close when its switch closes it or dies, so no copy of its socket may stay open here.
         os.closerange(0, connection.fileno())
         os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))

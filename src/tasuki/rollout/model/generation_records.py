@@ -68,6 +68,8 @@ class Generation:
     """The releases whose reserved room this detour uses. They do not need the room before their flip."""
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
+    stored_whole: frozenset[str] = frozenset()
+    """The registers whose members have ended, and left every write to the store. See `left_cells.py`."""
     fenced: frozenset[str] = frozenset()
     """The switches that the operator has given up. A switch that returns is to drop these routes."""
     awaits_machine_code: bool = False

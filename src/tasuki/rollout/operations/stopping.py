@@ -7,7 +7,8 @@ any other time, but those routes are ended in the save that commits them, and so
 
 The holders of the registers become the keepers of the empty generation, and are let go once the cells are
 stored. What could not be stored stays in their custody. So it is handed over if they are still there at the
-start, and is booked as lost if they are not, however the stop ended.
+start. If they were terminated, it is taken from their disks (`left_cells.py`). Otherwise it is booked as
+lost.
 
 Each deployment later starts again with the release that served, from its saved cells. That happens when the
 operator says so, or once every node in reach has been restarted.
@@ -28,7 +29,7 @@ from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import PlannedStop, State
 from tasuki.rollout.model.totals import owner_of
-from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.routing import custody, generations, left_cells
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.view.situation import Situation
@@ -45,7 +46,7 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
     It waits for the packets with no limit. It gives up only on nodes that do not answer, once all else is
     done. To repeat it does no harm, and saves what has been missed.
     """
-    yield from until(lambda: now().observed.is_complete)
+    yield from until(lambda: now().observed.is_complete and not left_cells.newly_offered(now()))
     may_have_strays = _has_unopened_port(now())
     yield from commit(lambda situation: _begin(situation, author))
     if may_have_strays:

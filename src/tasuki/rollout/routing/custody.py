@@ -45,12 +45,14 @@ Keepers = Mapping[str, tuple[ReplicaSet, ...]]
 
 def replica_sets(situation: Situation, generation: Generation | None, register: str) -> list[ReplicaSet]:
     """List a register's replica sets since it was last confirmed, the newest first, as they are now."""
-    newest_first = sorted(_as_stored(generation, register), key=lambda each: -each.generation)
+    newest_first = sorted(as_stored(generation, register), key=lambda each: -each.generation)
     return [_as_it_is_now(situation, register, each) for each in newest_first]
 
 
-def _as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
-    if generation and (holders := generation.routing.holders.get(register)):
+def as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
+    """Yield the replica sets that have a register in custody, with no member newly written off."""
+    holders = generation.routing.holders.get(register) if generation else None
+    if generation and holders and register not in generation.stored_whole:
         arbiter = generation.routing.arbiters.get(register)
         yield ReplicaSet(holders, generation.number, arbiter, None if arbiter else NO_VOTE)
     yield from generation.keepers.get(register, ()) if generation else ()
@@ -64,7 +66,7 @@ def _as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> 
         replicas = replace(replicas, switches=survivors, is_short=True)
     if arbiter is None or _is_lost(situation, arbiter, register, number):
         return replace(replicas, arbiter=None)
-    holding = _holding(situation, arbiter, register)
+    holding = holding_of(situation, arbiter, register)
     if not (vote := holding.votes.get(number, Vote())).is_final:
         return replicas
     has_followed = holding.cells_of >= number
@@ -73,7 +75,7 @@ def _as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> 
     )
 
 
-def _holding(situation: Situation, node: str, register: str) -> Holding:
+def holding_of(situation: Situation, node: str, register: str) -> Holding:
     report = situation.observed.reports.get(node)
     return report.registers.get(register, Holding()) if report else Holding()
 
@@ -82,7 +84,7 @@ def _is_lost(situation: Situation, node: str, register: str, generation: int) ->
     """Say whether a node has died, restarted or been reprogrammed since a generation, or is given up."""
     if node in situation.observed.dead or situation.state.node(node).pipeline.number > generation:
         return True
-    report, holding = situation.observed.reports.get(node), _holding(situation, node, register)
+    report, holding = situation.observed.reports.get(node), holding_of(situation, node, register)
     if report and report.revision >= generation and generation not in holding.standings:
         return True
     return is_given_up(situation, node)
@@ -91,7 +93,7 @@ def _is_lost(situation: Situation, node: str, register: str, generation: int) ->
 def _standings(situation: Situation, register: str, replicas: ReplicaSet) -> dict[str, Standing]:
     """Return each holder's last reported standing, with the holder that runs the packets first."""
     found = {
-        switch: _holding(situation, switch, register).standings.get(replicas.generation, Standing())
+        switch: holding_of(situation, switch, register).standings.get(replicas.generation, Standing())
         for switch in replicas.switches
     }
     return dict(sorted(found.items(), key=lambda each: not each[1].is_running))
@@ -101,7 +103,7 @@ def _expected_to_conclude(situation: Situation, register: str, replicas: Replica
     """List the holders that can each conclude a generation without the other, if nothing more fails."""
     standings, vote = _standings(situation, register, replicas), replicas.vote
     if vote is None and replicas.arbiter and situation.up(replicas.arbiter):
-        vote = _holding(situation, replicas.arbiter, register).votes.get(replicas.generation, Vote())
+        vote = holding_of(situation, replicas.arbiter, register).votes.get(replicas.generation, Vote())
     last_round = max((standing.round for standing in standings.values()), default=0)
     return tuple(
         switch
@@ -137,7 +139,7 @@ def _latest(
         rows = _quorum(situation, register, replicas)
         for index, row in enumerate(rows):
             begun = tuple(
-                each for each in row if _holding(situation, each, register).cells_of >= replicas.generation
+                each for each in row if holding_of(situation, each, register).cells_of >= replicas.generation
             )
             if begun == row or any(map(situation.up, begun)):
                 yield replicas, [*rows[:index], begun, *rows[index + 1 :]]
@@ -393,7 +395,7 @@ def _write_off(situation: Situation, current: Generation, registers: Collection[
     for register in registers:
         if not all(replicas.members for replicas, _ in _latest(situation, current, register)):
             lost.add(register)
-        members = (switch for each in _as_stored(current, register) for switch in each.members)
+        members = (switch for each in as_stored(current, register) for switch in each.members)
         given_up.update(switch for switch in members if is_given_up(situation, switch))
     book_lost_registers(situation, current, lost)
     for generation in situation.state.generations_of(current.deployment) if given_up else ():

@@ -160,6 +160,8 @@ class ReadCellsJob:
     """Read each register from the holder that has its latest writes. Gives a `CellsRead` for each."""
 
     holders: Mapping[str, tuple[str, ...]]
+    are_left: bool = False
+    """Read the copies that the holders' earlier processes left on their disks."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -155,6 +155,8 @@ class RegisterQuery(_Query, frozen=True):
 
     register_id: str
     start: int
+    is_left: bool = False
+    """Read the copy that the node's earlier process left on its disk."""
 
 
 class NextPage(msgspec.Struct, frozen=True):

@@ -1,0 +1,90 @@
+"""A stop that no leader can finish loses no register: the nodes leave their cells on their disks."""
+
+import shutil
+import signal
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from tasuki.cluster import StateFolder, running_machine
+from tasuki.cluster.state import Role
+from tests.cluster.test_old_state import FRAME
+from tests.cluster.test_planned_stop import with_a_written_register
+from tests.support.cluster import FABRIC, Rig, running_rig
+from tests.support.streams import patient_client, running_machines
+from tests.support.waiting import eventually
+
+
+def cells_and_losses(rig: Rig, name: str = "app") -> tuple[dict[int, int], int]:
+    eventually(lambda: any(each.owner for each in rig.client.registers(name)))
+    return rig.client.registers(name)[0].cells, rig.client.deployment(name).register_losses
+
+
+def stopped_with_no_leader(folder: Path) -> Path:
+    with with_a_written_register(folder) as (_, rig):
+        rig.cluster.stop("orchestrator-0")
+    return folder / "state"
+
+
+@pytest.mark.parametrize("missing", ["orchestrator-0", "controller-0"])
+def test_a_stop_without_the_control_plane_keeps_every_register(tmp_path, missing):
+    with with_a_written_register(tmp_path) as (_, rig):
+        rig.deploy("single", 200, mark=5, copies=1)
+        rig.send(200, FRAME)
+        eventually(lambda: rig.client.registers("single")[0].cells)
+        rig.cluster.stop(missing)
+    with running_rig(tmp_path / "state") as rig:
+        assert cells_and_losses(rig) == ({3: 7}, 0)
+        assert cells_and_losses(rig, "single") == ({3: 5}, 0)
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_a_stop_that_is_cut_short_keeps_every_register(tmp_path, number):
+    with with_a_written_register(tmp_path) as (supervisor, rig):
+        rig.cluster.signal(signal.SIGSTOP, *rig.cluster.processes(Role.SWITCH, Role.ORCHESTRATOR))
+        eventually(lambda: supervisor.send_signal(number) or supervisor.poll() is not None)
+    with running_rig(tmp_path / "state") as rig:
+        assert cells_and_losses(rig) == ({3: 7}, 0)
+
+
+def test_an_old_disk_does_not_undo_later_writes(tmp_path):
+    state = stopped_with_no_leader(tmp_path)
+    shutil.copytree(state / "disks", tmp_path / "old")
+    with running_rig(state) as rig:
+        rig.deploy("app", 100, mark=9)
+        rig.send(100, FRAME)
+        eventually(lambda: cells_and_losses(rig) == ({3: 9}, 0))
+        eventually(lambda: not list(state.glob("disks/*/cells")))
+    shutil.copytree(tmp_path / "old", state / "disks", dirs_exist_ok=True)
+    with running_rig(state) as rig:
+        assert cells_and_losses(rig) == ({3: 9}, 0)
+
+
+def test_one_damaged_disk_loses_no_write(tmp_path):
+    with with_a_written_register(tmp_path) as (_, rig):
+        owner = rig.client.registers("app")[0].owner
+        rig.cluster.stop("orchestrator-0")
+    file = StateFolder(tmp_path / "state").disk(owner) / "cells"
+    file.write_bytes(file.read_bytes()[:-1])
+    with running_rig(tmp_path / "state") as rig:
+        assert cells_and_losses(rig) == ({3: 7}, 0)
+
+
+def test_the_loss_of_every_disk_is_reported(tmp_path):
+    state = stopped_with_no_leader(tmp_path)
+    shutil.rmtree(state / "disks")
+    with running_rig(state) as rig:
+        assert cells_and_losses(rig) == ({}, 1)
+
+
+def test_machines_that_are_shut_down_with_no_stop_keep_every_register(tmp_path):
+    with running_machines(FABRIC, tmp_path) as (machines, client):
+        rig = Rig(machines["a"], client)
+        rig.deploy("app", 100)
+        rig.send(100, FRAME)
+        eventually(lambda: client.registers("app")[0].cells)
+    with ExitStack() as stack:
+        machines = [stack.enter_context(running_machine(tmp_path / "file", m, tmp_path / m)) for m in "abc"]
+        rig = Rig(machines[0], stack.enter_context(patient_client(machines[0])))
+        assert cells_and_losses(rig) == ({3: 7}, 0)
