@@ -21,7 +21,7 @@ from tasuki.rollout import Freshness, RouteBatch, State, reconciler
 from tasuki.store import campaign, open_store
 from tasuki.store.election import Timing, bid
 from tasuki.store.fence import HEAD_KEY
-from tasuki.wire.directory import Address, Directory, NodeAddresses
+from tasuki.wire.directory import Address, Directory
 from tests.support.cluster import FABRIC
 from tests.support.keyrings import keyring
 from tests.support.waiting import until
@@ -108,11 +108,3 @@ async def test_the_routes_of_a_step_that_was_dropped_are_not_worked_out_beside_t
     job = SimpleNamespace(deployment="a", run=lambda *_: asked.append(1))
     await server.leader._solve(reconciler.Solve(-(1 << 30), RouteBatch({}, (job,)), None))
     assert not asked
-
-
-@pytest.mark.xfail(reason="Nothing else says where a tenant's hosts are.", raises=AssertionError, strict=True)
-async def test_off_loopback_a_tenants_vnis_are_not_open_to_all_by_default(server, http):
-    everywhere = Address("0.0.0.0", 0)
-    server.settings.directory.nodes["rack"] = NodeAddresses(1, everywhere, everywhere, everywhere)
-    await http.put("/v1/tenants/acme", json=TENANT)
-    assert all(tenant.senders is not None for tenant in server.leader.state.tenants.values())

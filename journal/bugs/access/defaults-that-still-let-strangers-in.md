@@ -4,6 +4,5 @@ All three are open, and no fix has been tried. They were found by a model that w
 
 | what shows | cause | what a fix needs | test |
 |---|---|---|---|
-| Off loopback, whoever reaches an endpoint may send on the VNIs of a tenant with no `senders`. | VXLAN has no authentication, and nothing else says where a tenant's hosts are. | To require `senders` there. The cluster's `--deliver-to` would do as a default against strangers, but not between tenants, and it would cut off hosts that only send. | `tests/control/test_leader.py` |
 | A machine that is down keeps the old operator's token alive. | Each step of a rotation waits for every machine, and supervisors report with that token. | Steps that leave out a machine which has been given up, and a way back in for that machine. | `tests/cluster/test_rotation.py` |
 | A link that was opened with a stolen secret outlasts the rotation. | The secret is checked only in the handshake. | A new proof inside each open link. Closing the links would drop packets. | none |

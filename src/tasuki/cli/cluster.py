@@ -32,12 +32,12 @@ ProcessName = Annotated[str, typer.Argument(help="A name from cluster.json.")]
 DeliverTo = Annotated[
     list[str] | None,
     typer.Option(
-        metavar="NETWORK", help="Where tenants may have packets sent. Repeat it.", show_default="loopback"
+        metavar="NETWORK", help="Where hosts may send and receive. Repeat it.", show_default="loopback"
     ),
 ]
 VxlanHost = Annotated[
     str | None,
-    typer.Option(metavar="IP", help="Where endpoints take VXLAN, from anyone.", show_default="127.0.0.1"),
+    typer.Option(metavar="IP", help="Where endpoints take VXLAN.", show_default="127.0.0.1"),
 ]
 # Gains delays that are the links' and not the emulator's: a call on an idle link took 3.3 ms, against 107 ms
 # with batching on a full machine. It is off because batches are what carry a million packets a second, and
@@ -204,8 +204,8 @@ def init(
     Example:
       tasuki cluster init fabric.json --out kestrel.cluster --machine a=host-a --machine b=host-b
     """
-    from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY
     from tasuki.cluster.layout.machines import draft_cluster
+    from tasuki.wire.directory import LOOPBACK_ONLY
 
     require_absent(out)
     blueprint = draft_cluster(

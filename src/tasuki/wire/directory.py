@@ -9,6 +9,8 @@ from pathlib import Path
 
 from tasuki.wire.keyring import Keyring
 
+LOOPBACK_ONLY = ("127.0.0.0/8",)
+
 
 @dataclass(frozen=True, slots=True)
 class Address:
@@ -53,6 +55,8 @@ class Directory:
     orchestrators: Mapping[str, Address]
     keyring: Keyring
     tls: Tls | None = None
+    default_senders: tuple[str, ...] = LOOPBACK_ONLY
+    """The networks whose hosts may send VXLAN on a VNI for which no tenant has `senders`."""
 
     def machines(self) -> dict[str, str]:
         """Name the machine of each node."""

@@ -35,7 +35,7 @@ def directory_of(fabric, *, one_machine):
         nodes[name] = NodeAddresses(
             i, Address(host, 20000 + i), Address(host, 21000 + i), vxlan, process_probe
         )
-    return Directory(nodes, {}, {}, keyring())
+    return Directory(nodes, {}, {}, keyring(), default_senders=("127.0.0.0/8", "198.18.0.0/24"))
 
 
 class Packet(NamedTuple):

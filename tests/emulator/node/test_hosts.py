@@ -298,6 +298,27 @@ def test_a_forbidden_sender_takes_no_room_in_a_tenants_socket():
         assert [socket_of("127.0.0.3", vni) for vni in (5, 9, 20)] == [1, 0, 0]
 
 
+@pytest.mark.parametrize("other_networks", [0, 200])
+def test_a_vni_without_senders_takes_only_the_default_senders(other_networks):
+    address = directory_of(square(), one_machine=True).nodes["west"].vxlan
+    default_senders = [*(f"127.2.{n}.0/24" for n in range(other_networks)), "127.0.0.2/32"]
+    with contextlib.closing(Intake(address, default_senders=default_senders)) as intake:
+
+        def arrival(source, vni):
+            """Returns the socket's number, and whether the datagram got in."""
+            with socket.socket(type=socket.SOCK_DGRAM) as host:
+                host.bind((source, 0))
+                host.sendto(datagram(vni, b"x"), (address.host, address.port))
+            (ready,), _, _ = select.select(intake.sockets, [], [], PATIENCE_S)
+            return intake.sockets.index(ready), bool(ready.recv(64))
+
+        assert arrival("127.0.0.3", 5) == (0, False)
+        intake.steer({5: "default", 9: "guarded"})
+        intake.restrict_senders((SenderRule(((9, 9),), ("127.0.0.3/32",)),))
+        assert [arrival("127.0.0.2", vni) for vni in (5, 9)] == [(1, True), (0, False)]
+        assert [arrival("127.0.0.3", vni) for vni in (5, 9)] == [(0, False), (2, True)]
+
+
 def test_a_forbidden_vni_cannot_hide_behind_an_open_one_in_a_train(guarded):
     assert guarded("127.0.0.3", [5, 9, 5]) == [5, 5]
 

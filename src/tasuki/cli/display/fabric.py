@@ -141,7 +141,7 @@ def tenants(found: Sequence[api.Tenant]) -> Lines:
             f"{each.link_share:.0%} / {each.room_share:.0%}",
             ", ".join(f"{vnis.first}-{vnis.last}" for vnis in each.vnis),
             "any" if each.endpoints is None else few(each.endpoints),
-            "any" if each.senders is None else few(each.senders),
+            "default" if each.senders is None else few(each.senders),
             "default" if each.receivers is None else few(each.receivers),
         )
         for each in found

@@ -12,11 +12,10 @@ import msgspec
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import InputError
 from tasuki.private_files import replace_file
-from tasuki.wire.directory import Address, Directory, NodeAddresses, Tls
+from tasuki.wire.directory import LOOPBACK_ONLY, Address, Directory, NodeAddresses, Tls
 from tasuki.wire.keyring import Keyring, Keys
 
 LOCAL_MACHINE = "local"
-LOOPBACK_ONLY = ("127.0.0.0/8",)
 PLAIN_PEER_PORT = "plain_peer"
 """A store member has one only while `etcd.upgrade` is under way."""
 
@@ -253,7 +252,13 @@ class Blueprint:
             orchestrators={name: self.address(name, "api") for name in self.names(Role.ORCHESTRATOR)},
             keyring=Keyring(state.keys_file),
             tls=self.tls(state),
+            default_senders=self._default_senders(),
         )
+
+    def _default_senders(self) -> tuple[str, ...]:
+        """Hosts send from where packets may be delivered. `tasuki traffic` sends from the machines."""
+        machines = (f"{machine.host}/32" for machine in self.machines.values())
+        return tuple(dict.fromkeys((*LOOPBACK_ONLY, *self.deliver_to_networks, *machines)))
 
 
 def install_certificate(state: StateFolder, authority: str, machine: Machine) -> None:

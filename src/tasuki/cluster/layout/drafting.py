@@ -8,11 +8,12 @@ from dataclasses import replace
 
 import msgspec
 
-from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY, PORTS_OF, Blueprint, Machine, Process
+from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, Machine, Process
 from tasuki.cluster.state import Role
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric, dump_fabric
 from tasuki.fabric.changes import share_out
+from tasuki.wire.directory import LOOPBACK_ONLY
 
 NODES_PER_CONTROLLER = 100
 STORE_MEMBERS = 3

@@ -13,9 +13,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from tasuki.cluster.layout import drafting, rotation
-from tasuki.cluster.layout.blueprint import LOOPBACK_ONLY, Blueprint, Machine
+from tasuki.cluster.layout.blueprint import Blueprint, Machine
 from tasuki.errors import InputError
 from tasuki.fabric import Fabric
+from tasuki.wire.directory import LOOPBACK_ONLY
 
 PORT_LIMIT = 16384
 """Well below the ports that any common system hands to outgoing connections."""

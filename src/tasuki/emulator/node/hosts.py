@@ -65,7 +65,7 @@ class Hosts:
             raise NotFoundError(f"{name} has no address for hosts.")
         self._directory, self._load = directory, load
         self._machine, self._datapath, self._turn = machine, datapath, turn
-        self._intake = Intake(addresses.vxlan, addresses.process_probe, name)
+        self._intake = Intake(addresses.vxlan, addresses.process_probe, name, directory.default_senders)
         self._has_left = False
         self._policers: dict[int, Policer] = {}
         self._deployments: dict[int, str] = {}

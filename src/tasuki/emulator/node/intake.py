@@ -14,7 +14,7 @@ import contextlib
 import socket
 import struct
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -30,13 +30,13 @@ from tasuki.emulator.node.senders import (
     SHIFT_RIGHT,
     Instruction,
     assemble,
+    check_sender,
     filter_senders,
     senders_of,
-    turn_away,
 )
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
-from tasuki.wire.directory import Address
+from tasuki.wire.directory import LOOPBACK_ONLY, Address
 from tasuki.wire.socket_keeper import KEPT_FOR_S, leave_sockets, post_note, take_sockets
 from tasuki.wire.trains import (
     SMALLEST_BUFFER_BYTES,
@@ -87,8 +87,15 @@ class Intake:
     any sockets that were left for the endpoint of this `name`.
     """
 
-    def __init__(self, address: Address, machine: Address | None = None, name: str = "") -> None:
+    def __init__(
+        self,
+        address: Address,
+        machine: Address | None = None,
+        name: str = "",
+        default_senders: Sequence[str] = LOOPBACK_ONLY,
+    ) -> None:
         self._address, self._machine, self._name = address, machine, name
+        self._default_senders = default_senders
         self._queues: list[_Queue] = []
         self._sender_rules: tuple[SenderRule, ...] = ()
         self._deployments: Mapping[int, str] = {}
@@ -114,6 +121,7 @@ class Intake:
         self._sender_rules = bequest.sender_rules
         if sockets:
             self._queues = [_Queue(sock, *each) for sock, each in zip(sockets, bequest.queues, strict=True)]
+            self._filter_all(self._sender_rules)  # The predecessor may have had other default senders.
         else:
             self._copy_queues(bequest)
         self._inherited = {queue.vni: queue.deployment for queue in self._queues if queue.vni is not None}
@@ -228,11 +236,8 @@ class Intake:
         """Applies the rules to every socket, and to sockets that are added later."""
         if rules == self._sender_rules:
             return
-        if self._address.family != socket.AF_INET:
-            raise InputError("Senders can be restricted only at an IPv4 address.")
         try:
-            for sock in self.sockets:
-                filter_senders(sock, rules)
+            self._filter_all(rules)
         except OSError as error:
             raise InputError(f"This kernel does not take the rules for senders: {error}.") from error
         self._sender_rules = rules
@@ -241,6 +246,10 @@ class Intake:
             self._stop_trains()
         elif self._most_ports:
             self._attach_program()
+
+    def _filter_all(self, rules: Sequence[SenderRule]) -> None:
+        for sock in self.sockets:
+            filter_senders(sock, rules, self._default_senders)
 
     def overflows(self) -> Iterator[tuple[str, str, int]]:
         """Yields the deployment, reason and number of the datagrams that found no room since the last call.
@@ -295,7 +304,7 @@ class Intake:
         return queue
 
     def _add_queue(self, *, takes_trains: bool) -> _Queue:
-        guard = partial(filter_senders, rules=self._sender_rules) if self._sender_rules else None
+        guard = partial(filter_senders, rules=self._sender_rules, default_senders=self._default_senders)
         host, port = self._address.host, self._address.port
         sock = listening_socket(host, port, trains=takes_trains, shared=True, guard=guard)
         sock.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
@@ -304,8 +313,9 @@ class Intake:
 
     def _program(self, *, checks_senders: bool = False) -> bytes:
         program = [Instruction(LOAD_WORD, _VNI_OFFSET_BYTES), Instruction(SHIFT_RIGHT, 8)]
-        if checks_senders and (rules := self._rules_of_ports()):
-            program = [*SET_SOURCE_ASIDE, *program, *turn_away(rules, program)]
+        if checks_senders:
+            checks = check_sender(self._rules_of_ports(), self._default_senders, Instruction(RETURN, 0))
+            program = [*SET_SOURCE_ASIDE, *program, *checks, *program]
         for number, queue in enumerate(self._queues):
             if queue.vni is not None and queue.takes_trains == (queue.vni in self._train_vnis):
                 program += [Instruction(JUMP_IF_EQUAL, queue.vni, if_false=1), Instruction(RETURN, number)]

@@ -1,5 +1,7 @@
 """Keeps a tenant's VNIs to its own senders, with a classic BPF filter on each of an endpoint's sockets.
 
+No VNI is open to whoever reaches the endpoint. One without a rule has the cluster's `default_senders`.
+
 The filter truncates a forbidden datagram to zero bytes, so the node counts it as `malformed`. If the kernel
 dropped it instead, it would look the same as a datagram that found the socket full.
 
@@ -24,13 +26,14 @@ _INSTRUCTION = struct.Struct("HBBI")
 # Linux's opcodes. A test skips `if_true` or `if_false` instructions.
 LOAD_WORD, SHIFT_RIGHT, JUMP_IF_EQUAL, RETURN = 0x20, 0x74, 0x15, 0x06
 _LOAD_LENGTH, _AND, _JUMP_IF_ABOVE, _JUMP_IF_AT_LEAST = 0x80, 0x54, 0x25, 0x35
-_SET_ASIDE, _TAKE_BACK = 0x07, 0x87
+_SET_ASIDE, _TAKE_BACK, _JUMP = 0x07, 0x87, 0x05
 
 # A filter reads from the UDP header on, and the IP header at a negative offset. It returns the bytes to keep.
 _UDP_HEADER_BYTES = _VXLAN_HEADER_BYTES = 8
 _VNI_OFFSET_BYTES = _UDP_HEADER_BYTES + 4
 _SOURCE_OFFSET_BYTES = (-0x100000 + 12) % (1 << 32)
 _ALL_BYTES = (1 << 32) - 1
+_NETWORKS_IN_A_VERDICT = 64  # A test can skip only 255 instructions.
 
 
 class Instruction(NamedTuple):
@@ -41,6 +44,8 @@ class Instruction(NamedTuple):
 
 
 _KEEP, _CUT = Instruction(RETURN, _ALL_BYTES), Instruction(RETURN, _UDP_HEADER_BYTES)
+_WELCOME = Instruction(_JUMP)
+"""Stands for a jump past all checks, until their length is known."""
 SET_SOURCE_ASIDE = Instruction(LOAD_WORD, _SOURCE_OFFSET_BYTES), Instruction(_SET_ASIDE)
 
 
@@ -49,15 +54,15 @@ def assemble(program: Sequence[Instruction]) -> bytes:
 
 
 def senders_of(vni: int, rules: Sequence[SenderRule]) -> frozenset[str] | None:
-    """Returns the networks that may send on a VNI, or None if it is open to all."""
+    """Returns the networks that may send on a VNI, or None if it has the default senders."""
     for rule in rules:
         if any(first <= vni <= last for first, last in rule.vni_ranges):
             return frozenset(rule.networks)
     return None
 
 
-def filter_senders(sock: socket.socket, rules: Sequence[SenderRule]) -> None:
-    """Makes an IPv4 socket follow these rules. A VNI that has none is open to all."""
+def filter_senders(sock: socket.socket, rules: Sequence[SenderRule], default_senders: Sequence[str]) -> None:
+    """Makes an IPv4 socket follow these rules."""
     program = [
         # A read past the end would drop the datagram. A datagram that short can name no VNI.
         Instruction(_LOAD_LENGTH),
@@ -66,20 +71,30 @@ def filter_senders(sock: socket.socket, rules: Sequence[SenderRule]) -> None:
         *SET_SOURCE_ASIDE,
         Instruction(LOAD_WORD, _VNI_OFFSET_BYTES),
         Instruction(SHIFT_RIGHT, 8),
+        *check_sender(rules, default_senders, _CUT),
+        _KEEP,
     ]
-    for rule in rules:
-        verdict = _verdict(rule.networks, _KEEP, _CUT)
-        program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
-    attach_program(sock, SO_ATTACH_FILTER, assemble([*program, _KEEP]))
+    attach_program(sock, SO_ATTACH_FILTER, assemble(program))
 
 
-def turn_away(rules: Sequence[SenderRule], reload_vni: Sequence[Instruction]) -> list[Instruction]:
-    """Returns steps that pick socket 0 for a forbidden sender, and else go on with the VNI loaded again."""
+def check_sender(
+    rules: Sequence[SenderRule], default_senders: Sequence[str], refusal: Instruction
+) -> list[Instruction]:
+    """Returns steps that end in `refusal` for a forbidden sender, and else go on to what follows.
+
+    They need the source address set aside and the VNI loaded, and they overwrite the VNI.
+    """
     program = []
     for rule in rules:
-        verdict = _verdict(rule.networks, reload_vni[0], Instruction(RETURN, 0)) + list(reload_vni[1:])
+        verdict = _verdict(rule.networks, refusal)
         program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
-    return program
+    for first in range(0, len(default_senders), _NETWORKS_IN_A_VERDICT):
+        program += _verdict(default_senders[first : first + _NETWORKS_IN_A_VERDICT], Instruction(_JUMP, 1))
+    program.append(refusal)
+    return [
+        Instruction(_JUMP, len(program) - number) if each is _WELCOME else each
+        for number, each in enumerate(program, 1)
+    ]
 
 
 def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> list[Instruction]:
@@ -95,9 +110,9 @@ def _skip_unless_within(vni_ranges: Sequence[tuple[int, int]], skipped: int) -> 
     return tests
 
 
-def _verdict(networks: Sequence[str], welcome: Instruction, refusal: Instruction) -> list[Instruction]:
-    """Ends in `welcome` if the source address, which was set aside, is in one of the networks."""
-    program = [refusal, welcome]
+def _verdict(networks: Sequence[str], otherwise: Instruction) -> list[Instruction]:
+    """Welcomes the source address, which was set aside, if it is in one of the networks."""
+    program = [otherwise, _WELCOME]
     for network in map(ipaddress.ip_network, networks):
         if network.version == 4:
             program = [

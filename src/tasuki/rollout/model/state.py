@@ -117,7 +117,7 @@ class Event:
 class Tenant:
     """Who may do what. Only the hash of the token is kept.
 
-    Without `senders`, whoever reaches an endpoint may send. Without `receivers`, the cluster's list holds.
+    Without `senders` or `receivers`, the cluster's own networks hold.
     """
 
     token_sha256: str
