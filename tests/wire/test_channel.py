@@ -1,11 +1,12 @@
 import asyncio
 import contextlib
+import socket
 
 import pytest
 
 from tasuki.wire.channel import Channel, dial
 from tasuki.wire.directory import Address, Directory
-from tests.support.keyrings import keyring
+from tests.support.keyrings import keyring, keyring_in
 
 
 @pytest.fixture
@@ -43,3 +44,19 @@ async def test_a_message_of_the_wrong_type_ends_the_channel(echo):
         channel.send(7)
         with pytest.raises(ConnectionError):
             await channel.receive()
+
+
+@pytest.mark.parametrize("is_incoming", [True, False])
+async def test_a_channel_carries_nothing_once_its_secret_has_ended(tmp_path, is_incoming):
+    own, peer = [Channel(*await asyncio.open_connection(sock=end), bytes) for end in socket.socketpair()]
+    sender, receiver = (peer, own) if is_incoming else (own, peer)
+    with contextlib.closing(own), contextlib.closing(peer):
+        keys = keyring_in(tmp_path / "keys", b"old", b"new")
+        await asyncio.gather(own.listen_handshake(keys, "own"), peer.dial_handshake(keyring(b"old"), "own"))
+        (tmp_path / "keys").unlink()
+        sender.send(b"a lost file is no rotation")
+        assert await receiver.receive() == b"a lost file is no rotation"
+        keyring_in(tmp_path / "keys", b"new")
+        sender.send(b"late")
+        with pytest.raises(ConnectionError):
+            await receiver.receive()

@@ -9,7 +9,9 @@ from uvicorn.server import ServerState
 
 from tasuki.control.http.connections import BoundedConnection
 from tasuki.emulator.device.connections import Connection, GuardedServer
+from tasuki.wire.directory import Directory
 from tasuki.wire.p4runtime.calls import GrpcConnection
+from tests.support.keyrings import keyring
 from tests.support.waiting import until
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
@@ -50,7 +52,7 @@ def api_port():
 
 
 def node_port():
-    return Connection(GuardedServer([], None)._protocol_factory(), None, {}, trusted=False)
+    return Connection(GuardedServer([], Directory({}, {}, {}, keyring()))._protocol_factory(), None, {})
 
 
 def connected(server):

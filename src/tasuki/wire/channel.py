@@ -3,6 +3,8 @@
 import asyncio
 import secrets
 import socket
+from collections.abc import Callable
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -21,7 +23,10 @@ _HANDSHAKE_TIMEOUT_S = 10.0
 
 
 class Channel(Generic[Incoming, Outgoing]):
-    """Every failure, whatever its cause, is an OSError, after which the channel is of no more use."""
+    """Every failure, whatever its cause, is an OSError, after which the channel is of no more use.
+
+    It also fails once a rotation has ended the secret that the peer proved.
+    """
 
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, incoming: Any) -> None:
         """`incoming` is the type of the peer's messages: a union of tagged structs."""
@@ -29,6 +34,7 @@ class Channel(Generic[Incoming, Outgoing]):
         self._writer = writer
         self._decoder: msgspec.msgpack.Decoder[Incoming] = msgspec.msgpack.Decoder(incoming)
         self._unsent: list[bytes] = []
+        self._has_lapsed: Callable[[], bool] = lambda: False
 
     async def dial_handshake(self, keyring: Keyring, listener: str) -> None:
         await self._handshake(keyring, listener, b"dialler", b"listener")
@@ -47,15 +53,18 @@ class Channel(Generic[Incoming, Outgoing]):
         data, self._unsent = b"".join(self._unsent), []
         if not data or self._writer.is_closing():
             return
-        if self._writer.transport.get_write_buffer_size() > _MOST_UNSENT_BYTES:
+        if self._writer.transport.get_write_buffer_size() > _MOST_UNSENT_BYTES or self._has_lapsed():
             self.close()
         else:
             self._writer.write(data)
 
     async def receive(self) -> Incoming:
         length = int.from_bytes(await self._read(_LENGTH_BYTES), "big")
+        body = await self._read(length)
+        if self._has_lapsed():
+            raise ConnectionError("The secret with which this channel was opened has ended.")
         try:
-            return self._decoder.decode(await self._read(length))
+            return self._decoder.decode(body)
         except msgspec.DecodeError as error:
             raise ConnectionError(f"The peer sent a malformed message: {error}.") from error
 
@@ -71,8 +80,9 @@ class Channel(Generic[Incoming, Outgoing]):
             peer_nonce = await self._read(_NONCE_BYTES)
             self._write(keyring.prove(role, listener.encode(), peer_nonce, nonce))
             proof = await self._read(PROOF_BYTES)
-            if not keyring.accepts(proof, peer_role, listener.encode(), nonce, peer_nonce):
+            if not (proved := keyring.proved_by(proof, peer_role, listener.encode(), nonce, peer_nonce)):
                 raise ConnectionError(f"The peer does not know the secret, or this is not {listener}.")
+            self._has_lapsed = partial(keyring.has_ended_any, proved)
 
     def _write(self, data: bytes) -> None:
         self._unsent.append(data)

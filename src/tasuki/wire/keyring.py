@@ -2,6 +2,7 @@
 
 import functools
 import hmac
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -36,7 +37,18 @@ class Keyring:
 
     def accepts(self, proof: bytes, *parts: bytes) -> bool:
         """Say whether `proof` was made for these parts, with a secret that is still good."""
-        return any(hmac.compare_digest(proof, _proof(secret, parts)) for secret in self.keys.secrets)
+        return bool(self.proved_by(proof, *parts))
+
+    def proved_by(self, proof: bytes, *parts: bytes) -> tuple[bytes, ...]:
+        """Return the accepted secret with which `proof` was made for these parts, if there is one."""
+        return tuple(each for each in self.keys.secrets if hmac.compare_digest(proof, _proof(each, parts)))
+
+    def has_ended_any(self, secrets: Iterable[bytes]) -> bool:
+        """Say whether a rotation has ended one of these secrets, and with it the trust that it earned."""
+        try:
+            return not set(self.keys.secrets).issuperset(secrets)
+        except OSError:  # A failing disk is no rotation, and must end no connection.
+            return False
 
     def is_operators(self, token: str) -> bool:
         return any(hmac.compare_digest(token.encode(), each.encode()) for each in self.keys.operator_tokens)

@@ -25,7 +25,7 @@ PATIENT_FENCE_S = 20
 _PACKET = struct.Struct("!IIII")
 
 
-def directory_of(fabric, *, one_machine):
+def directory_of(fabric, *, one_machine, keys=None):
     """Each rig has loopback addresses of its own, so that tests can run side by side."""
     subnet, nodes = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2)), {}
     process_probe = Address(f"{subnet}.1", 23000)
@@ -35,7 +35,7 @@ def directory_of(fabric, *, one_machine):
         nodes[name] = NodeAddresses(
             i, Address(host, 20000 + i), Address(host, 21000 + i), vxlan, process_probe
         )
-    return Directory(nodes, {}, {}, keyring(), default_senders=("127.0.0.0/8", "198.18.0.0/24"))
+    return Directory(nodes, {}, {}, keys or keyring(), default_senders=("127.0.0.0/8", "198.18.0.0/24"))
 
 
 class Packet(NamedTuple):
@@ -103,9 +103,11 @@ def serve_alone(name, fabric, directory, routes, fence_s, installed, ready):
 
 
 class Rig:
-    def __init__(self, fabric, *, segments=counting_segment, one_machine=True, elsewhere=(), **options):
+    def __init__(
+        self, fabric, *, segments=counting_segment, one_machine=True, elsewhere=(), keys=None, **options
+    ):
         self.fabric = fabric
-        self.directory = directory_of(fabric, one_machine=one_machine)
+        self.directory = directory_of(fabric, one_machine=one_machine, keys=keys)
         options = {"fence_s": PATIENT_FENCE_S, "segments": segments, "on_change": lambda: None} | options
         names = [name for name in fabric.neighbours if name not in elsewhere]
         self._new_node = lambda name: Node(name, fabric, self.directory, **options)

@@ -23,14 +23,30 @@ STREAM_HEAD = struct.Struct("<HQ??")
 LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 
+
+class Challenge(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Asks the neighbour to prove again that it knows the cluster's secret."""
+
+    nonce: bytes
+
+
+class Proof(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    proof: bytes
+
+
+SessionMessage = Goodbye | Challenge | Proof
+"""These are for the links, and no forwarding machine sees them."""
+
 PROBE_FRAME, ALIVE_FRAME = HEADER.pack(PROBE, 0), HEADER.pack(ALIVE, 0)
 _encode = msgspec.msgpack.Encoder().encode
-_decoder: msgspec.msgpack.Decoder[Message | Goodbye] = msgspec.msgpack.Decoder(Message | Goodbye)
+_decoder: msgspec.msgpack.Decoder[Message | SessionMessage] = msgspec.msgpack.Decoder(
+    Message | SessionMessage
+)
 decode_updates = msgspec.msgpack.Decoder(tuple[Update, ...]).decode
 _decode_receipt = msgspec.msgpack.Decoder(tuple[Stamp, float]).decode
 
 
-def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
+def encode(items: Sequence[Batch | Message | SessionMessage]) -> tuple[bytes, int]:
     """The frames, and how many bytes a real link would carry for them: it needs no lengths."""
     parts: list[bytes] = []
     charged_bytes = 0
@@ -49,7 +65,7 @@ def encode(items: Sequence[Batch | Message | Goodbye]) -> tuple[bytes, int]:
     return b"".join(parts), charged_bytes
 
 
-def decode_message(body: bytes) -> Message | Goodbye:
+def decode_message(body: bytes) -> Message | SessionMessage:
     try:
         return _decoder.decode(body)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

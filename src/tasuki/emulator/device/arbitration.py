@@ -16,7 +16,8 @@ class Client:
     """One open stream, and the messages due to it. `connection` identifies the client's other calls."""
 
     connection: object
-    knows_secret: bool
+    secrets: tuple[bytes, ...]
+    """The secret that its latest credential proved, if any did."""
     bid: ElectionId | None = None
     displaced: bool = False
     owed_standing: bool = False
@@ -27,6 +28,10 @@ class Client:
     has_last_report: bool = False
     owed_answers: deque[bytes] = field(default_factory=lambda: deque(maxlen=256))
     wake: asyncio.Event = field(default_factory=asyncio.Event)
+
+    @property
+    def knows_secret(self) -> bool:
+        return bool(self.secrets)
 
 
 class Arbiter:

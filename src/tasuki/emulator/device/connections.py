@@ -12,7 +12,7 @@ from grpclib.server import Server, Stream
 
 from tasuki import tcp
 from tasuki.grpc_connection import SharedConnection
-from tasuki.wire.directory import Tls
+from tasuki.wire.directory import Directory
 from tasuki.wire.http2 import FrameGate
 from tasuki.wire.peers import Origin, is_own_user
 from tasuki.wire.security import server_context
@@ -21,28 +21,25 @@ MOST_BYTES_FROM_A_STRANGER = 64 << 10
 
 
 class Connection(SharedConnection):
-    """`settled` is set once the peer is trusted, or gone."""
+    """`settled` is set once the peer is trusted, or gone. The trust lasts as long as all of `secrets`."""
 
-    def __init__(
-        self, plain: H2Protocol, sock: socket.socket, by_peer: dict[object, "Connection"], *, trusted: bool
-    ) -> None:
+    def __init__(self, plain: H2Protocol, sock: socket.socket, by_peer: dict[object, "Connection"]) -> None:
         super().__init__(plain)
         self.trusted = False
+        self.secrets: tuple[bytes, ...] = ()
         self.settled = asyncio.Event()
         self._by_peer = by_peer
         self._peer: object = None
         self._socket = sock
         self._unproven_bytes = 0
         self._gate: FrameGate | None = None
-        if trusted:
-            self.trust()
 
     @property
     def has_no_path(self) -> bool:
         return tcp.is_unacknowledged(self._socket)
 
-    def trust(self) -> None:
-        self.trusted = True
+    def trust(self, secrets: tuple[bytes, ...]) -> None:
+        self.trusted, self.secrets = True, secrets
         self.settled.set()
         if self._gate:
             self._gate.prove()
@@ -77,16 +74,19 @@ class GuardedServer(Server):
 
     __gc_interval__ = 1  # grpclib lets go of lost connections only at every tenth new one
 
-    def __init__(self, services: Collection[Any], tls: Tls | None) -> None:
+    def __init__(self, services: Collection[Any], directory: Directory) -> None:
         # Without an explicit codec grpclib loads a status.proto that clashes with finsy's.
         super().__init__(services, codec=ProtoCodec(), config=Configuration(_keepalive_time=None))
-        self._tls = tls
+        self._tls, self._keyring = directory.tls, directory.keyring
         self._by_peer: dict[object, Connection] = {}
 
     async def handshake(self, sock: socket.socket, origin: Origin) -> None:
         """Serves a connection. Its peer is trusted for its certificate, for its user, or after `trust`."""
-        trusted = self._tls is not None or is_own_user(origin)
-        connection = Connection(self._protocol_factory(), sock, self._by_peer, trusted=trusted)
+        connection = Connection(self._protocol_factory(), sock, self._by_peer)
+        if is_own_user(origin):
+            connection.trust(())
+        elif self._tls:
+            connection.trust(self._keyring.keys.secrets)  # Certificates end together with secrets.
         loop = asyncio.get_running_loop()
         transport, _ = await loop.connect_accepted_socket(
             lambda: connection, sock, ssl=server_context(self._tls)

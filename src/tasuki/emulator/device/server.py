@@ -17,7 +17,14 @@ from tasuki.emulator.device import reads
 from tasuki.emulator.device.arbitration import Arbiter, Client
 from tasuki.emulator.device.connections import GuardedServer
 from tasuki.emulator.device.state import Device
-from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, TasukiError
+from tasuki.errors import (
+    ConflictError,
+    ForbiddenError,
+    InputError,
+    NotFoundError,
+    TasukiError,
+    UnavailableError,
+)
 from tasuki.forwarding import NodeReport
 from tasuki.forwarding.feeds import Fed, Feed
 from tasuki.forwarding.reports import NO_REPORT, encode_report, report_patch
@@ -32,6 +39,7 @@ MOST_STRANGERS = 32
 _ENTITIES_PER_RESPONSE = 500
 _LARGEST_REQUEST_BYTES = 1 << 32
 """The most that gRPC can frame. No lower limit is needed, since only trusted peers are read."""
+_ASK_FOR_CREDENTIAL = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=service.CREDENTIAL_URL))
 _ECHO = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.PROBE_URL))
 _APPLIED = externs.pack((Status.OK.value, ""))
 _LEAVING = p4r.StreamMessageResponse(other=any_pb2.Any(type_url=externs.LEAVING_URL))
@@ -51,7 +59,7 @@ class P4RuntimeServer:
         self._directory = directory
         self._addresses = directory.nodes[device.name]
         self._arbiter = Arbiter(self._addresses.device_id)
-        self._server = GuardedServer([self], directory.tls)
+        self._server = GuardedServer([self], directory)
         device.reporter.listener = self._owe_report
         device.reporter.on_progress = self._owe_progress
 
@@ -104,13 +112,14 @@ class P4RuntimeServer:
 
     def _require_trust(self, call: _Call) -> None:
         connection = self._server.connection_of(call)
-        if connection is None or not connection.trusted:
+        keyring = self._directory.keyring
+        if connection is None or not connection.trusted or keyring.has_ended_any(connection.secrets):
             self._require_secret(call)
-        if connection is not None:
-            connection.trust()
+            if connection is not None:
+                connection.trust(keyring.keys.secrets)
 
     async def _stream(self, call: _Call) -> None:
-        client = Client(call.peer.addr(), self._knows_secret(call))
+        client = Client(call.peer.addr(), self._secrets_proved(call))
         try:
             async with asyncio.TaskGroup() as tasks:
                 speaking = tasks.create_task(self._speak(call, client))
@@ -123,7 +132,16 @@ class P4RuntimeServer:
                 self._device.reporter.last_was_read.set()
 
     def _hear(self, client: Client, request: p4r.StreamMessageRequest, tasks: asyncio.TaskGroup) -> None:
-        if request.HasField("arbitration"):
+        keyring = self._directory.keyring
+        if request.other.type_url == service.CREDENTIAL_URL:
+            if proved := service.secrets_proved(
+                request.other.value.decode("latin-1"), keyring, self._device.name
+            ):
+                client.secrets = proved
+                client.wake.set()
+        elif keyring.has_ended_any(client.secrets):
+            raise UnavailableError("The secret with which this stream was opened has ended.")
+        elif request.HasField("arbitration"):
             self._check_device(request.arbitration.device_id)
             self._arbiter.bid(client, ElectionId.decode(request.arbitration.election_id))
         elif request.other.type_url == externs.PROBE_URL:
@@ -166,6 +184,9 @@ class P4RuntimeServer:
             client.wake.clear()
             if client.displaced:
                 raise ConflictError("A newer stream has the same election id.")
+            if self._directory.keyring.has_ended_any(client.secrets):
+                await _send(call, _ASK_FOR_CREDENTIAL)
+                continue
             if client.owed_standing:
                 client.owed_standing = False
                 await _send(call, p4r.StreamMessageResponse(arbitration=self._arbiter.standing(client)))
@@ -277,12 +298,12 @@ class P4RuntimeServer:
         check()
         return check
 
-    def _knows_secret(self, call: _Call) -> bool:
+    def _secrets_proved(self, call: _Call) -> tuple[bytes, ...]:
         offered = call.metadata.get(service.AUTHORIZATION, "") if call.metadata else ""
-        return service.is_credential(str(offered), self._directory.keyring, self._device.name)
+        return service.secrets_proved(str(offered), self._directory.keyring, self._device.name)
 
     def _require_secret(self, call: _Call) -> None:
-        if not self._knows_secret(call):
+        if not self._secrets_proved(call):
             raise ForbiddenError("This takes the cluster's secret.")
 
 

@@ -59,13 +59,18 @@ class Link:
         self.has_said_goodbye = self.has_heard_goodbye = False
         self._datapath.set_session(self.number, session.fileno())
 
+    def say(self, message: frames.SessionMessage) -> None:
+        """Sends a message about the session itself, ahead of all that is in the outbox."""
+        if self.session and not self.has_said_goodbye:
+            with contextlib.suppress(OSError):
+                self._datapath.write(self.number, *frames.encode([message]))
+
     def say_goodbye(self) -> None:
         """Sends nothing more on this session. Packets stay in the outbox, to be buffered when it ends."""
         if self.session and not self.has_said_goodbye:
-            self.has_said_goodbye = True
             self._datapath.set_queue(self.number, True, 0)
-            with contextlib.suppress(OSError):
-                self._datapath.write(self.number, *frames.encode([Goodbye()]))
+            self.say(Goodbye())
+            self.has_said_goodbye = True
 
     def announce_fence(self) -> None:
         """Leaves word of why the session is about to end, for the neighbour to find if it wakes."""

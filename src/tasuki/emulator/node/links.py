@@ -16,6 +16,7 @@ import structlog
 from tasuki import tcp
 from tasuki.emulator.datapath import Datapath, Upcall, frames
 from tasuki.emulator.node.capacity import capacity_of
+from tasuki.emulator.node.challenges import LOOK_EVERY_S, Challenges
 from tasuki.emulator.node.greeting import Greeting
 from tasuki.emulator.node.handshake import Handshake, listen, prepare
 from tasuki.emulator.node.link import Link
@@ -82,6 +83,8 @@ class Links:
         self._greetings: dict[Link, Greeting] = {}
         self._next_check: asyncio.TimerHandle | None = None
         self._next_credit: asyncio.TimerHandle | None = None
+        self._challenges = Challenges(name, directory.keyring)
+        self._next_look = self._loop.call_later(LOOK_EVERY_S, self.follow_secrets)
         sockets = listen(directory.nodes[name].link)
         self._listener = Listener(sockets, self._answer, most_strangers=MOST_STRANGERS)
 
@@ -101,7 +104,7 @@ class Links:
     def close(self) -> None:
         self._listener.close()
         self._process_states.close()
-        for pending in (self._next_check, self._next_credit):
+        for pending in (self._next_check, self._next_credit, self._next_look):
             if pending:
                 pending.cancel()
         for neighbour in self.by_neighbour:
@@ -121,6 +124,7 @@ class Links:
             dial.cancel()
         link = self.by_neighbour[neighbour]
         link.end()
+        self._challenges.forget(link)
         self._end_silence(link)
 
     def backlogs(self) -> dict[str, tuple[int, int]]:
@@ -151,11 +155,15 @@ class Links:
             self._end_silence(link)
             self._machine.suspect(link.neighbour, is_suspect=False)
 
-    def _receive(self, link: Link, decode: Callable[[bytes], Message | Goodbye], body: bytes) -> None:
+    def _receive(
+        self, link: Link, decode: Callable[[bytes], Message | frames.SessionMessage], body: bytes
+    ) -> None:
         try:
             if isinstance(message := decode(body), Goodbye):
                 link.has_heard_goodbye = True
                 link.say_goodbye()
+            elif isinstance(message, frames.Challenge | frames.Proof):
+                self._challenges.hear(link, message)
             else:
                 self._machine.receive(link.neighbour, message)
         except InputError as error:
@@ -264,6 +272,17 @@ class Links:
             link.neighbour
         )
         return greeting.has_reached_the_process or not is_asleep
+
+    def follow_secrets(self) -> None:
+        """Ends the sessions of neighbours that prove no new secret once the old one has ended."""
+        self._next_look.cancel()
+        self._next_look = self._loop.call_later(LOOK_EVERY_S, self.follow_secrets)
+        if self._challenges.are_due():
+            with self._turn():
+                for link in self._challenges.look(self.by_neighbour.values()):
+                    _log.warning("a neighbour did not prove the new secret", neighbour=link.neighbour)
+                    link.announce_fence()
+                    self._fail(link, "no proof")
 
     # Opening sessions
 

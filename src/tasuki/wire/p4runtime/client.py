@@ -47,6 +47,7 @@ class NodeClient:
             client_context(directory.tls),
             check_peer=require_listener,
         )
+        self._credential = service.credential(self._keyring, node)
         self._stream = self._request(service.STREAM)
         self._saying = asyncio.Lock()
         self._outcomes: asyncio.Queue[bytes] = asyncio.Queue()
@@ -83,6 +84,8 @@ class NodeClient:
             return ElectionId.decode(response.arbitration.election_id)
         if response.other.type_url == externs.LEAVING_URL:
             raise UnavailableError(f"{self._node} is about to restart.")
+        if response.other.type_url == service.CREDENTIAL_URL:
+            await self.probe()
         if response.other.type_url == externs.CHANGE_URL:
             self._outcomes.put_nowait(response.other.value)
         if response.other.type_url == externs.FEED_URL:
@@ -104,7 +107,18 @@ class NodeClient:
     async def _say(self, request: p4r.StreamMessageRequest) -> None:
         async with self._saying:  # A long message leaves in pieces, and no other may get in between.
             with self._translated():
+                await self._renew_credential()
                 await self._stream.send_message(request)
+
+    async def _renew_credential(self) -> None:
+        """A stream lasts only while the node accepts its credential, which a rotation changes."""
+        shown = self._credential
+        with contextlib.suppress(OSError):  # A failing disk is no rotation.
+            self._credential = service.credential(self._keyring, self._node)
+        if self._credential != shown:
+            value = self._credential[service.AUTHORIZATION].encode()
+            renewal = any_pb2.Any(type_url=service.CREDENTIAL_URL, value=value)
+            await self._stream.send_message(p4r.StreamMessageRequest(other=renewal))
 
     async def write_on_stream(self, change: Change) -> None:
         """Like `write`, at a fifth of the cost.

@@ -81,17 +81,22 @@ class ElectionId(NamedTuple):
         return p4r.Uint128(high=self.epoch, low=self.assignment)
 
 
+CREDENTIAL_URL = "tasuki/credential"
+"""On a stream, a controller's new credential. From a node, the request for one."""
+
+
 def credential(keyring: Keyring, node: str) -> dict[str, str]:
     """Return the metadata with which a call is allowed to change this one node."""
     return {AUTHORIZATION: _BEARER + keyring.prove(b"p4runtime", node.encode()).hex()}
 
 
-def is_credential(authorization: str, keyring: Keyring, node: str) -> bool:
+def secrets_proved(authorization: str, keyring: Keyring, node: str) -> tuple[bytes, ...]:
+    """Return the secret that a credential for this node was made with, if it is accepted."""
     try:
         proof = bytes.fromhex(authorization.removeprefix(_BEARER))
     except ValueError:
-        return False
-    return keyring.accepts(proof, b"p4runtime", node.encode())
+        return ()
+    return keyring.proved_by(proof, b"p4runtime", node.encode())
 
 
 def status_of(error: TasukiError) -> Status:
