@@ -239,7 +239,6 @@ One that is *superseded in part* says at its top by what.
 - [An edit that renumbers an enum changes what cells mean](bugs/controllers/a-reordered-enum-changes-written-cells.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
-- [Defaults that still let strangers in](bugs/access/defaults-that-still-let-strangers-in.md)
 - [Without `senders`, hosts in the cluster's networks can send on each other's VNIs](bugs/access/anyone-could-send-on-any-vni.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)

@@ -74,9 +74,26 @@ async def test_a_supervisor_whose_token_has_ended_asks_with_the_new_one():
         assert await check_software(client, rotation.resumed(NEW, OLD), "c")
 
 
-@pytest.mark.xfail(reason="Each step waits for every machine.", raises=AssertionError, strict=True)
-def test_a_machine_that_is_down_does_not_keep_the_old_token_alive():
+def test_a_rotation_ends_without_a_machine_that_is_off_and_that_machine_catches_up():
     running = rotation.begin(OLD, NEW)
-    for _ in range(3):
-        running = rotation.advance(running, dict.fromkeys("ab", running.labels()))
-    assert OLD.operator_token not in running.keys().operator_tokens
+    for _ in range(2):
+        running = rotation.advance(running, dict.fromkeys("ab", running.labels()), off={"c"})
+    assert running == NEW
+    returned = rotation.resumed(NEW, OLD)
+    for _ in range(2):
+        returned = rotation.advance(returned, dict.fromkeys("ab", NEW.labels()) | {"c": returned.labels()})
+    assert returned == NEW
+
+
+@pytest.mark.parametrize("steps_taken", [1, 2])
+def test_a_rotation_that_is_held_up_ends_the_old_token_for_good_and_then_goes_on(steps_taken):
+    running = rotation.begin(OLD, NEW)
+    for _ in range(steps_taken - 1):
+        running = rotation.advance(running, dict.fromkeys(HOSTS, running.labels()))
+    assert rotation.end_old_token(running, OLD.labels()) == running
+    running = rotation.resumed(OLD, rotation.end_old_token(running, running.labels()))
+    assert set(running.keys().secrets) == {OLD.secret, NEW.secret}
+    for _ in range(2):
+        assert set(running.keys().operator_tokens) == {NEW.operator_token}
+        running = rotation.advance(running, dict.fromkeys(HOSTS, running.labels()))
+    assert running == NEW

@@ -1,8 +1,9 @@
 """A cluster's secrets and certificates are replaced under traffic, and the old ones are then refused."""
 
+import asyncio
 import shutil
 import ssl
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import replace
 from functools import partial
 
@@ -10,8 +11,10 @@ import httpx
 import pytest
 
 from tasuki import api
+from tasuki.api.hardware import ROTATION_PATIENCE_S
 from tasuki.client import Client
-from tasuki.cluster import Role, running_cluster
+from tasuki.cluster import Role, running_cluster, running_machine
+from tasuki.cluster.agent import can_spare
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.errors import UnavailableError
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
@@ -19,7 +22,7 @@ from tests.cluster.store_members import once_available
 from tests.cluster.test_up import tasuki
 from tests.live.test_fabric_changes import pods
 from tests.live.test_upgrade import needs_etcd
-from tests.support.streams import Stream, running_machines
+from tests.support.streams import Stream, running_machines, write_cluster_file
 from tests.support.waiting import eventually
 
 pytestmark = pytest.mark.timeout(600)
@@ -98,6 +101,43 @@ def test_machines_change_over_once_all_have_the_new_file_and_lose_no_packet(tmp_
         old_token = {"Authorization": f"Bearer {old.operator_token}"}
         trusting = ssl.create_default_context(cadata=new.authority)
         assert httpx.get(status, headers=old_token, verify=trusting, follow_redirects=True).status_code == 401
+
+
+@needs_etcd
+def test_a_machine_that_is_down_does_not_keep_the_old_token_alive(tmp_path):
+    old_file, new_file = tmp_path / "old", tmp_path / "new"
+    write_cluster_file(pods(1), old_file)
+    assert tasuki("cluster", "rotate", old_file, "--out", new_file).returncode == 0
+    old, new = Blueprint.read(old_file), Blueprint.read(new_file)
+    trusting = ssl.create_default_context(cafile=tmp_path / "new.pem")
+
+    def is_accepted(token):
+        headers = {"Authorization": f"Bearer {token}"}
+        get = partial(httpx.get, headers=headers, verify=trusting, timeout=60)
+        return any(get(f"{url}/v1/tenants").is_success for url in new.api_urls()[1:])
+
+    with ExitStack() as stack:
+        client, renewed = (
+            stack.enter_context(
+                Client(each.api_urls(), each.operator_token, authority=tmp_path / "new.pem", patience_s=120)
+            )
+            for each in (old, new)
+        )
+        with running_machine(old_file, "a", tmp_path / "a"):
+            living = [stack.enter_context(running_machine(old_file, name, tmp_path / name)) for name in "bc"]
+            eventually(lambda: len(client.machines()) == 3)
+            eventually(lambda: asyncio.run(can_spare("store-0", old, living[0].state)))
+        for machine in living:
+            assert tasuki("cluster", "use", new_file, "--state", machine.state.path).returncode == 0
+        eventually(lambda: any((each.silent_s or 0) > ROTATION_PATIENCE_S for each in renewed.machines()))
+        eventually(lambda: all(each.state.read_info().token == new.operator_token for each in living))
+        eventually(lambda: is_accepted(new.operator_token))
+        assert not is_accepted(old.operator_token)
+
+        returned = stack.enter_context(running_machine(old_file, "a", tmp_path / "a"))
+        eventually(lambda: all(each.state != "down" for each in renewed.switches()))
+        assert tasuki("cluster", "use", new_file, "--state", returned.state.path).returncode == 0
+        eventually(lambda: all(each.silent_s is None for each in renewed.machines()))
 
 
 @needs_etcd

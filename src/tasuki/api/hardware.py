@@ -130,6 +130,10 @@ class Home(_Report):
     """Empty until its machine has chosen them."""
 
 
+ROTATION_PATIENCE_S = 30.0
+"""How long a silent machine, or a rotation that makes no progress, keeps the old operator's token alive."""
+
+
 class MachineReport(_Report):
     """What a supervisor says of its machine."""
 
@@ -140,6 +144,8 @@ class MachineReport(_Report):
     """The boot of each process that runs an earlier Tasuki, or an earlier model of switch."""
     is_upgrading: bool = False
     secrets: list[Annotated[str, Field(max_length=100)]] = Field(default_factory=list, max_length=2)
+    known_secrets: list[Annotated[str, Field(max_length=100)]] = Field(default_factory=list, max_length=2)
+    """The labels of the secrets that the machine has. `secrets` are those that its processes have read."""
     layout: str = Field(default="1", max_length=100)
     homes: list[Home] = Field(default_factory=list)
     """The homes of the nodes that the machine is to add, with the addresses that it has chosen."""
@@ -155,5 +161,9 @@ class MachineOrders(Document):
     """The boots that are to end now, by process."""
     secrets: dict[str, tuple[str, ...]] = Field(default_factory=dict)
     """The labels of the secrets that each machine last reported, so that a rotation can go on."""
+    known_secrets: tuple[str, ...] = ()
+    """The labels of the secrets that every machine has, but for machines that are silent."""
+    off: tuple[str, ...] = ()
+    """The machines that the operator has declared off."""
     is_busy: bool
     """More orders are likely soon."""

@@ -299,6 +299,8 @@ def _secrets_in_use(state: Path, rotated: "Blueprint") -> set[str]:
     from tempfile import NamedTemporaryFile
 
     from tasuki.client import Client
+    from tasuki.cluster.layout.blueprint import Blueprint
+    from tasuki.cluster.state import StateFolder
     from tasuki.errors import ForbiddenError, UnavailableError
 
     try:
@@ -306,7 +308,8 @@ def _secrets_in_use(state: Path, rotated: "Blueprint") -> set[str]:
             machines = client.machines()
     except (ForbiddenError, UnavailableError):
         with NamedTemporaryFile("w") as authority:
-            print(rotated.authority, file=authority, flush=True)
+            own = Blueprint.read(StateFolder(state).blueprint_file)
+            print(own.authority, rotated.authority, sep="", file=authority, flush=True)
             with Client(rotated.api_urls(), rotated.operator_token, authority=Path(authority.name)) as client:
                 machines = client.machines()
     return {label for machine in machines for label in machine.secrets}

@@ -18,6 +18,7 @@ import structlog
 
 from tasuki import api
 from tasuki.addresses import host_and_port
+from tasuki.api.hardware import ROTATION_PATIENCE_S
 from tasuki.cluster.layout import rotation
 from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, Process
 from tasuki.cluster.processes.starting import SURVIVES_FOR_S, Starting
@@ -114,6 +115,8 @@ class Agent:
         self._added, self._replacements = Starting(supervisor), Starting(supervisor)
         self._replaced_boots: dict[str, str] = {}
         self._chosen: dict[int, dict[str, str]] = {}
+        self._rotation_progress: object = None
+        self._rotation_progressed_s = 0.0
 
     async def run(self, *, is_checked: bool) -> None:
         """Runs until cancelled, or until the leader says that this version or this machine has no place."""
@@ -143,6 +146,7 @@ class Agent:
             outdated=await self._outdated(),
             is_upgrading=supervisor.is_upgrading,
             secrets=list(supervisor.secret_labels()),
+            known_secrets=list(supervisor.blueprint.labels()),
             layout=supervisor.blueprint.layout,
             homes=[
                 api.Home(machine=self._machine, device_id=n, addresses=at) for n, at in self._chosen.items()
@@ -164,10 +168,17 @@ class Agent:
             await self._follow_fabric(await asyncio.to_thread(load_fabric, orders.fabric.encode()), orders)
         await self._restart(orders.restart)
         if supervisor.blueprint.also_accepted:
-            await supervisor.adopt(partial(rotation.advance, reported=orders.secrets))
+            await self._rotate(orders)
         if orders.fabric is None:
             self.has_reported.set()
         return orders.is_busy or orders.fabric is not None or bool(self._replacements.names)
+
+    async def _rotate(self, orders: api.MachineOrders) -> None:
+        await self._supervisor.adopt(partial(rotation.advance, reported=orders.secrets, off=orders.off))
+        if (progress := (orders.secrets, orders.known_secrets)) != self._rotation_progress:
+            self._rotation_progress, self._rotation_progressed_s = progress, time.monotonic()
+        elif time.monotonic() > self._rotation_progressed_s + ROTATION_PATIENCE_S:
+            await self._supervisor.adopt(partial(rotation.end_old_token, known_to_all=orders.known_secrets))
 
     # The fabric
 

@@ -8,9 +8,12 @@ A machine takes three steps, each once all machines have taken the one before:
 
 So no process is ever presented with a secret that it does not accept. The step is part of the machine's
 blueprint, and a machine that crashes carries on from there.
+
+No step waits for a machine that the operator has declared off. Whatever else holds a rotation up, such as a
+store member that is down, does not keep the old operator's token alive: see `end_old_token`.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 
 from tasuki.cluster.layout.blueprint import Blueprint, Secrets
@@ -42,15 +45,32 @@ def begin(blueprint: Blueprint, rotated: Blueprint) -> Blueprint:
     return replace(blueprint, also_accepted=rotated.secrets())
 
 
-def advance(blueprint: Blueprint, reported: Mapping[str, Sequence[str]]) -> Blueprint:
+def advance(
+    blueprint: Blueprint, reported: Mapping[str, Sequence[str]], off: Collection[str] = ()
+) -> Blueprint:
     """Take the next step if all have taken the last. `reported` has each machine's `Blueprint.labels`."""
     shown, other = blueprint.secrets(), blueprint.also_accepted
-    of_machines = [reported.get(machine) or [""] for machine in blueprint.machines]
+    of_machines = [reported.get(machine) or [""] for machine in blueprint.machines if machine not in off]
     if other and other.number > shown.number and all(other.label in labels for labels in of_machines):
         return replace(_showing(blueprint, other), also_accepted=shown)
     if other and other.number < shown.number and all(labels[0] == shown.label for labels in of_machines):
         return replace(blueprint, also_accepted=None)
     return blueprint
+
+
+def end_old_token(blueprint: Blueprint, known_to_all: Collection[str]) -> Blueprint:
+    """Change over to the new operator's token ahead of the other secrets, if it is `known_to_all`.
+
+    Those are the labels of the secrets that every running machine has. No link or store member needs the
+    token, and a supervisor tries each that it has, so this takes no restart and no order among machines.
+    """
+    if (other := blueprint.also_accepted) is None:
+        return blueprint
+    new = max(blueprint.secrets(), other, key=lambda each: each.number)
+    if new.label not in known_to_all:
+        return blueprint
+    token = new.operator_token
+    return replace(blueprint, operator_token=token, also_accepted=replace(other, operator_token=token))
 
 
 def resumed(from_file: Blueprint, last: Blueprint) -> Blueprint:

@@ -164,8 +164,7 @@ def tenant_token(operators_token: str, salt: str) -> str:
 async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
     """Authenticate a request.
 
-    Only the leader knows the tenants, so a follower redirects any request with what looks like a tenant's
-    token.
+    A follower redirects any request with what looks like a token.
 
     A request that will write to the store anyway need not `confirm` that this orchestrator still leads.
     """
@@ -194,7 +193,9 @@ def bearer_token(authorization: str) -> str:
 
 
 def may_be_known(server: ServerContext, token: str) -> bool:
-    return _is_operators(server, token) or token.startswith(_TENANT_TOKEN_PREFIX)
+    """Only the leader knows the tenants' tokens, and its operator's token may be newer than ours."""
+    lengths = map(len, server.settings.directory.keyring.keys.operator_tokens)
+    return len(token) in lengths or token.startswith(_TENANT_TOKEN_PREFIX)
 
 
 def caller_with(server: ServerContext, state: State, token: str) -> Caller | None:

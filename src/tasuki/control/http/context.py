@@ -34,6 +34,7 @@ class ServerContext:
         self.queues = TenantQueues()
         self.open_calls = OpenCalls()
         self.machines_heard_s: dict[str, float] = {}
+        self.machines_secrets: dict[str, list[str]] = {}
 
     def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:
         """Record a refusal. Each tenant has its own list, so no tenant can crowd out another's refusals."""

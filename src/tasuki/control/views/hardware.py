@@ -8,7 +8,7 @@ from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Fabric, dump_fabric
 from tasuki.fabric.changes import Ends, difference
 from tasuki.rollout import AdminState, Situation
-from tasuki.rollout.hardware import changes, machines, moves
+from tasuki.rollout.hardware import changes, machines, moves, outages
 from tasuki.rollout.operations.trial import Verdict
 from tasuki.rollout.view import giving_up
 
@@ -119,5 +119,6 @@ def machine_orders(situation: Situation, name: str, edition: int) -> api.Machine
         homes={node: api.Home.model_validate(home) for node, home in news.homes.items()} if news else {},
         restart=machines.orders(situation, name),
         secrets={other: each.secrets for other, each in state.machines.items()},
+        off=tuple(other for other in state.machines if outages.is_said_off(state, other)),
         is_busy=is_changing or (name in state.machines and machines.waiting_for(situation, name) is not None),
     )

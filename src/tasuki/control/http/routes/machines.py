@@ -10,6 +10,7 @@ from fastapi import APIRouter
 
 from tasuki import api
 from tasuki.addresses import host_and_port
+from tasuki.api.hardware import ROTATION_PATIENCE_S
 from tasuki.control import views
 from tasuki.control.health import presence_of
 from tasuki.control.http.access import Context, OperatorRoute, RequestContext
@@ -147,6 +148,7 @@ async def report_machine(name: str, said: api.MachineReport, context: Context) -
         for address in addresses.values():
             host_and_port(address)
     context.server.machines_heard_s[name] = time.monotonic()
+    context.server.machines_secrets[name] = said.known_secrets
     software = Software(**dict(said.software))
     report = machines.Report(
         software,
@@ -165,4 +167,19 @@ async def report_machine(name: str, said: api.MachineReport, context: Context) -
     situation = context.situation
     if machines.is_news(situation.state, name, report):
         situation = replace(situation, state=await context.leader.change(hear))
-    return await asyncio.to_thread(views.machine_orders, situation, name, said.edition)
+    orders = await asyncio.to_thread(views.machine_orders, situation, name, said.edition)
+    is_rotating = len(said.known_secrets) > 1
+    return (
+        orders.model_copy(update={"known_secrets": _known_to_all(context, name)}) if is_rotating else orders
+    )
+
+
+def _known_to_all(context: RequestContext, reporter: str) -> tuple[str, ...]:
+    """Return the labels of the secrets that all machines have, but for those that have long been silent."""
+    server, settings = context.server, context.server.settings
+    labels = set(server.machines_secrets[reporter])
+    for name, control in settings.machines.items():
+        unheard_s = presence_of(name, context.leader, settings, server.machines_heard_s).silent_s
+        if (unheard_s or 0) < ROTATION_PATIENCE_S or settings.name in control:
+            labels.intersection_update(server.machines_secrets.get(name, ()))
+    return tuple(sorted(labels))
