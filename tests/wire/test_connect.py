@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
+import socket
 
 import pytest
 from grpclib.client import Channel
@@ -11,6 +12,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.wire.directory import Address
 from tasuki.wire.p4runtime import calls, connect, service
+from tasuki.wire.peers import certain_origin_of, origin_of
 from tests.support.strangers import NOBODY, as_stranger, needs_root
 
 LOOPBACK = ipaddress.ip_network("127.0.0.0/8")
@@ -65,3 +67,16 @@ def test_another_machine_is_served_only_from_a_named_network():
     assert guests.include("192.0.2.1")
     assert not any(map(guests.include, ["192.0.2.129", "2001:db8::1"]))
     assert not any(map(connect.NO_GUESTS.include, ["192.0.2.1", "127.0.0.1"]))
+
+
+@pytest.mark.parametrize("hide", [socket.socket.close, lambda sock: sock.shutdown(socket.SHUT_WR)])
+def test_a_local_user_who_hides_from_the_kernels_lookup_does_not_pass_for_a_named_network(hide):
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as peer,
+    ):
+        hide(peer)
+        with server.accept()[0] as connection:
+            assert origin_of(connection) == "127.0.0.1"
+            with pytest.raises(ConnectionRefusedError):
+                certain_origin_of(connection)

@@ -8,6 +8,7 @@ Any user may listen on a port that is free, as a process's port is while the pro
 sends a secret without TLS first calls `require_listener`, on the very connection that the secret is to take.
 """
 
+import errno
 import ipaddress
 import os
 import socket
@@ -59,6 +60,31 @@ def origin_of(connection: socket.socket) -> Origin:
     found = _look_up(connection.family, theirs, ours)
     # The kernel may offer a listener instead, and it says that root owns a socket which was closed.
     return found.user if found and found.state == _TCP_ESTABLISHED and found.inode else str(theirs[0])
+
+
+def certain_origin_of(connection: socket.socket) -> Origin:
+    """Like `origin_of` for TCP, but raises OSError for a peer on this machine whose user is unknown.
+
+    A local user can hide from the lookup, as by closing its socket early. It must not pass for a remote host.
+    """
+    ours, theirs = connection.getsockname()[:2], connection.getpeername()
+    if isinstance(origin := origin_of(connection), int):
+        return origin
+    # A kernel that does not even find our own end knows no users, and leaves only addresses to go by.
+    if _is_own_address(connection.family, theirs) and _look_up(connection.family, ours, theirs[:2]):
+        raise ConnectionRefusedError(f"The kernel does not say which user calls from {origin}.")
+    return origin
+
+
+def _is_own_address(family: int, address: tuple[Any, ...]) -> bool:
+    """Ask whether this machine could send from an address. Nothing is sent."""
+    with socket.socket(family, socket.SOCK_DGRAM) as probe:
+        try:
+            probe.bind((address[0], 0, *address[2:]))
+            probe.connect(address)
+        except OSError as error:
+            return error.errno not in (errno.EADDRNOTAVAIL, errno.ENETUNREACH, errno.EINVAL)
+    return True
 
 
 def is_own_user(origin: Origin) -> bool:

@@ -23,7 +23,7 @@ from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
 from tasuki.wire.p4runtime.relay import TAKE_LEAVE_WITHIN_S, Relay
 from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
-from tasuki.wire.peers import Origin, is_own_user, origin_of
+from tasuki.wire.peers import Origin, certain_origin_of, is_own_user
 
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 
@@ -53,7 +53,7 @@ class Credentials:
 class Guests:
     """Who is served besides this process's user and root, who can both read the token anyway.
 
-    `users` are of this machine. `networks` are for peers whose user the kernel does not know.
+    `users` are of this machine. `networks` are for peers elsewhere, or for a kernel that names no users.
     """
 
     users: tuple[int, ...] = ()
@@ -72,8 +72,8 @@ class _IdentifiedConnection(GrpcConnection):
     origin: Origin | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        with contextlib.suppress(OSError):  # The peer has already left.
-            self.origin = origin_of(transport.get_extra_info("socket"))
+        with contextlib.suppress(OSError):  # The peer has already left, or hides its user.
+            self.origin = certain_origin_of(transport.get_extra_info("socket"))
         super().connection_made(transport)
 
 
@@ -103,7 +103,9 @@ async def proxy(
             del connections[relay]
 
         async def serve(method: Method, call: Call) -> None:
-            if (origin := connection.origin) is None or not guests.include(origin):
+            if (origin := connection.origin) is None:
+                raise GRPCError(Status.PERMISSION_DENIED, "The kernel does not say which user is calling.")
+            if not guests.include(origin):
                 option = "--allow-user" if isinstance(origin, int) else "--allow-from"
                 why = f"This `tasuki connect` serves only its own user. It was not given `{option} {origin}`."
                 raise GRPCError(Status.PERMISSION_DENIED, why)
