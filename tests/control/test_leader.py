@@ -23,7 +23,7 @@ from tasuki.store.election import Timing, bid
 from tasuki.store.fence import HEAD_KEY
 from tasuki.wire.directory import Address, Directory
 from tests.support.cluster import FABRIC
-from tests.support.keyrings import keyring
+from tests.support.keyrings import keyring_in
 from tests.support.waiting import until
 
 ASLEEP = Timing(heartbeat_s=3600)
@@ -33,7 +33,8 @@ TENANT = {"vnis": [{"first": 1, "last": 9}]}
 
 @pytest.fixture
 async def server(tmp_path):
-    directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, keyring())
+    keyring = keyring_in(tmp_path / "keys", b"secret")
+    directory = Directory({}, {"c": Address("127.0.0.1", 1)}, {"a": Address("127.0.0.1", 2)}, keyring)
     settings = OrchestratorSettings("a", FABRIC, directory, f"sqlite:{tmp_path / 'db'}", Segment)
     async with open_store(settings.store_url) as store:
         term = await campaign(store, "a", "127.0.0.1:2", timing=ASLEEP)
@@ -108,3 +109,20 @@ async def test_the_routes_of_a_step_that_was_dropped_are_not_worked_out_beside_t
     job = SimpleNamespace(deployment="a", run=lambda *_: asked.append(1))
     await server.leader._solve(reconciler.Solve(-(1 << 30), RouteBatch({}, (job,)), None))
     assert not asked
+
+
+async def test_a_tenants_token_takes_more_than_the_store_and_the_operators_token(server, http, monkeypatch):
+    """The same salt and the same operator's token stand for a backup and its thief."""
+    monkeypatch.setattr("secrets.token_hex", lambda _: "salt")
+
+    async def token_of(name, vni, key):
+        wanted = {"vnis": [{"first": vni, "last": vni}]}
+        answer = await http.put(f"/v1/tenants/{name}", json=wanted, headers={"Idempotency-Key": key})
+        return answer.json()["token"]
+
+    keys_file, first = server.settings.directory.keyring.source, await token_of("acme", 1, "one")
+    assert await token_of("other", 2, "another") != first
+    keyring_in(keys_file, b"new", b"secret")
+    assert await token_of("acme", 1, "one") == first
+    keyring_in(keys_file, b"new")
+    assert await token_of("acme", 1, "one") != first

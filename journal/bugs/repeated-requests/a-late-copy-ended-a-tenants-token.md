@@ -8,4 +8,4 @@
 
 **Test.** `test_a_late_copy_of_a_rotation…` in `tests/api/test_late_copies.py`.
 
-**Cost.** Whoever has both a backup and the operator's token of that time can make the tenants' tokens whose keys the backup still has.
+**Cost.** A backup and the operator's token of that time gave recent tenants' tokens, until [that was mended too](../access/a-backup-yielded-tenants-tokens.md).

@@ -35,6 +35,10 @@ class Keyring:
         """Return a proof that the sender of these parts knows the cluster's secret."""
         return _proof(self.keys.secrets[0], parts)
 
+    def all_proofs(self, *parts: bytes) -> list[bytes]:
+        """Return what `prove` returns, and then the same under any other secret that is accepted."""
+        return [_proof(secret, parts) for secret in self.keys.secrets]
+
     def accepts(self, proof: bytes, *parts: bytes) -> bool:
         """Say whether `proof` was made for these parts, with a secret that is still good."""
         return bool(self.proved_by(proof, *parts))

@@ -33,6 +33,7 @@ from tasuki.rollout.model.deployment_records import Version
 from tasuki.rollout.wishes import intent, repeats, tenancy
 from tasuki.store import current_leader
 from tasuki.wire.directory import Directory
+from tasuki.wire.keyring import Keyring
 
 LARGEST_SUBMISSION_BYTES = 64 << 20
 LARGEST_DEPLOYMENT_IN_MEMORY_BYTES = 16 << 20
@@ -156,9 +157,13 @@ async def _context(request: Request) -> RequestContext:
 Context = Annotated[RequestContext, Depends(_context)]
 
 
-def tenant_token(operators_token: str, salt: str) -> str:
-    secret = hmac.digest(operators_token.encode(), salt.encode(), "sha256")
-    return _TENANT_TOKEN_PREFIX + base64.urlsafe_b64encode(secret).decode().rstrip("=")
+def tenant_tokens(keyring: Keyring, idempotency_key: str, salt: str) -> list[str]:
+    """Derive a request's token under each of the cluster's secrets, first under the one in use.
+
+    The store, and so a backup, has only the salt. It has no secret, and only a digest of the key.
+    """
+    proofs = keyring.all_proofs(b"tenant", idempotency_key.encode(), salt.encode())
+    return [_TENANT_TOKEN_PREFIX + base64.urlsafe_b64encode(each).decode().rstrip("=") for each in proofs]
 
 
 async def admit(request: Request, *, confirm: bool = True) -> RequestContext:

@@ -4,11 +4,11 @@ import secrets
 from dataclasses import replace
 from typing import Annotated, Any
 
-from fastapi import APIRouter, Path
+from fastapi import APIRouter, Path, Request
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.http.access import Context, OperatorRoute, tenant_token
+from tasuki.control.http.access import Context, OperatorRoute, tenant_tokens
 from tasuki.digests import digest
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.rollout import Situation, State, Tenant
@@ -26,17 +26,21 @@ async def list_tenants(context: Context) -> list[api.Tenant]:
 
 
 @router.put("/{name}")
-async def put_tenant(name: Name, wanted: api.TenantRequest, context: Context) -> api.NewTenant:
+async def put_tenant(
+    name: Name, wanted: api.TenantRequest, context: Context, request: Request
+) -> api.NewTenant:
     """Add a tenant, or give one a new token and end its old one. Rights left out stay as they are."""
     # A copy of this request gets the same token, so a late one does not end the token that is in use.
     earlier = repeats.earlier(context.leader.state, context.keyed)
     salt = earlier.token_salt if earlier and earlier.token_salt else secrets.token_hex(32)
-    token = tenant_token(context.token, salt)
+    tokens = tenant_tokens(context.directory.keyring, request.headers.get("Idempotency-Key", ""), salt)
+    given_before = (each for each in tokens if earlier and digest(each.encode()) == earlier.token_sha256)
+    token = next(given_before, tokens[0])
     hashed = digest(token.encode())
 
     def decide(now: Situation) -> State:
         known = now.state.tenants.get(name)
-        if earlier:  # Its token differs from the first one only if the operator's has been rotated.
+        if earlier:  # Its token differs from the first one only if a rotation has ended since.
             if known is None or known.token_sha256 != earlier.token_sha256:
                 raise ConflictError(
                     f"This took effect, but {name} has since got another token, or is removed."
