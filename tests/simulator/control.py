@@ -366,7 +366,7 @@ class Driver:
         self._reported, self._unawaited, self._report_due_s = NO_REPORT, None, math.inf
         self._is_written = False
         self._process: Process | None = None
-        self._client = Client(self, knows_secret=True)
+        self._client = Client(self, secrets=(b"secret",))
         self._holdings: Holdings | None = None
         self._silent_since_s: float | None = None
         self._said_dead: bool | None = None
