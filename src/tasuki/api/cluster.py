@@ -65,6 +65,8 @@ class Event(Document):
     version: int | None
     switches: tuple[str, ...]
     author: str | None
+    is_of_deleted: bool = False
+    """Whether its deployment has been deleted. Another may have the name now."""
 
 
 class Drops(Document):

@@ -146,6 +146,7 @@ class MaintenanceRequest(Input):
 class BlockedSwitch(Document):
     switch: str
     reasons: tuple[Reason, ...]
+    is_down: bool = False
 
 
 class Maintenance(Document):

@@ -29,7 +29,11 @@ class Rollout(Document):
     version: int
     author: str | None
     state: RolloutState
-    """It is `overtaken` if a later version came before it was live."""
+    """It is `overtaken` if a later version came before it was live. It stays `live` once it is replaced."""
+    serves: bool = False
+    """Whether packets that enter now may meet this version."""
+    arrived_s: float | None = None
+    """When its request reached the leader, for as long as the version can be restored."""
     acknowledged_s: float
     flipped_s: float | None
     live_s: float | None

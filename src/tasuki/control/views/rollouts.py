@@ -4,7 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from tasuki import api
-from tasuki.rollout import AdminState, Deployment, Event, Situation
+from tasuki.rollout import AdminState, Deployment, Event, Situation, version_key
 
 
 @dataclass(slots=True)
@@ -43,8 +43,8 @@ class _Reader:
             self.histories[key] = _History(self._deployments[event.deployment], event.version, event)
         elif history := self.histories.get(key):
             history.first_s.setdefault(event.kind, event.at_s)
-            if event.kind == "reprogramming":
-                turn = self.turn(history, event.switches[0])
+            for switch in event.switches if event.kind == "reprogramming" else ():
+                turn = self.turn(history, switch)
                 turn.loading_s = event.at_s
                 self._loading[turn.switch].append(turn)
 
@@ -80,11 +80,14 @@ def _rollout(situation: Situation, reader: _Reader, history: _History) -> api.Ro
     waves: dict[float, list[api.Reprogramming]] = defaultdict(list)
     for turn in sorted(history.turns, key=lambda turn: (turn.draining_s, turn.switch)):
         waves[turn.draining_s].append(api.Reprogramming.model_validate(turn))
+    kept = situation.state.versions.get(version_key(history.deployment.id, history.version))
     return api.Rollout(
         deployment=history.deployment.name,
         version=history.version,
         author=history.acknowledged.author,
         state=_state(history),
+        serves=_serves(situation, history),
+        arrived_s=kept.arrived_s if kept else None,
         acknowledged_s=history.acknowledged.at_s,
         flipped_s=history.first_s.get("flipped"),
         live_s=history.first_s.get("live"),
@@ -100,6 +103,14 @@ def _lacking(situation: Situation, history: _History) -> list[str]:
     return sorted(
         {copy.switch for segment, copy in copies if segment.id not in situation.loaded(copy.switch)}
     )
+
+
+def _serves(situation: Situation, history: _History) -> bool:
+    """Two versions do while a flip has not reached every port."""
+    deployment = history.deployment
+    if (serving := situation.state.release(deployment.serving)) is None or deployment.is_interrupted:
+        return False
+    return history.version in (serving.version, deployment.live_version)
 
 
 def _state(history: _History) -> api.RolloutState:

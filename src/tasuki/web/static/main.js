@@ -20,6 +20,9 @@ const POLL_MS = 1000;
 const LONGEST_POLL_MS = 5000;
 // A leader that answers slowly is busy, and is then left alone for this many times as long as it took.
 const REST_PER_WAIT = 4;
+// What is shown is marked as old once a poll takes this long, or once it has this age.
+const LATE_MS = 3000;
+const OLD_MS = LONGEST_POLL_MS + LATE_MS;
 
 const VIEWS = [
   { name: "fabric", title: "Fabric", View: FabricView },
@@ -40,6 +43,8 @@ class Session {
   #views = new Map();
   #round = 0;
   #timer = null;
+  #shownMs = Infinity;
+  #currentView = null;
 
   get tabs() {
     return VIEWS.filter(({ operatorOnly }) => !(operatorOnly && this.#caller?.tenant));
@@ -53,6 +58,9 @@ class Session {
   async poll() {
     const round = this.stop();
     const startedMs = performance.now();
+    const lateInMs = Math.min(LATE_MS, this.#shownMs + OLD_MS - Date.now());
+    const warn = () => this.#fail(new ApiError(Status.NO_ANSWER, "The orchestrator does not answer yet."));
+    this.#timer = setTimeout(warn, lateInMs);
     try {
       const answers = await this.#load();
       if (round === this.#round) this.#show(answers);
@@ -60,8 +68,9 @@ class Session {
       if (round === this.#round) this.#fail(error);
     }
     if (round !== this.#round) return;
+    clearTimeout(this.#timer);
     element("view").ariaBusy = "false";
-    if (document.hidden) return;
+    if (document.hidden) return void (this.#currentView = null);
     const restMs = Math.min(LONGEST_POLL_MS, REST_PER_WAIT * (performance.now() - startedMs));
     this.#timer = setTimeout(() => this.poll(), Math.max(POLL_MS, restMs));
   }
@@ -81,9 +90,10 @@ class Session {
   }
 
   #show({ tab, view, context, loaded }) {
-    const { caller, cluster } = (this.#shown = context);
+    const { caller, cluster, deployments } = (this.#shown = context);
     if (!view.root.isConnected) element("view").replaceChildren(view.root);
-    view.show(loaded, context);
+    view.show(loaded, { ...context, followsLastPoll: view === this.#currentView });
+    [this.#currentView, this.#shownMs] = [view, Date.now()];
     document.title = `${tab.title} · ${cluster?.fabric ?? caller.name} · Tasuki`;
     document.body.classList.remove("stale");
     patch(
@@ -95,7 +105,11 @@ class Session {
       cluster && [h("b", cluster.fabric), h("span", `led by ${cluster.leader}`)],
       h("span", caller.name),
     );
-    patch(element("notices"), cluster && troubles(cluster).map((text) => h("p.notice.bad", text)));
+    const known = cluster ?? { stopped: deployments.some(({ stopped }) => stopped) };
+    patch(
+      element("notices"),
+      troubles(known).map((text) => h("p.notice.bad", text)),
+    );
   }
 
   #fail(error) {
@@ -105,6 +119,7 @@ class Session {
     const known =
       error.status === Status.NO_ANSWER ? Object.entries(this.#shown?.cluster?.orchestrators ?? {}) : [];
     const others = known.filter(([, host]) => host !== location.host);
+    this.#currentView = null;
     document.body.classList.add("stale");
     patch(
       element("notices"),
@@ -123,7 +138,7 @@ function tabLink({ name, title }, index, current, { deployment }) {
   return h("a", { ...attributes, "aria-keyshortcuts": index + 1, title: `Key: ${index + 1}` }, title);
 }
 
-function troubles({ frozen, stopped, failures: all, machines_down: machines }) {
+function troubles({ frozen, stopped, failures: all = [], machines_down: machines = [] }) {
   const lostWithAMachine = new Set(machines.flatMap(({ nodes, control }) => [...nodes, ...control]));
   const failures = all.filter(({ name }) => !lostWithAMachine.has(name));
   const down = failures.slice(0, MOST_NAMED).map(({ name }) => name);

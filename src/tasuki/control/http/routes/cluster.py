@@ -115,6 +115,7 @@ async def get_caller(context: Context) -> api.Caller:
 async def list_events(
     context: Context,
     deployment: str | None = None,
+    version: Annotated[int | None, Query(description="Only those of this version.")] = None,
     after: Annotated[int, Query(ge=0, description="Only those with a higher `serial`.")] = 0,
     limit: Annotated[
         int, Query(ge=1, le=KEPT_EVENTS + KEPT_WRITE_EVENTS, description="Only the latest so many.")
@@ -124,7 +125,7 @@ async def list_events(
     """The timeline, oldest first."""
     name = deployment and context.full_name(deployment)
     found = views.events(context.state, context.tenant, after=after, name=name, audited=audited)
-    return list(itertools.islice(found, limit))[::-1]
+    return list(itertools.islice((each for each in found if version in (None, each.version)), limit))[::-1]
 
 
 @router.get("/rollouts")

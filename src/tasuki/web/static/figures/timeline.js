@@ -12,6 +12,10 @@ const STEPS = ["preparing", "draining", "reprogramming", "flipping", "live"];
 export const turnsOf = (waves) => waves.flatMap(({ switches }) => switches);
 export const startOf = ({ switches }) => switches[0].draining_s;
 
+/** From the request's arrival, as `tasuki rollout history` has it. */
+export const tookS = ({ arrived_s, acknowledged_s, live_s }, nowS) =>
+  (live_s ?? nowS) - (arrived_s ?? acknowledged_s);
+
 const lastOf = (waves) =>
   Math.max(...turnsOf(waves).map((turn) => turn.loaded_s ?? turn.loading_s ?? turn.draining_s));
 const unfinished = (waves) => turnsOf(waves).some(({ loaded_s }) => !loaded_s);
@@ -26,18 +30,20 @@ export function episodes({ waves, live_s }) {
   return found;
 }
 
-export function timeline({ state, acknowledged_s, flipped_s, live_s, waiting }, waves, nowS) {
+export function timeline(rollout, waves, nowS) {
+  const { state, arrived_s, acknowledged_s, flipped_s, live_s, waiting } = rollout;
+  const beganS = arrived_s ?? acknowledged_s;
   const underWay = state === "rolling_out" || (state !== "overtaken" && unfinished(waves));
-  const axis = new Axis(acknowledged_s, underWay ? nowS : Math.max(flipped_s, live_s, lastOf(waves)));
+  const axis = new Axis(beganS, underWay ? nowS : Math.max(acknowledged_s, flipped_s, live_s, lastOf(waves)));
   const bars = [
-    axis.bar("preparing", acknowledged_s, flipped_s),
+    axis.bar("preparing", beganS, flipped_s),
     axis.bar("flipping", flipped_s, live_s),
     axis.bar("live", live_s, null),
   ];
   return h(
     "div.timeline",
     lane("", axis.ruler()),
-    lane(h("b", "Version"), bars, live_s && duration(live_s - acknowledged_s)),
+    lane(h("b", "Version"), bars, live_s && duration(tookS(rollout))),
     waves.map((wave, index) => waveLanes(wave, index, axis, flipped_s && startOf(wave) >= flipped_s)),
     waiting.length > 0 &&
       h(

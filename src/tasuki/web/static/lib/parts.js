@@ -19,6 +19,7 @@ const TONES = new Map(
     blocked: "bad",
     stranded: "bad",
     down: "bad",
+    stopped: "bad",
   }),
 );
 
@@ -36,6 +37,18 @@ const EVENT_TONES = new Map(
 );
 
 export const badge = (state) => h("span.badge", { class: TONES.get(state) }, words(state));
+
+export const stateOf = ({ state, stopped }) => (stopped ? "stopped" : state);
+
+/** As `tasuki status` has it: the live version, and then the latest if that is another. */
+export const versionsOf = ({ version, live_version }) =>
+  live_version === version ? `${version}` : `${live_version ?? "none"} → ${version}`;
+
+/** Says which version `what` describes, unless it is the one that all packets meet. */
+export function versionNote({ live_version }, version, what) {
+  const live = live_version == null ? "No version is." : `Version ${live_version} is.`;
+  return version > live_version && h("p.waits", `${what} version ${version}, which is not live yet. ${live}`);
+}
 
 export const section = (title, ...children) => h("section", h("h2", title), children);
 
@@ -148,20 +161,30 @@ function runsOf(events) {
 }
 
 function eventLine(run, named) {
-  const { at_s, kind, deployment, message, author } = run.at(-1);
+  const { at_s, kind, deployment, message, author, is_of_deleted } = run.at(-1);
+  const subject = is_of_deleted ? h("span.muted", `${deployment} (deleted)`) : deploymentLink(deployment);
   return h(
     "li",
     { class: EVENT_TONES.get(kind) },
     h("time", clock(at_s)),
     h(
       "span",
-      named && deployment && [deploymentLink(deployment), " "],
+      named && deployment && [subject, " "],
       message,
       run.length > 1 && h("span.muted", ` And ${count(run.length - 1, "other")}.`),
       author && h("span.muted", ` (${author})`),
     ),
   );
 }
+
+/** The deployment that the address names, and the first only if it names none. */
+export const chosenDeployment = ({ deployments, choices }) =>
+  choices.deployment ? deployments.find(({ name }) => name === choices.deployment) : deployments[0];
+
+export const noSuchDeployment = () => empty("No such deployment", "It may have been deleted.");
+
+/** What stands in the place of a `chosenDeployment` that does not exist. */
+export const noneChosen = ({ choices }) => (choices.deployment ? noSuchDeployment() : noDeployments());
 
 export const noDeployments = () =>
   empty(

@@ -3,7 +3,19 @@
 import { addressOf, addressWith } from "../lib/address.js";
 import { h } from "../lib/dom.js";
 import { RESOURCES, count, groupBy, number, percent, sum } from "../lib/format.js";
-import { badge, chips, deploymentLink, eventList, facts, meter, reason, section } from "../lib/parts.js";
+import {
+  badge,
+  chips,
+  deploymentLink,
+  eventList,
+  facts,
+  meter,
+  reason,
+  section,
+  stateOf,
+  versionNote,
+  versionsOf,
+} from "../lib/parts.js";
 
 const STAGE_RESOURCES = ["table_slots", "sram_blocks", "tcam_blocks", "registers"];
 
@@ -90,7 +102,7 @@ function stageChart(stages) {
 
 export const pairOf = ({ from, to }) => `${from}-${to}`;
 
-/** Each of `routed` is `{deployment, detoured, walks}`. */
+/** Each of `routed` is `{deployment, version, detoured, walks}`. */
 export function routesPanel(title, routed, { pair, deployment, tenant }) {
   const heading = h("h1.name", title);
   return [
@@ -103,7 +115,7 @@ export function routesPanel(title, routed, { pair, deployment, tenant }) {
 
 function badges({ deployment, detoured }) {
   return [
-    badge(deployment.state),
+    badge(stateOf(deployment)),
     detoured && badge("detoured"),
     deployment.stranded.length > 0 && badge("stranded"),
   ];
@@ -128,10 +140,11 @@ function pairSections(routed, chosenPair) {
       h("a", { href: addressOf({ view: "rollouts", deployment: name }) }, "Rollouts"),
     ),
     waiting_for && h("p.muted", `Waiting for ${waiting_for}.`),
-    facts(["Version", version], ["Segments", segments], ["Added bytes", metadata_bytes]),
+    versionNote(routed.deployment, version, "The segments and bytes are of"),
+    facts(["Version", versionsOf(routed.deployment)], ["Segments", segments], ["Added bytes", metadata_bytes]),
     stranded.length > 0 && section("No path", stranded.map(reason)),
     section(
-      "Routes",
+      routed.version ? `Routes of version ${routed.version}` : "Routes",
       routed.walks.length
         ? [...groupBy(routed.walks, pairOf)].map(([pair, walks]) =>
             pairLines(pair, walks, pair === chosenPair),
@@ -176,7 +189,7 @@ function pairLines(pair, walks, current) {
 
 export function overviewPanel({ status, events }, { cluster, deployments }) {
   const [total, serving] = [sum(Object.values(cluster.switches)), cluster.switches.in_service];
-  const unsettled = deployments.filter(({ state, stranded }) => state !== "live" || stranded.length);
+  const unsettled = deployments.filter((each) => stateOf(each) !== "live" || each.stranded.length);
   const widest = Math.max(0, ...deployments.map(({ metadata_bytes }) => metadata_bytes));
   const down = Object.keys(status.states).filter((name) => status.states[name] === "down");
   const names = (title, all) =>
@@ -199,11 +212,11 @@ export function overviewPanel({ status, events }, { cluster, deployments }) {
   ];
 }
 
-function unsettledLines({ name, state, version, stranded }) {
+function unsettledLines(deployment) {
   return h(
     "p.line",
-    deploymentLink(name),
-    h("span.muted", `v${version}`),
-    badge(stranded.length ? "stranded" : state),
+    deploymentLink(deployment.name),
+    h("span.muted", `version ${versionsOf(deployment)}`),
+    badge(deployment.stranded.length ? "stranded" : stateOf(deployment)),
   );
 }

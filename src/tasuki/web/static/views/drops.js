@@ -58,7 +58,8 @@ export class DropsView {
     return get(["drops"]);
   }
 
-  show(all, { deployments, nowS }) {
+  show(all, { deployments, nowS, followsLastPoll }) {
+    if (!followsLastPoll) this.#samples = []; // What was dropped meanwhile is no present rate.
     const rows = this.#withRates(
       all.filter(({ packets }) => packets),
       nowS,

@@ -3,14 +3,25 @@
 import { addressOf } from "../lib/address.js";
 import { find, post } from "../lib/api.js";
 import { h, patch } from "../lib/dom.js";
-import { number } from "../lib/format.js";
-import { choiceLinks, heading, meter, noDeployments, section, table } from "../lib/parts.js";
+import { clock, number } from "../lib/format.js";
+import {
+  choiceLinks,
+  chosenDeployment,
+  heading,
+  meter,
+  noneChosen,
+  section,
+  table,
+  versionNote,
+} from "../lib/parts.js";
 
 const MOST_ROWS = 200;
 const SEPARATORS = { lpm: "/", ternary: " &&& ", range: ".." };
 
 export class EntriesView {
   #deployment = null;
+  #basis = null;
+  #question = null;
   #list = h("nav", { "aria-label": "Deployments" });
   #tables = h("div");
   #outcome = h("div", { role: "status" });
@@ -29,52 +40,72 @@ export class EntriesView {
   constructor() {
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
-      this.#trace(new FormData(this.#form));
+      this.#trace(packetIn(new FormData(this.#form)));
     });
   }
 
-  async load({ deployments, choices }) {
-    const deployment = deployments.find(({ name }) => name === choices.deployment) ?? deployments[0];
+  async load(context) {
+    const [deployment, wanted] = [chosenDeployment(context), context.choices.table];
     const tables = (deployment && (await find(["deployments", deployment.name, "tables"]))) ?? [];
-    const chosen = tables.find(({ name }) => name === choices.table) ?? tables.find(({ entries }) => entries);
-    const query = { table: chosen?.name, limit: MOST_ROWS };
-    const held = chosen && (await find(["deployments", deployment.name, "entries"], query));
-    return { deployment, tables, chosen, rows: held?.table_entries ?? [] };
+    const chosen = tables.find(({ name, entries }) => (wanted ? name === wanted : entries));
+    const query = { table: chosen?.name, limit: chosen ? MOST_ROWS : 0 };
+    const held = deployment && (await find(["deployments", deployment.name, "entries"], query));
+    return { deployment, tables, chosen, held };
   }
 
-  show({ deployment, tables, chosen, rows }, { deployments }) {
-    if (this.#deployment !== deployment?.name) patch(this.#outcome);
-    this.#deployment = deployment?.name;
-    const items = deployments.map(({ name }) => ({
+  show({ deployment, tables, chosen, held }, context) {
+    this.#follow(deployment, held?.revision);
+    const items = context.deployments.map(({ name }) => ({
       address: addressOf({ view: "entries", deployment: name }),
       current: name === this.#deployment,
       content: h("span.name", name),
     }));
     patch(this.#list, choiceLinks(items));
     this.#tracing.hidden = !deployment;
-    if (!deployment) return patch(this.#tables, noDeployments());
+    if (!deployment) return patch(this.#tables, noneChosen(context));
     patch(
       this.#tables,
       heading(h("span.name", deployment.name)),
+      versionNote(deployment, held?.version, "These tables and entries are of"),
       section("Tables", tableList(deployment, tables)),
-      chosen && section(`Entries of ${chosen.name}`, rowList(chosen, rows)),
+      chosen && section(`Entries of ${chosen.name}`, rowList(chosen, held?.table_entries ?? [])),
+      !chosen && context.choices.table && h("p.muted", `It has no table ${context.choices.table}.`),
     );
   }
 
-  async #trace(form) {
-    const packet = {
-      port: Number(form.get("port")),
-      source: form.get("source"),
-      destination: form.get("destination"),
-      tcp: form.has("tcp"),
-    };
-    patch(this.#outcome, h("p.muted", "Tracing."));
-    try {
-      patch(this.#outcome, traced(await post(["deployments", this.#deployment, "trace"], packet)));
-    } catch (error) {
-      patch(this.#outcome, h("p.notice.bad", error.message));
+  /** A trace is of one deployment, and is made again when anything that it rests on has changed. */
+  #follow(deployment, revision) {
+    const { name, acknowledged_s, live_version, reachable_version, serving, hosts, stranded } =
+      deployment ?? {};
+    const versions = [acknowledged_s, live_version, reachable_version];
+    const basis = JSON.stringify([versions, revision, serving, hosts, stranded?.length]);
+    if (name !== this.#deployment) {
+      this.#question = null;
+      patch(this.#outcome);
     }
+    this.#deployment = name;
+    this.#basis = basis;
+    if (this.#question?.isAnswered && this.#question.basis !== basis) this.#trace(this.#question.packet);
   }
+
+  async #trace(packet) {
+    const question = (this.#question = { packet, basis: this.#basis });
+    patch(this.#outcome, h("p.muted", "Tracing."));
+    const outcome = await post(["deployments", this.#deployment, "trace"], packet).then(traced, (error) =>
+      h("p.notice.bad", error.message),
+    );
+    question.isAnswered = true;
+    if (question === this.#question) patch(this.#outcome, outcome);
+  }
+}
+
+function packetIn(form) {
+  return {
+    port: Number(form.get("port")),
+    source: form.get("source"),
+    destination: form.get("destination"),
+    tcp: form.has("tcp"),
+  };
 }
 
 function field(label, attributes) {
@@ -148,6 +179,7 @@ function traced({ version, hops, steps, out_port, drop, dropped_by }) {
       "p",
       h("b", `Version ${version} ${verdict}.`),
       ` Its route: ${hops.map(({ node }) => node).join(" → ")}`,
+      h("span.muted", ` Traced at ${clock(Date.now() / 1000)}.`),
     ),
     table(
       [

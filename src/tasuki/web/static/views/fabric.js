@@ -4,7 +4,7 @@ import { choose } from "../lib/address.js";
 import { find, get } from "../lib/api.js";
 import { h, patch, svg } from "../lib/dom.js";
 import { RESOURCES, groupBy, number, words } from "../lib/format.js";
-import { badge, empty, eventList, noDeployments, section } from "../lib/parts.js";
+import { badge, empty, eventList, noDeployments, noSuchDeployment, section } from "../lib/parts.js";
 import { FabricMap, LOAD_LEVELS, MARKS } from "../map/map.js";
 import { nodePanel, overviewPanel, pairOf, routesPanel, useTable } from "../map/panel.js";
 import { stressLayout } from "../map/stress.js";
@@ -88,7 +88,7 @@ export class FabricView {
     const { key, topology } = cluster ? await this.#loadFabric(status) : crossedBy(routed);
     const node = topology.nodes.get(choices.node);
     const detail = node?.limits ? await get(["switches", node.name]) : null;
-    return { status, events, routed, key, topology, node, detail };
+    return { status, events, routed, unrouted: wanted.length - routed.length, key, topology, node, detail };
   }
 
   async #loadFabric({ nodes, links, revision }) {
@@ -160,9 +160,11 @@ export class FabricView {
     const { node, detail, routed, events } = loaded;
     const { cluster, caller, choices } = context;
     if (node) return nodePanel(node, cluster && this.#stateOf(node), detail);
+    if (choices.deployment && !routed.length) return noSuchDeployment();
     if (cluster && !routed.length) return overviewPanel(loaded, context);
     const routes = routesPanel(choices.deployment ?? choices.tenant ?? caller.name, routed, choices);
-    return [routes, section("Latest events", eventList(events))];
+    const left = loaded.unrouted > 0 && h("p.muted", `And ${loaded.unrouted} more, which are not on the map.`);
+    return [routes, left, section("Latest events", eventList(events))];
   }
 
   #stateOf({ name }) {
@@ -210,7 +212,8 @@ function setChoice(select, value) {
 
 async function loadRoutes(deployment) {
   const routes = await find(["deployments", deployment.name, "routes"]);
-  return { deployment, detoured: routes?.detoured, walks: routes ? walksOf(routes) : [] };
+  const { version, detoured } = routes ?? {};
+  return { deployment, version, detoured, walks: routes ? walksOf(routes) : [] };
 }
 
 function crossedBy(routed) {

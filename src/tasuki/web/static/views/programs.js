@@ -7,15 +7,19 @@ import { count, number } from "../lib/format.js";
 import {
   badge,
   choiceLinks,
-  empty,
-  facts, factsOfCounts,
+  chosenDeployment,
+  facts,
+  factsOfCounts,
   heading,
   meter,
-  noDeployments,
+  noneChosen,
   reason,
   section,
+  stateOf,
   switchLink,
   table,
+  versionNote,
+  versionsOf,
 } from "../lib/parts.js";
 import { ProgramGraph } from "../figures/graph.js";
 import { cutCaption, headerChart } from "../figures/header.js";
@@ -36,10 +40,8 @@ export class ProgramsView {
 
   root = h("div.chooser", this.#list, h("div.sheet", this.#above, this.#graphSection, this.#below));
 
-  async load({ deployments, choices }) {
-    const deployment = choices.deployment
-      ? deployments.find(({ name }) => name === choices.deployment)
-      : deployments[0];
+  async load(context) {
+    const deployment = chosenDeployment(context);
     const explanation = deployment && (await this.#explanationOf(deployment));
     return { deployment, explanation, graph: explanation && (await this.#graphOf(deployment, explanation)) };
   }
@@ -59,15 +61,13 @@ export class ProgramsView {
     return Promise.race([this.#graphs.ask(split, ["deployments", name, "graph"]), patience]);
   }
 
-  show({ deployment, explanation, graph }, { deployments }) {
-    const missing = deployments.length
-      ? empty("No such deployment", "It may have been deleted.")
-      : noDeployments();
+  show({ deployment, explanation, graph }, context) {
+    const { deployments } = context;
     patch(
       this.#list,
       choiceLinks(deployments.map((each) => listItem(each, each === deployment, explanation?.budget_bytes))),
     );
-    patch(this.#above, explanation ? summary(deployment, explanation) : missing);
+    patch(this.#above, explanation ? summary(deployment, explanation) : noneChosen(context));
     patch(
       this.#below,
       explanation?.savings.length > 0 && section("What would save bytes", savings(explanation)),
@@ -97,7 +97,8 @@ class LastAnswer {
   }
 }
 
-function listItem({ name, state, metadata_bytes }, current, budgetBytes) {
+function listItem(deployment, current, budgetBytes) {
+  const [{ name, metadata_bytes }, state] = [deployment, stateOf(deployment)];
   return {
     address: addressOf({ view: "programs", deployment: name }),
     current,
@@ -110,13 +111,15 @@ function listItem({ name, state, metadata_bytes }, current, budgetBytes) {
 }
 
 function summary(deployment, explanation) {
-  const { name, state, tenant_mtu_bytes, delivered, waiting_for, stranded, warnings } = deployment;
+  const { name, tenant_mtu_bytes, delivered, waiting_for, stranded, warnings } = deployment;
+  const state = stateOf(deployment);
   const link = (view, title) => h("a", { href: addressOf({ view, deployment: name }) }, title);
   return [
     heading(h("span.name", name), badge(state), link("fabric", "Routes"), link("rollouts", "Rollouts")),
     waiting_for && h("p.muted", `Waiting for ${waiting_for}.`),
+    versionNote(deployment, explanation.version, "The segments and bytes below are of"),
     facts(
-      ["Version", explanation.version],
+      ["Version", versionsOf(deployment)],
       ["Tables", explanation.tables.length],
       ["Segments", explanation.segments.length],
       ["Added bytes", [explanation.metadata_bytes, h("small", ` / ${explanation.budget_bytes}`)]],

@@ -4,27 +4,50 @@ import { addressOf, addressWith } from "../lib/address.js";
 import { find, get } from "../lib/api.js";
 import { h, patch } from "../lib/dom.js";
 import { clock, duration } from "../lib/format.js";
-import { badge, choiceLinks, empty, eventList, facts, heading, section } from "../lib/parts.js";
-import { episodes, laterTimeline, legend, startOf, timeline, turnsOf } from "../figures/timeline.js";
+import {
+  badge,
+  choiceLinks,
+  empty,
+  eventList,
+  facts,
+  heading,
+  noSuchDeployment,
+  section,
+} from "../lib/parts.js";
+import { episodes, laterTimeline, legend, startOf, timeline, tookS, turnsOf } from "../figures/timeline.js";
 
 const ROLLOUTS_SHOWN = 100;
 
 const keyOf = ({ deployment, version }) => `${deployment}/${version}`;
 
+/** A version that went live is called so only while it serves. */
+function stateOf({ state, serves, version }, deployment) {
+  const isWanted = version >= deployment?.live_version && state !== "overtaken";
+  if (isWanted && deployment.stopped) return "stopped";
+  if (state !== "live" || serves) return state;
+  return isWanted ? "rolling_out" : "replaced";
+}
+
 export class RolloutsView {
   root = h("div.chooser");
 
   async load({ choices: { deployment, rollout: key } }) {
-    const rollouts = ((await find(["rollouts"], { deployment, limit: ROLLOUTS_SHOWN })) ?? []).reverse();
-    const rollout =
-      rollouts.find((each) => keyOf(each) === key) ??
-      rollouts.find(({ state }) => state === "rolling_out") ??
-      rollouts[0];
-    const events = rollout ? await get(["events"], { deployment: rollout.deployment }) : [];
-    return { rollouts, rollout, events: events.filter(({ version }) => version === rollout.version) };
+    const found = await find(["rollouts"], { deployment, limit: ROLLOUTS_SHOWN });
+    const rollouts = (found ?? []).reverse();
+    const rollout = key
+      ? rollouts.find((each) => keyOf(each) === key)
+      : (rollouts.find(({ state }) => state === "rolling_out") ?? rollouts[0]);
+    const query = { deployment: rollout?.deployment, version: rollout?.version };
+    const events = rollout ? await get(["events"], query) : [];
+    return { exists: found != null, rollouts, rollout, events: events.filter((each) => !each.is_of_deleted) };
   }
 
-  show({ rollouts, rollout, events }, { deployments, choices, nowS }) {
+  show({ exists, rollouts, rollout, events }, { deployments, choices, nowS }) {
+    const byName = new Map(deployments.map((each) => [each.name, each]));
+    const shownState = (each) => stateOf(each, byName.get(each.deployment));
+    const absence = choices.rollout
+      ? empty("No such rollout", "It may be too old, or its deployment may have been deleted.")
+      : empty("No recent rollouts", "Each version that is acknowledged appears here, wave by wave.");
     const everyone =
       choices.deployment && h("a.all", { href: addressOf({ view: "rollouts" }) }, "← All deployments");
     const latest = deployments.find(
@@ -36,31 +59,30 @@ export class RolloutsView {
         "nav",
         { "aria-label": "Rollouts" },
         everyone,
-        choiceLinks(rollouts.map((each) => listItem(each, each === rollout))),
+        choiceLinks(rollouts.map((each) => listItem(each, shownState(each), each === rollout))),
       ),
       h(
         "div.sheet",
-        rollout
-          ? details(rollout, latest?.waiting_for, events, nowS)
-          : empty("No recent rollouts", "Each version that is acknowledged appears here, wave by wave."),
+        rollout && details(rollout, shownState(rollout), latest?.waiting_for, events, nowS),
+        !rollout && (exists ? absence : noSuchDeployment()),
       ),
     );
   }
 }
 
-function listItem(rollout, current) {
-  const { deployment, version, state, acknowledged_s, live_s } = rollout;
+function listItem(rollout, state, current) {
+  const { deployment, version } = rollout;
   return {
     address: addressWith({ rollout: keyOf(rollout) }),
     current,
     content: [
       h("span.name", deployment, h("span.muted", ` v${version}`)),
-      state === "live" ? h("span.number.muted", duration(live_s - acknowledged_s)) : badge(state),
+      state === "replaced" ? h("span.number.muted", duration(tookS(rollout))) : badge(state),
     ],
   };
 }
 
-function details(rollout, waitingFor, events, nowS) {
+function details(rollout, shownState, waitingFor, events, nowS) {
   const { deployment, version, state, author, acknowledged_s, live_s, waiting } = rollout;
   const link = (view, title) => h("a", { href: addressOf({ view, deployment }) }, title);
   const [own, ...later] = episodes(rollout);
@@ -68,7 +90,7 @@ function details(rollout, waitingFor, events, nowS) {
   return [
     heading(
       h("span.name", deployment, h("span.muted", ` v${version}`)),
-      badge(state),
+      badge(shownState),
       link("programs", "Program"),
       link("fabric", "Routes"),
     ),
@@ -76,10 +98,7 @@ function details(rollout, waitingFor, events, nowS) {
     facts(
       ["Acknowledged", clock(acknowledged_s)],
       author && ["By", author],
-      state !== "overtaken" && [
-        live_s ? "Live after" : "So far",
-        duration((live_s ?? nowS) - acknowledged_s),
-      ],
+      state !== "overtaken" && [live_s ? "Live after" : "So far", duration(tookS(rollout, nowS))],
       ["Waves", own.length],
       ["Switches", switches.size],
     ),

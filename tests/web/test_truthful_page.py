@@ -1,0 +1,179 @@
+"""What the page shows is of the version, the deployment and the moment that it seems to be of."""
+
+import re
+import signal
+
+import pytest
+from playwright.sync_api import expect
+
+from tasuki import api
+from tests.cluster.test_up import tasuki
+from tests.support.cluster import FABRIC, RACKS, body
+from tests.support.programs import samples
+from tests.support.waiting import eventually
+from tests.web.test_page import SPINE, fact, open_tab
+
+LEAVES = FABRIC.endpoints[RACKS[0]].switches
+
+
+def command(rig, *words):
+    return " ".join(tasuki(*words, "--state", rig.cluster.state.path).stdout.split())
+
+
+def test_only_the_version_that_serves_is_called_live(page, visit, rig):
+    rig.deploy("app", vni := rig.vni())
+    rig.deploy("app", vni, mark=8)
+    visit(view="rollouts", rollout="app/2")
+    expect(page.locator(".heading .badge")).to_have_text("live")
+    rig.client.restore("app", 1)
+    expect(page.locator(".heading .badge")).to_have_text("replaced")
+    expect(page.get_by_role("navigation", name="Rollouts").locator("a:has(.badge.good)")).to_contain_text("v3")
+
+
+def test_live_after_counts_from_the_requests_arrival_as_the_history_does(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    (version,) = rig.client.versions("app")
+    visit(view="rollouts")
+    written = "async (seconds) => (await import('./static/lib/format.js')).duration(seconds)"
+    expect(fact(page, "Live after")).to_have_text(page.evaluate(written, version.live_s - version.arrived_s))
+
+
+def test_a_version_that_waits_is_told_from_the_one_that_serves(page, visit, rig):
+    rig.deploy("app", vni := rig.vni())
+    rig.client.pause("app")
+    rig.client.apply("app", body(vni, mark=8))
+    visit(deployment="app")
+    expect(page.get_by_role("heading", name="Routes of version 1")).to_be_visible()
+    for title in ("Fabric", "Programs", "Entries"):
+        open_tab(page, title)
+        expect(page.locator(".waits")).to_contain_text("version 2, which is not live yet. Version 1 is.")
+        expect(fact(page, "Version")).to_have_text([] if title == "Entries" else ["1 → 2"])
+
+
+def test_a_drained_link_may_be_unplugged_and_a_blocked_one_says_why(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    visit(view="maintenance")
+    first, second = (api.MaintenanceRequest(links=[api.LinkEnds(a=RACKS[0], b=leaf)]) for leaf in LEAVES)
+    rig.client.drain("first", first)
+    expect(page.locator("article")).to_contain_text("1 of 1 link drainedSafe to unplug")
+    expect(page.locator("article .chip")).to_contain_text(LEAVES[0])
+    expect(page.locator("article")).not_to_contain_text("switch")
+    why = api.Reason(code="no_path", message="No detour fits.")
+    changes = {"state": "blocked", "links": second.links, "drained_links": (), "links_blocked": (why,)}
+    blocked = api.Maintenance(**dict(rig.client.all_maintenance()[0]) | changes)
+    page.route(re.compile("/v1/maintenance"), lambda route: route.fulfill(json=[blocked.model_dump()]))
+    expect(page.locator("article")).to_contain_text("Blocked, and not safe to unplug")
+    expect(page.locator(".reason")).to_contain_text(why.message)
+
+
+def test_a_trace_follows_a_write(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    visit(view="entries")
+    page.get_by_role("button", name="Trace").click()
+    expect(step := page.get_by_role("status").get_by_role("row", name="step1")).to_contain_text("miss")
+    row = {"table": "step1", "match": {"key": 0}, "action_name": "set", "action_params": {"to": 5}}
+    rig.client.write("app", insert=[row])
+    expect(step).to_contain_text("hit")
+
+
+def test_a_trace_that_is_on_its_way_is_not_shown_under_another_deployment(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    rig.deploy("other", rig.vni())
+    held = []
+    page.route(re.compile("/trace"), lambda route: held.append(route))
+    visit(view="entries", deployment="app")
+    page.get_by_role("button", name="Trace").click()
+    page.get_by_role("link", name="other").click()
+    expect(page.locator("main h1")).to_have_text("other")
+    with page.expect_request_finished(lambda request: request.url.endswith("/trace")):
+        held[0].continue_()
+    page.wait_for_timeout(300)
+    assert not page.get_by_role("status").last.inner_text()
+
+
+def test_drops_from_while_another_view_was_shown_are_no_present_rate(page, visit, rig):
+    rig.deploy("app", vni := rig.vni())
+    visit(view="drops")
+    expect(fact(page, "Entered")).to_have_text("0")
+    open_tab(page, "Refusals")
+    rig.send(vni, samples.frame(b=1), 50)
+    eventually(lambda: rig.client.deployment("app").drops == {"program": 50})
+    open_tab(page, "Drops")
+    assert re.search(r"\b50\b", shown := page.locator("main").inner_text())
+    assert "/s" not in shown
+
+
+def test_a_paused_orchestrator_is_noticed_within_a_few_polls(page, visit, rig):
+    rig.client.drain("optics", api.MaintenanceRequest(switches=[SPINE]))
+    visit(view="maintenance")
+    expect(page.get_by_text("Safe to power off")).to_be_visible()
+    orchestrators = list(rig.client.cluster().orchestrators)
+    rig.cluster.signal(signal.SIGSTOP, *orchestrators)
+    try:
+        expect(page.locator(".notice")).to_contain_text("does not answer yet", timeout=15_000)
+        expect(page.locator("body")).to_contain_class("stale")
+    finally:
+        rig.cluster.signal(signal.SIGCONT, *orchestrators)
+    expect(page.locator("body")).not_to_contain_class("stale")
+    eventually(lambda: rig.http().get("/readyz").is_success and not rig.client.cluster().failures)
+
+
+@pytest.mark.parametrize("view", ["entries", "programs", "rollouts", "fabric"])
+def test_a_deployment_that_is_gone_is_not_replaced_by_another(page, visit, rig, view):
+    rig.deploy("other", rig.vni())
+    visit(view=view, deployment="gone")
+    expect(page.get_by_text("No such deployment")).to_be_visible()
+
+
+def test_a_timeline_has_every_switch_that_the_events_name(page, visit, rig):
+    rig.deploy("app", vni := rig.vni())
+    rig.deploy("app", vni, size=2048)
+    rig.client.wait_until_live("app", rig.client.restore("app", 1).version)
+    events = [each for each in rig.client.events(deployment="app") if not each.is_of_deleted]
+    loadings = [each for each in events if each.kind == "reprogramming"]
+    for version in (1, 2, 3):
+        visit(view="rollouts", rollout=f"app/{version}")
+        expect(page.locator("main h1")).to_contain_text(f"v{version}")
+        named = {switch for each in loadings if each.version == version for switch in each.switches}
+        assert set(page.locator(".wave .chip").all_inner_texts()) >= named
+
+
+def test_a_blocked_switch_that_is_down_is_not_said_to_carry_traffic(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    rig.client.drain("rack", api.MaintenanceRequest(switches=list(LEAVES)))
+    eventually(lambda: rig.client.all_maintenance()[0].state == "blocked")
+    blocked = rig.client.all_maintenance()[0].blocked[0].switch
+    visit(view="maintenance")
+    rig.cluster.stop(blocked)
+    try:
+        expect(page.locator(".group").filter(has_text=blocked)).to_contain_text("Blocked, and down")
+        assert f"{blocked} is down" in command(rig, "drain", *LEAVES, "--name", "rack")
+    finally:
+        rig.cluster.start(blocked)
+    eventually(lambda: not rig.client.cluster().failures)
+
+
+def test_a_deployment_has_none_of_its_namesakes_events(page, visit, rig):
+    rig.deploy("twice", rig.vni())
+    rig.clear()
+    rig.deploy("twice", rig.vni())
+    both = [each for each in rig.client.events(deployment="twice") if each.kind == "acknowledged"]
+    assert [each.is_of_deleted for each in both] == [True, False]
+    visit(view="rollouts")
+    expect(page.locator(".events li").filter(has_text=both[1].message)).to_have_count(1)
+
+
+def test_a_tenant_sees_that_the_cluster_is_stopped(page, visit, rig):
+    token = rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("acme.app", vni)
+    rig.client.stop_cluster()
+    try:
+        visit(token=token)
+        expect(page.locator(".notice")).to_contain_text("has stopped the cluster")
+        for title in ("Fabric", "Programs", "Rollouts"):
+            open_tab(page, title)
+            expect(page.locator("main .badge").first).to_have_text("stopped")
+            expect(page.locator("main")).not_to_contain_text("rolling out")
+        assert "acme.app stopped" in command(rig, "status", "--token", token)
+    finally:
+        rig.client.start_cluster()
