@@ -45,3 +45,32 @@ def test_members_follow_slices_and_lookaheads_in_any_order(first_number):
     for order in itertools.permutations(VALUES):
         followed = follow_value_sets({"set": [list(VALUES.values())]}, old, declared(order, first_number))
         assert followed == {"set": [[VALUES[name] for name in order]]}
+
+
+def selecting(**keys_by_state: str) -> Declared:
+    states = [
+        {
+            "name": name,
+            "transition_key": [field("h", key) for key in keys],
+            "transitions": [{"type": "parse_vset", "value": "set"}],
+        }
+        for name, keys in keys_by_state.items()
+    ]
+    parser = {"name": "parser", "init_state": "start", "parse_states": states}
+    return Declared(json.dumps({"parsers": [parser], "parse_vsets": [{"name": "set"}]}).encode(), None)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "member"),
+    [
+        ({"out": "ab"}, {"out": "ab", "back": "ba"}, [1, 2]),
+        ({"out": "ab"}, {"back": "ba", "renamed": "ab"}, [1, 2]),
+        ({"out": "ab", "back": "ba"}, {"out": "ab"}, [1, 2]),
+        ({"out": "ab", "back": "ba"}, {"back": "ba", "out": "ab"}, [1, 2]),
+        ({"out": "ab", "back": "ba"}, {"out": "ba", "back": "ba"}, [1, 2]),
+        ({"out": "ab", "back": "ba"}, {"out": "ba", "back": "ab"}, [2, 1]),
+        ({"out": "ab"}, {"renamed": "ba"}, [2, 1]),
+    ],
+)
+def test_members_move_only_if_the_keys_of_every_select_have(old, new, member):
+    assert follow_value_sets({"set": [[1, 2]]}, selecting(**old), selecting(**new)) == {"set": [member]}

@@ -12,8 +12,9 @@ from tasuki.client.chunks import with_chunks_named
 from tasuki.control.compiling.file_rows import list_chunks, load_chunked_entries
 from tasuki.emulator.engine import Segment
 from tasuki.entries import Catalog, Contents, Kind, Schema, Space, View, banks, items
+from tasuki.entries.edits import Edit, Mode
 from tasuki.entries.large_files import Stored, as_sent, chunks_in, take_chunks_out, to_store, with_texts
-from tasuki.entries.merging import Edit, Mode, merge
+from tasuki.entries.merging import merge
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows
 from tasuki.errors import InputError
 from tasuki.inputs import plain_entries, plain_request

@@ -1,7 +1,8 @@
 """Runs a merge of entries to its end."""
 
 from tasuki.entries import Catalog, Contents, Schema
-from tasuki.entries.merging import Edit, Merged, Mode, merge
+from tasuki.entries.edits import Edit, Merged, Mode
+from tasuki.entries.merging import merge
 
 
 def merged(latest: Catalog, contents: Contents, edit: Edit) -> Merged:

@@ -12,6 +12,8 @@ catalog      a version's schema with the entries that it starts from
 following    an item of one version, converted for another
 rows         entries as their writer thinks of them
 comparing    what the present rows differ by from a file's
+edits        what a merge is given, and what it gives back
+undoing      bringing back what edits have set aside
 merging      which entries a new version starts from, and which writes that discards
 keeping      those entries, as the compiler takes them
 documents    the same in JSON

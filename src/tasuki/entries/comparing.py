@@ -94,17 +94,22 @@ def written_rows(present: Rows, file: Rows, schema: Schema, space: Space) -> Ste
 
 
 def originals_of(
-    present: Rows, written: Sequence[tuple[Schema, Differences]], edit: Follower, space: Space
+    present: Rows,
+    saved: Sequence[tuple[Schema, Differences]],
+    trimmed: Sequence[tuple[Schema, Differences]],
+    edit: Follower,
+    space: Space,
 ) -> Steps[dict[bytes, Original]]:
-    """Find the present rows that are copies of writes to later versions, and lack some of their arguments.
+    """Find the present rows that are copies of writes to other versions, and lack some of their arguments.
 
-    `written` has those versions' writes, the latest first.
+    Both lists have the latest first. The edit must keep the arguments of writes to `saved` configs. An undo
+    has given up those of the `trimmed` rows, so the edit keeps what it has parameters for.
     """
     found: dict[bytes, Original | None] = {}
     step = items.Step(ITEMS_IN_A_STEP)
-    for schema, writes in written:
+    for number, (schema, writes) in enumerate((*saved, *trimmed)):
         copying, whole = Follower(schema, edit.origin, drops_arguments=True), Follower(schema, edit.origin)
-        onward = Follower(schema, edit.schema)
+        onward = Follower(schema, edit.schema, drops_arguments=number >= len(saved))
         for key, row in writes.items():
             if step.is_full_after(row.body if row else None):
                 yield

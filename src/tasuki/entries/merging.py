@@ -13,13 +13,10 @@ to a new log.
 
 import contextlib
 import dataclasses
-import enum
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Mapping
 from itertools import chain
 
-import msgspec
 from msgspec.structs import replace
 
 from tasuki.entries import items
@@ -37,6 +34,7 @@ from tasuki.entries.comparing import (
 )
 from tasuki.entries.contents import MOST_BYTES, Contents
 from tasuki.entries.documents import describe
+from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside, Successors
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
@@ -57,110 +55,11 @@ from tasuki.entries.rows import (
     spaces_of,
 )
 from tasuki.entries.schema import Schema
+from tasuki.entries.undoing import Trimming, Undoing, stranded_in
 from tasuki.entries.updates import Rejection
-from tasuki.p4 import is_added
 from tasuki.p4.key_conversion import CannotFollowError
 
 MOST_MISFITS_NAMED = 10
-
-Successors = dict[bytes, bytes | None]
-"""Maps each row's present key to its key after an edit, or to None if the row ends.
-
-No two rows get the same key.
-"""
-
-
-class Mode(enum.Enum):
-    MERGE = enum.auto()
-    """The writes stay, except writes to a row that the file has changed."""
-    KEEP = enum.auto()
-    """The present entries stay, whatever the file says. The file fills only what is new."""
-    REPLACE = enum.auto()
-    """No write stays."""
-    UNDO = enum.auto()
-    """Each write stays if it can, and the writes that the undone edits set aside come back."""
-
-
-class Returned(msgspec.Struct, frozen=True):
-    """The rows, in an undo's own schema, that had been set aside and are written rows again.
-
-    A later write may make such a row what the file has, and that leaves no difference to show the write. So
-    what was set aside for the row before this undo must not come back a second time.
-    """
-
-    schema: Schema
-    keys: dict[Space, list[bytes]]
-
-
-class SetAside(msgspec.Struct, omit_defaults=True):
-    """What an edit leaves for an undo: the writes that it did not keep, to a version with this schema."""
-
-    schema: Schema
-    writes: dict[Space, Differences]
-    returned: Returned | None = None
-    """Each of its spaces is in `writes` too."""
-
-    @classmethod
-    def decode(cls, blob: bytes) -> "SetAside":
-        return msgspec.msgpack.decode(blob, type=cls)
-
-
-@dataclass(frozen=True, slots=True)
-class Serving:
-    """The entries and the file of the version that serves, while the latest one waits.
-
-    Its writes to a table, profile or meter that the latest version lacks are *stranded*. They are not lost
-    until a version without them serves, so an edit merges them too.
-    """
-
-    catalog: Catalog
-    contents: Contents
-    file: Catalog
-
-
-@dataclass(frozen=True, slots=True)
-class Edit:
-    """`given` is what the new version's document brings, and `file` what the next edit will compare with.
-
-    The two differ for a version that a controller made, which has no file and inherits the last file.
-    `undone` has what each of the edits that an undo takes back had set aside, the latest first.
-
-    `saved` has the writes to the saved configs that the edit replaces, the latest first. The entries that it
-    starts from have a copy of each, but without the arguments that their program has no parameter for.
-    """
-
-    mode: Mode
-    given: Catalog
-    file: Catalog
-    last_file: Catalog
-    undone: Sequence[SetAside] = ()
-    saved: Sequence[SetAside] = ()
-    serving: Serving | None = None
-
-
-@dataclass(slots=True)
-class Merged:
-    """With `misfits`, the edit is to be refused. `discarded` counts rows by their table or profile.
-
-    `successors` are given for each table whose `key_changes` the edit changes.
-    """
-
-    catalog: Catalog
-    set_aside: SetAside
-    cut_off: set[Space] = field(default_factory=set)
-    patched: dict[Space, set[bytes]] = field(default_factory=dict)
-    """Large tables that start from the new file, and keep their log but for these keys."""
-    large_spaces: set[Space] = field(default_factory=set)
-    """The spaces whose `result` is quicker to copy than to work out again from the base and the log."""
-    rewritten: dict[Space, list[Change]] = field(default_factory=dict)
-    discarded: Counter[str] = field(default_factory=Counter)
-    restored_rows: int = 0
-    misfits: list[str] = field(default_factory=list)
-    successors: dict[str, Successors] = field(default_factory=dict)
-    result: Contents = field(default_factory=Contents)
-    """The new version's items, only to be read. A space that stays as it is shares the present items."""
-    stranded: SetAside | None = None
-    """The stranded writes that it does not keep. The edit that stranded them has set them aside already."""
 
 
 def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
@@ -194,11 +93,19 @@ class _Merge:
         """The program's const rows, in tables whose other rows can be written. They win over any write."""
         self._stranded_rates: dict[Space, Rows] = {}
         self._originals: dict[Space, dict[bytes, Original]] = {}
+        self._undoing = self._completing = Undoing(edit.undone, self._merged)
+        """The writes that come back, and those that only give rows their lost arguments."""
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def run(self) -> Steps[Merged]:
-        serving = self._edit.serving
-        stranded = _MergeOfStranded(serving, self._edit, self) if serving else None
+        edit, stranded = self._edit, None
+        if edit.serving:
+            writes = yield from stranded_in(edit.serving, self._origin)
+            self._completing = Undoing([*edit.undone, writes], self._merged)
+            if edit.mode is Mode.UNDO:
+                self._undoing = self._completing
+            else:
+                stranded = _MergeOfStranded(edit.serving, edit, self)
         for space in self._new_spaces | self._old_spaces | (stranded._old_spaces if stranded else {}):
             yield
             if stranded and space in self._old_spaces:
@@ -223,10 +130,11 @@ class _Merge:
         return self._merged
 
     def _find_originals(self, space: Space) -> Steps[None]:
-        written = [(each.schema, each.writes[space]) for each in self._edit.saved if space in each.writes]
-        if written and space in self._old_spaces:
+        saved = [(each.schema, each.writes[space]) for each in self._edit.saved if space in each.writes]
+        trimmed = (yield from self._completing.trimmed_rows(space)) if space in self._new_spaces else []
+        if (saved or trimmed) and space in self._old_spaces:
             present = yield from rows_in(self._contents.spaces, self._origin, space)
-            self._originals[space] = yield from originals_of(present, written, self._follower, space)
+            self._originals[space] = yield from originals_of(present, saved, trimmed, self._follower, space)
 
     # Spaces that need no look at their rows
 
@@ -252,7 +160,7 @@ class _Merge:
     def _has_the_same_file(self, space: Space) -> bool:
         """Say whether the new file gives the new version just the rows that the last file gave the latest."""
         edit, spaces = self._edit, item_spaces(self._schema, space)
-        if any(space in each.writes for each in edit.undone):
+        if self._undoing.touches(space):
             return False
         if self._has_const_rows(space):
             return False
@@ -285,11 +193,7 @@ class _Merge:
         edit, schema = self._edit, self._schema
         if not self._is_large(space) or rates_table(schema, space) or self._has_const_rows(space):
             return False
-        if (
-            edit.mode is Mode.KEEP
-            or edit.file is not edit.given
-            or any(space in e.writes for e in edit.undone)
-        ):
+        if edit.mode is Mode.KEEP or edit.file is not edit.given or self._undoing.touches(space):
             return False
         before = unconverted_items(edit.last_file, self._origin, space)
         return before is not None and before.get(space, {}) == self._latest.base.get(space, {})
@@ -363,10 +267,11 @@ class _Merge:
         followed = yield from self._follow(space, layer, before, file)
         if edit.mode is not Mode.REPLACE:
             yield from self._put_on_top(space, rows, followed, before, file)
-        if edit.undone:
-            yield from self._bring_back(space, rows, file, {key for key, _ in followed.values()})
+        if self._undoing.touches(space):
+            written = {key for key, _ in followed.values()}
+            yield from self._undoing.bring_back(space, rows, file, written, self._converted)
         yield from self._set_aside(space, writes, followed, rows, file)
-        yield from self._add_stranded_rates(space, rows)
+        yield from self._add_stranded_rates(space, rows, file)
         successors, is_rekeyed = Successors(), self._follower.is_rekeyed(space)
         if is_rekeyed or rates_table(self._schema, space):
             successors = yield from self._successors(space, present, before, followed, rows)
@@ -379,12 +284,13 @@ class _Merge:
                 )
             yield from self._lay_out(space, rows, present, successors)
 
-    def _add_stranded_rates(self, space: Space, rows: Rows) -> Steps[None]:
-        for key, rated in self._stranded_rates.get(space, {}).items():
+    def _add_stranded_rates(self, space: Space, rows: Rows, file: Rows) -> Steps[None]:
+        for key, rated in (stranded := self._stranded_rates.get(space, {})).items():
             if self._step.is_full_after(None):
                 yield
             if key in rows:
                 rows[key] = replace(rows[key], rates=rated.rates)
+        yield from self._undoing.note_returned(space, stranded, rows, file)
 
     def _has_const_rows(self, space: Space) -> bool:
         table = self._schema.tables.get(space.name)
@@ -532,49 +438,6 @@ class _Merge:
             for key in sorted(added, key=lambda key: rows[key].order)[capacity - len(rows) :]:
                 del rows[key]
 
-    def _bring_back(self, space: Space, rows: Rows, file: Rows, decided: set[bytes]) -> Steps[None]:
-        """Reapply the undone edits' writes that fit, unless a later write or undo has touched their row."""
-        capacity, met = self._schema.capacity(item_spaces(self._schema, space)[0]), set()
-        for set_aside in self._edit.undone:
-            follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
-            writes = set_aside.writes.get(space, {})
-            for key, row in sorted(writes.items(), key=lambda write: write[1].order if write[1] else -1):
-                if self._step.is_full_after(row.body if row else None):
-                    yield
-                with contextlib.suppress(CannotFollowError):
-                    new_key, new_row = self._converted(follower, space, key, row, file)
-                    met.add(new_key)
-                    if new_key in decided or (new_row and new_key not in rows and len(rows) >= capacity):
-                        continue
-                    decided.add(new_key)
-                    self._merged.restored_rows += not are_alike(new_row, rows.get(new_key))
-                    if new_row:
-                        rows[new_key] = replace(new_row, cell=None)
-                    else:
-                        rows.pop(new_key, None)
-            if set_aside.returned:
-                decided |= yield from self._keys_returned(space, set_aside.returned, file)
-        yield from self._note_returned(space, met, rows, file)
-
-    def _keys_returned(self, space: Space, returned: Returned, file: Rows) -> Steps[set[bytes]]:
-        follower, keys = Follower(returned.schema, self._schema), set()
-        for key in returned.keys.get(space, ()):
-            if self._step.is_full_after(None):
-                yield
-            with contextlib.suppress(CannotFollowError):
-                keys.add(follower.key(space, key, file))
-        return keys
-
-    def _note_returned(self, space: Space, set_aside: set[bytes], rows: Rows, file: Rows) -> Steps[None]:
-        own, is_ranked = self._merged.set_aside, has_ranks(self._schema, space)
-        for key in sorted(set_aside):
-            if self._step.is_full_after(None):
-                yield
-            if differs_from_file(rows.get(key), file.get(key), is_ranked=is_ranked):
-                own.writes.setdefault(space, {})
-                own.returned = own.returned or Returned(self._schema, {})
-                own.returned.keys.setdefault(space, []).append(key)
-
     def _set_aside(
         self,
         space: Space,
@@ -583,8 +446,9 @@ class _Merge:
         rows: Rows,
         file: Rows,
     ) -> Steps[None]:
-        """Keep for an undo each write that is discarded, or that the new file makes too."""
-        aside, discarded = Differences(), 0
+        """Keep for an undo each write that is discarded or trimmed, or that the new file makes too."""
+        aside, trimmed, discarded = Differences(), dict[bytes, bool](), 0
+        trimming = Trimming(self._origin, self._schema, space) if followed else None
         is_ranked = space in self._new_spaces and has_ranks(self._schema, space)
         for key, written in writes.items():
             if self._step.is_full_after(None):
@@ -594,8 +458,15 @@ class _Merge:
                 is_whole = written is None or row is None or written.rates == row.rates
                 const = self._const_rows.get(space, {}).get(new_key)
                 is_whole &= const is None or (written is not None and written.body == const.body)
-                stays = is_whole and are_alike(row, rows.get(new_key))
-                if stays and differs_from_file(rows.get(new_key), file.get(new_key), is_ranked=is_ranked):
+                kept = rows.get(new_key)
+                if self._edit.mode is Mode.UNDO and row and kept and not row.rates:
+                    kept = replace(kept, rates=None)  # Any that it has have just come back.
+                is_there = are_alike(row, kept)
+                stays = is_whole and is_there
+                differs = differs_from_file(rows.get(new_key), file.get(new_key), is_ranked=is_ranked)
+                if is_there and written and trimming and trimming.trims(written):
+                    trimmed[key] = differs
+                elif stays and differs:
                     continue
             else:
                 stays = written is None and not self._has_again(space, key, rows)
@@ -603,6 +474,8 @@ class _Merge:
             discarded += not stays
         if aside:
             self._merged.set_aside.writes[space] = aside
+        if trimmed:
+            self._merged.set_aside.trimmed[space] = trimmed
         if discarded:
             self._merged.discarded[space.name] += discarded
 
@@ -722,9 +595,10 @@ class _MergeOfStranded(_Merge):
         elif writes:
             yield from self._merge(space)
             file = yield from self._file_rows(space)
-            keys = yield from self._keys_returned(space, Returned(self._origin, {space: list(writes)}), file)
+            undoing = self._main._undoing
+            keys = yield from undoing.followed_keys(space, self._origin, writes, file)
             rows = yield from rows_in(self._result.spaces, self._schema, space)
-            yield from self._main._note_returned(space, keys, rows, file)
+            yield from undoing.note_returned(space, keys.values(), rows, file)
         return bool(writes)
 
     def rates(self, space: Space) -> Steps[Rows]:
@@ -748,7 +622,7 @@ class _MergeOfStranded(_Merge):
         return kept
 
     def _writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
-        if space not in self._old_spaces or (is_added(space.name) and not is_a_meter(space)):
+        if space not in self._old_spaces:
             return {}, {}
         present = yield from rows_in(self._contents.spaces, self._origin, space)
         before = yield from file_rows(self._edit.last_file, self._origin, space)

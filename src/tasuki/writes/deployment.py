@@ -9,8 +9,9 @@ from dataclasses import dataclass
 from msgspec import structs
 
 from tasuki.entries import Catalog, Change, Contents, Rejection, Schema, Space, View
+from tasuki.entries.edits import Edit, Merged, Serving, SetAside
 from tasuki.entries.items import ORDER_BITS, encode
-from tasuki.entries.merging import Edit, Merged, Serving, SetAside, merge, writes_in
+from tasuki.entries.merging import merge, writes_in
 from tasuki.entries.runs import Run
 from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError

@@ -14,7 +14,7 @@ import msgspec
 from tasuki import p4
 from tasuki.control.compiling.request import Request, read_request
 from tasuki.entries import Schema, items
-from tasuki.entries.merging import Merged, Successors
+from tasuki.entries.edits import Merged, Successors
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason
 from tasuki.p4.key_conversion import CannotFollowError, Keys, RowKey, spellings_of

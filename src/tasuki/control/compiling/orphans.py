@@ -4,8 +4,8 @@ from collections import Counter
 
 from tasuki import p4
 from tasuki.entries import Kind, Schema
+from tasuki.entries.edits import Merged, SetAside
 from tasuki.entries.items import Step
-from tasuki.entries.merging import Merged, SetAside
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Steps, is_a_meter, rates_table, spaces_of
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
@@ -23,9 +23,10 @@ def orphaned_value_set(name: str) -> Reason:
     return Reason(DATA_LOSS, f"Value set {name} is gone, with its written members.", subjects=(name,))
 
 
-def lacks_a_written_space(merged: Merged) -> bool:
-    """Say whether an edit removes a table, profile or meter that has any writes, even only deletions."""
-    return not merged.set_aside.writes.keys() <= set(spaces_of(merged.catalog.schema))
+def strands_any(merged: Merged) -> bool:
+    """Say whether an edit leaves no place for some write, even a deletion, or for a part of one."""
+    writes = merged.set_aside.writes
+    return bool(merged.set_aside.trimmed) or not writes.keys() <= set(spaces_of(merged.catalog.schema))
 
 
 def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[tuple[Reason, ...]]:

@@ -18,7 +18,7 @@ from google.protobuf.message import DecodeError
 from tasuki.control.compiling.request import read_request
 from tasuki.control.compiling.value_sets import Declared, follow_value_sets
 from tasuki.entries import Schema
-from tasuki.entries.merging import Mode
+from tasuki.entries.edits import Mode
 from tasuki.errors import InputError
 from tasuki.inputs.bounds import require_bounded
 from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, read_settings
@@ -134,7 +134,7 @@ def keep_settings(
     A meter or a digest stays named while its table has writes, which could not be kept otherwise. An undo
     goes back to its own value sets and CRCs, since each change of those is a version.
 
-    With `stranded_by`, only the meters and value sets that the program of that document lacks are looked at.
+    With `stranded_by`, only the meters, digests and value sets that that document lacks are looked at.
     """
     earlier, file, keys = (_keys_in(each) for each in (latest, last_file, body))
     entries = _entries_in(keys)
@@ -185,6 +185,7 @@ def _stranded(settings: Settings, by: bytes) -> Settings:
     declared = load_externs(program_in(by))
     return Settings(
         rated_meters=settings.rated_meters.difference(declared.meters),
+        digests=settings.digests.difference(declared.digests),
         value_sets={
             name: each for name, each in settings.value_sets.items() if name not in declared.value_sets
         },

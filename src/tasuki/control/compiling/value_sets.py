@@ -6,6 +6,7 @@ slice, a cast or a lookahead to a temporary, whose number any edit may change. S
 expression that was copied.
 """
 
+import itertools
 import re
 from collections.abc import Mapping, Sequence
 from functools import cached_property
@@ -15,6 +16,7 @@ import msgspec
 
 from tasuki import p4
 from tasuki.digests import digest
+from tasuki.p4.bmv2.schema import State
 from tasuki.p4.faults import read_number
 from tasuki.p4.settings import Member
 from tasuki.p4runtime.p4info import read_p4info
@@ -38,14 +40,9 @@ class Declared:
     def field_bits(self, value_set: str) -> list[int]:
         return [field.bitwidth for field in self._fields[value_set]]
 
-    def key_names(self, value_set: str) -> list[str]:
-        copied: dict[str, str] = {}
-        for operation in msgspec.to_builtins(self._externs.before_selects.get(value_set, ())):
-            match operation:
-                case {"op": "set", "parameters": [{"type": "field", "value": target}, source]}:
-                    copied[str(target)] = _name_of(source, copied)
-        keys = msgspec.to_builtins(self._externs.selects.get(value_set, ()))
-        return [_name_of(key, copied) for key in keys]
+    def key_names(self, value_set: str) -> dict[str, list[str]]:
+        """Name the keys of each select that uses a set, by the select's state."""
+        return {state.name: _key_names(state) for state in self._externs.selecting.get(value_set, ())}
 
     def key_bits(self, value_set: str) -> Sequence[int]:
         return self._externs.key_widths(value_set, self._program)
@@ -64,12 +61,10 @@ def follow_value_sets(
     """A set with another number of fields is left as it is, and the new program rejects it."""
     followed = dict(value_sets)
     for name in filter(new.has, value_sets):
-        by_fields = bool(old.field_names(name) and new.field_names(name))
-        before, after = (each.field_names(name) if by_fields else each.key_names(name) for each in (old, new))
-        if len(before) != len(after) or (order := _earlier_positions(before, after)) == sorted(order):
+        if (order := _reordering(name, old, new)) is None:
             continue
         members = [member if isinstance(member, list) else [member] for member in value_sets[name]]
-        if len(old.key_names(name)) == len(new.key_names(name)) == len(order):
+        if all(len(keys) == len(order) for each in (old, new) for keys in each.key_names(name).values()):
             followed[name] = [[member[at] for at in order] for member in members]
             continue
         old_bits, new_bits, followed[name] = old.key_bits(name), new.key_bits(name), []
@@ -78,6 +73,30 @@ def follow_value_sets(
             keys = redivided((fields[at] for at in order), new.field_bits(name), new_bits)
             followed[name].append([hex(key) for key in keys])
     return followed
+
+
+def _reordering(value_set: str, old: Declared, new: Declared) -> list[int] | None:
+    """Say where each of a set's fields was before, unless none has moved.
+
+    Selects may look one set up with their keys in different orders. Its fields have moved only if the keys
+    of every select that both versions have did.
+    """
+    pairs = [(old.field_names(value_set), new.field_names(value_set))]
+    if not all(pairs[0]):
+        before, after = old.key_names(value_set), new.key_names(value_set)
+        pairs = [(before[state], after[state]) for state in before if state in after]
+        pairs = pairs or list(itertools.product(before.values(), after.values()))
+    orders = [_earlier_positions(*pair) for pair in pairs if len(pair[0]) == len(pair[1])]
+    return orders[0] if orders and all(order != sorted(order) for order in orders) else None
+
+
+def _key_names(state: State) -> list[str]:
+    copied: dict[str, str] = {}
+    for operation in msgspec.to_builtins(state.parser_ops):
+        match operation:
+            case {"op": "set", "parameters": [{"type": "field", "value": target}, source]}:
+                copied[str(target)] = _name_of(source, copied)
+    return [_name_of(key, copied) for key in msgspec.to_builtins(state.transition_key)]
 
 
 def _name_of(operand: Any, copied: Mapping[str, str]) -> str:

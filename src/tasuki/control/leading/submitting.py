@@ -24,15 +24,15 @@ from tasuki.control.compiling.key_changes import (
     inherit_key_changes,
     tables_to_check,
 )
-from tasuki.control.compiling.orphans import lacks_a_written_space, orphaned_rows, orphaned_value_set
+from tasuki.control.compiling.orphans import orphaned_rows, orphaned_value_set, strands_any
 from tasuki.control.compiling.pipeline_configs import keep_settings
 from tasuki.control.leading.leader import Document, Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, View
+from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
 from tasuki.entries.items import encode
-from tasuki.entries.merging import Edit, Merged, Mode, Serving, SetAside
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Submission, owner_of, reconciler, version_key
@@ -169,7 +169,7 @@ class _Edit:
             change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
             if mode is not Mode.REPLACE:
                 orphans += await in_steps(orphaned_rows(merged))
-                strands_writes |= lacks_a_written_space(merged)
+                strands_writes |= strands_any(merged)
             revise = partial(self._revised, merged.catalog.schema)
             blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
             document = replace(document, kept=kept, blobs=blobs, revise=revise)
@@ -237,8 +237,8 @@ class _Edit:
 
     @property
     def _stranded_in(self) -> int | None:
-        """The version whose stranded writes the edit keeps. An undo has them from what was set aside."""
-        return self.heritage.stranded_in if self._mode in (Mode.MERGE, Mode.KEEP) else None
+        """The version whose stranded writes the edit keeps."""
+        return None if self._mode is Mode.REPLACE else self.heritage.stranded_in
 
     def _version(self, number: int) -> Version:
         version = self.leader.state.versions.get(version_key(self.known.id, number))

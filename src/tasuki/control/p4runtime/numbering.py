@@ -17,7 +17,7 @@ from tasuki import p4
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Kind, Member, Schema, Space, TableEntry, View, items
-from tasuki.entries.merging import SetAside
+from tasuki.entries.edits import SetAside
 from tasuki.entries.updates import Entity
 from tasuki.errors import NotFoundError
 from tasuki.p4runtime.strings import (

@@ -19,7 +19,8 @@ from tasuki.control.persistence.conversion import BlobStore, Conversion
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Change, Contents, Kind, Schema, Space, items, starting_entries
 from tasuki.entries.banks import dump_bank
-from tasuki.entries.merging import Edit, Merged, Mode, Successors, merge
+from tasuki.entries.edits import Edit, Merged, Mode, Successors
+from tasuki.entries.merging import merge
 from tasuki.entries.rows import Rows, rows_in
 from tasuki.forwarding.feeds import Record
 from tasuki.p4.rekeying import KeyChange, are_numbered_alike

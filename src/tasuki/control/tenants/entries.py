@@ -30,10 +30,10 @@ from tasuki.entries import (
 )
 from tasuki.entries.contents import MOST_BYTES_IN_A_WRITE
 from tasuki.entries.documents import read_runs
+from tasuki.entries.edits import Edit, Merged, Mode, Serving
 from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.items import encode
 from tasuki.entries.keeping import rates_of_direct_meters
-from tasuki.entries.merging import Edit, Merged, Mode, Serving
 from tasuki.entries.runs import Checked, Run, count_updates
 from tasuki.errors import (
     DeposedError,

@@ -155,7 +155,8 @@ def maintenance(situation: Situation, name: str) -> api.Maintenance:
         created_s=request.created_s,
         drained=progress.drained,
         blocked=tuple(
-            api.BlockedSwitch(switch=s, reasons=reasons(why), is_down=not situation.up(s)) for s, why in progress.blocked.items()
+            api.BlockedSwitch(switch=s, reasons=reasons(why), is_down=not situation.up(s))
+            for s, why in progress.blocked.items()
         ),
         links=tuple(api.LinkEnds(a=a, b=b) for a, b in request.links),
         drained_links=tuple(api.LinkEnds(a=a, b=b) for a, b in progress.drained_links),

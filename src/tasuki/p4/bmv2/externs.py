@@ -42,9 +42,8 @@ class _Declarations(Struct):
 class Externs:
     """A program's externs, each by name. `algorithms` has the hash of each calculation and action selector.
 
-    `selects` has the keys of the select that uses each value set, and `before_selects` the operations of that
-    select's state. `register_signs` says whether a register is an `int<W>`, if the JSON was annotated from
-    its source.
+    `selects` has the keys of the last select that uses each value set, and `selecting` every state with
+    one. `register_signs` says whether a register is an `int<W>`, if the JSON was annotated from its source.
     """
 
     meters: Mapping[str, schema.Array] = field(default_factory=dict)
@@ -53,7 +52,7 @@ class Externs:
     algorithms: Mapping[str, str] = field(default_factory=dict)
     selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
     register_signs: Mapping[str, bool] = field(default_factory=dict)
-    before_selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
+    selecting: Mapping[str, list[schema.State]] = field(default_factory=dict)
 
     @classmethod
     def of(cls, raw: schema.Program | _Declarations) -> "Externs":
@@ -62,22 +61,21 @@ class Externs:
             algorithms |= {
                 each.name: each.selector.algo for each in pipeline.action_profiles if each.selector
             }
-        selects, before_selects = {}, {}
+        selecting: dict[str, list[schema.State]] = {}
         for state in (
             state for parser in raw.parsers if parser.name == "parser" for state in parser.parse_states
         ):
             for transition in state.transitions:
                 if transition.type == "parse_vset":
-                    selects[transition.value or ""] = state.transition_key
-                    before_selects[transition.value or ""] = state.parser_ops
+                    selecting.setdefault(transition.value or "", []).append(state)
         return cls(
             {meter.name: meter for meter in raw.meter_arrays},
             {learn_list.name: learn_list for learn_list in raw.learn_lists},
             {value_set.name: value_set for value_set in raw.parse_vsets},
             algorithms,
-            selects,
+            {name: states[-1].transition_key for name, states in selecting.items()},
             {each.name: each.is_signed for each in raw.register_arrays if each.is_signed is not None},
-            before_selects,
+            selecting,
         )
 
     def key_widths(self, value_set: str, program: Program) -> tuple[int, ...]:

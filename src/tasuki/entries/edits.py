@@ -1,0 +1,118 @@
+"""What a merge of entries is given, and what it gives back. `merging` has the rules."""
+
+import enum
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tasuki.entries.catalog import Catalog
+from tasuki.entries.comparing import Differences
+from tasuki.entries.contents import Contents
+from tasuki.entries.items import Change, Space
+from tasuki.entries.schema import Schema
+
+Successors = dict[bytes, bytes | None]
+"""Maps each row's present key to its key after an edit, or to None if the row ends.
+
+No two rows get the same key.
+"""
+
+
+class Mode(enum.Enum):
+    MERGE = enum.auto()
+    """The writes stay, except writes to a row that the file has changed."""
+    KEEP = enum.auto()
+    """The present entries stay, whatever the file says. The file fills only what is new."""
+    REPLACE = enum.auto()
+    """No write stays."""
+    UNDO = enum.auto()
+    """Each write stays if it can, and the writes that the undone edits set aside come back."""
+
+
+class Returned(msgspec.Struct, frozen=True):
+    """The rows, in an undo's own schema, that had been set aside and are written rows again.
+
+    A later write may make such a row what the file has, and that leaves no difference to show the write. So
+    what was set aside for the row before this undo must not come back a second time.
+    """
+
+    schema: Schema
+    keys: dict[Space, list[bytes]]
+
+
+class SetAside(msgspec.Struct, omit_defaults=True):
+    """What an edit leaves for an undo: the writes that it did not keep, to a version with this schema."""
+
+    schema: Schema
+    writes: dict[Space, Differences]
+    returned: Returned | None = None
+    """Each of its spaces is in `writes` too."""
+    trimmed: dict[Space, dict[bytes, bool]] = {}
+    """The `writes` whose rows stayed, without their rates or some arguments. Only that part is set aside.
+
+    A key has True if its row still differs from the file. Its deletion would then leave no trace.
+    """
+
+    @classmethod
+    def decode(cls, blob: bytes) -> "SetAside":
+        return msgspec.msgpack.decode(blob, type=cls)
+
+
+@dataclass(frozen=True, slots=True)
+class Serving:
+    """The entries and the file of the version that serves, while the latest one waits.
+
+    What was written to it, and has no place in the latest version, is *stranded*: whole rows, rates or
+    arguments. That is not lost until a version without it serves, so an edit merges it too.
+    """
+
+    catalog: Catalog
+    contents: Contents
+    file: Catalog
+
+
+@dataclass(frozen=True, slots=True)
+class Edit:
+    """`given` is what the new version's document brings, and `file` what the next edit will compare with.
+
+    The two differ for a version that a controller made, which has no file and inherits the last file.
+    `undone` has what each of the edits that an undo takes back had set aside, the latest first.
+
+    `saved` has the writes to the saved configs that the edit replaces, the latest first. The entries that it
+    starts from have a copy of each, but without the arguments that their program has no parameter for.
+    """
+
+    mode: Mode
+    given: Catalog
+    file: Catalog
+    last_file: Catalog
+    undone: Sequence[SetAside] = ()
+    saved: Sequence[SetAside] = ()
+    serving: Serving | None = None
+
+
+@dataclass(slots=True)
+class Merged:
+    """With `misfits`, the edit is to be refused. `discarded` counts rows by their table or profile.
+
+    `successors` are given for each table whose `key_changes` the edit changes.
+    """
+
+    catalog: Catalog
+    set_aside: SetAside
+    cut_off: set[Space] = field(default_factory=set)
+    patched: dict[Space, set[bytes]] = field(default_factory=dict)
+    """Large tables that start from the new file, and keep their log but for these keys."""
+    large_spaces: set[Space] = field(default_factory=set)
+    """The spaces whose `result` is quicker to copy than to work out again from the base and the log."""
+    rewritten: dict[Space, list[Change]] = field(default_factory=dict)
+    discarded: Counter[str] = field(default_factory=Counter)
+    restored_rows: int = 0
+    misfits: list[str] = field(default_factory=list)
+    successors: dict[str, Successors] = field(default_factory=dict)
+    result: Contents = field(default_factory=Contents)
+    """The new version's items, only to be read. A space that stays as it is shares the present items."""
+    stranded: SetAside | None = None
+    """The stranded writes that it does not keep. The edit that stranded them has set them aside already."""

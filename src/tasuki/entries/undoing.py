@@ -1,0 +1,165 @@
+"""Brings back what edits have set aside.
+
+What comes back is just what went: a whole row, or only the rates or arguments of a row that stayed. It comes
+back once, and never over a later write.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from tasuki.entries import items
+from tasuki.entries.comparing import Differences, differs_from_file, file_rows, has_ranks, written_rows
+from tasuki.entries.edits import Merged, Returned, Serving, SetAside
+from tasuki.entries.following import Follower
+from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
+from tasuki.entries.rows import (
+    ITEMS_IN_A_STEP,
+    SESSIONS,
+    Row,
+    Rows,
+    Steps,
+    are_alike,
+    item_spaces,
+    rates_table,
+    rows_in,
+    spaces_of,
+)
+from tasuki.entries.schema import Schema
+from tasuki.p4.key_conversion import CannotFollowError
+
+Convert = Callable[[Follower, Space, bytes, Row | None, Rows], tuple[bytes, Row | None]]
+
+
+class Trimming:
+    """What the rows of a space that both versions have would lose on their way from `origin` to `schema`."""
+
+    def __init__(self, origin: Schema, schema: Schema, space: Space) -> None:
+        self._takes_rates = bool(rates_table(origin, space) and not rates_table(schema, space))
+        old, new = ({} if space == SESSIONS else each.actions_of(space) for each in (origin, schema))
+        self._actions = {
+            action
+            for action in old.keys() & new.keys()
+            if {each.name for each in old[action]} - {each.name for each in new[action]}
+        }
+
+    def __bool__(self) -> bool:
+        return self._takes_rates or bool(self._actions)
+
+    def trims(self, row: Row) -> bool:
+        if row.rates and self._takes_rates:
+            return True
+        calls = items.unpack_calls(items.decode_body(row.body).calls) if self._actions else ()
+        return any(call.action in self._actions for call in calls)
+
+
+def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
+    """Return the stranded writes as if one edit had set them aside. That edit may be forgotten by now."""
+    schema, kept = serving.catalog.schema, set(spaces_of(latest))
+    stranded = SetAside(schema, {})
+    for space in spaces_of(schema):
+        if space in kept and not Trimming(schema, latest, space):
+            continue
+        present = yield from rows_in(serving.contents.spaces, schema, space)
+        before = yield from file_rows(serving.file, schema, space)
+        if writes := (yield from written_rows(present, before, schema, space)):
+            stranded.writes[space] = writes
+            if space in kept:
+                stranded.trimmed[space] = dict.fromkeys(writes, True)
+    return stranded
+
+
+class Undoing:
+    """Puts what the `undone` edits have set aside, the latest first, into the rows of a `merged` version."""
+
+    def __init__(self, undone: Sequence[SetAside], merged: Merged) -> None:
+        self._undone, self._merged, self._schema = undone, merged, merged.catalog.schema
+        self._step = items.Step(ITEMS_IN_A_STEP)
+
+    def touches(self, space: Space) -> bool:
+        return any(space in each.writes for each in self._undone)
+
+    def trimmed_rows(self, space: Space) -> Steps[list[tuple[Schema, Differences]]]:
+        """Return the rows as they were before they were trimmed, unless they have been whole again since."""
+        found, returned = list[tuple[Schema, Differences]](), set[bytes]()
+        if not any(space in each.trimmed for each in self._undone):
+            return found
+        for set_aside in self._undone:
+            keys = yield from self.followed_keys(
+                space, set_aside.schema, set_aside.trimmed.get(space, ()), {}
+            )
+            rows = {key: set_aside.writes[space][key] for key in keys if keys[key] not in returned}
+            found.append((set_aside.schema, rows))
+            returned |= yield from self._keys_returned(space, set_aside, {})
+        return found
+
+    def bring_back(
+        self, space: Space, rows: Rows, file: Rows, written: set[bytes], convert: Convert
+    ) -> Steps[None]:
+        """Reapply the writes that fit. A row that is `written`, or is back already, gets only rates."""
+        capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
+        met, returned = set[bytes](), set[bytes]()
+        for set_aside in self._undone:
+            follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
+            writes, trimmed = set_aside.writes.get(space, {}), set_aside.trimmed.get(space, {})
+            trimming = Trimming(set_aside.schema, self._schema, space) if trimmed else None
+            for key, row in sorted(writes.items(), key=lambda write: write[1].order if write[1] else -1):
+                if self._step.is_full_after(row.body if row else None):
+                    yield
+                with contextlib.suppress(CannotFollowError):
+                    new_key, new_row = convert(follower, space, key, row, file)
+                    if not (row and trimming and key in trimmed and trimming.trims(row)):
+                        met.add(new_key)
+                    if new_key in returned:
+                        continue
+                    if new_key in written or trimmed.get(key):
+                        if key in trimmed and new_row and _lacks_only_rates_of(new_row, rows.get(new_key)):
+                            self._put(rows, new_key, replace(rows[new_key], rates=new_row.rates))
+                    elif not (new_row and new_key not in rows and len(rows) >= capacity):
+                        written.add(new_key)
+                        self._put(rows, new_key, new_row)
+            returned |= yield from self._keys_returned(space, set_aside, file)
+        yield from self.note_returned(space, met, rows, file)
+
+    def _put(self, rows: Rows, key: bytes, row: Row | None) -> None:
+        self._merged.restored_rows += not are_alike(row, rows.get(key))
+        if row:
+            rows[key] = replace(row, cell=None)
+        else:
+            rows.pop(key, None)
+
+    def _keys_returned(self, space: Space, set_aside: SetAside, file: Rows) -> Steps[set[bytes]]:
+        if (returned := set_aside.returned) is None:
+            return set()
+        keys = yield from self.followed_keys(space, returned.schema, returned.keys.get(space, ()), file)
+        return set(keys.values())
+
+    def followed_keys(
+        self, space: Space, origin: Schema, keys: Iterable[bytes], file: Rows
+    ) -> Steps[dict[bytes, bytes]]:
+        """Map each key that can follow to its key in the merged version."""
+        follower, followed = Follower(origin, self._schema), {}
+        for key in keys:
+            if self._step.is_full_after(None):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                followed[key] = follower.key(space, key, file)
+        return followed
+
+    def note_returned(self, space: Space, keys: Iterable[bytes], rows: Rows, file: Rows) -> Steps[None]:
+        own, is_ranked = self._merged.set_aside, has_ranks(self._schema, space)
+        for key in sorted(keys):
+            if self._step.is_full_after(None):
+                yield
+            if differs_from_file(rows.get(key), file.get(key), is_ranked=is_ranked):
+                own.writes.setdefault(space, {})
+                own.returned = own.returned or Returned(self._schema, {})
+                own.returned.keys.setdefault(space, []).append(key)
+
+
+def _lacks_only_rates_of(original: Row, row: Row | None) -> bool:
+    """In a table with ranks, a row that was deleted and inserted again is known to be another row."""
+    if row is None or row.rates:
+        return False
+    return row.order == original.order or max(row.order, original.order) < FIRST_WRITTEN_ORDER

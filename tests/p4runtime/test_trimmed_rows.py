@@ -1,0 +1,93 @@
+"""What comes back is just what went: a row, or only its rates or arguments."""
+
+import json
+
+import pytest
+from finsy.proto import p4r
+
+from tests.p4runtime.test_keeping import met, submit, undo, write
+from tests.p4runtime.test_unserved_versions import PLAIN, WITH_OFFSET, offset_route, resume
+from tests.support import externs
+from tests.support.p4runtime import INSERT
+from tests.support.programs.lab import Shape, rule
+
+METERED = externs.KEYS | {"entries": {"meter_entries": [{"meter": "ingress.host_rates"}]}}
+RENAMED = json.loads(externs.PROGRAM.replace(b"ingress.host_rates", b"ingress.other_rates"))
+UNMETERED = externs.KEYS | {"program": RENAMED, "p4info": None, "accept_loss": True}
+OFFSET_KEYS = WITH_OFFSET.keys(added_params={"route": {"offset": 5}})
+
+
+def rated(switch) -> list[bool]:
+    rows = switch.rig.client.entries(switch.name).table_entries
+    return ["meter_config" in row for row in sorted(rows, key=lambda row: str(row["match"]))]
+
+
+@pytest.mark.parametrize("held_edits", [0, 1, 11])
+def test_an_undo_gives_rates_back_once_and_only_to_the_rows_that_had_them(new_switch, held_edits):
+    switch = new_switch(**METERED)
+    client = switch.rig.client
+    write(switch, insert=[externs.host(n, meter_config=externs.bursts(1, 2)) for n in (1, 2)])
+    if held_edits:
+        client.pause(switch.name)
+    for _ in range(held_edits or 1):
+        submit(switch, **UNMETERED)
+    write(switch, delete=[externs.host(2)])
+    write(switch, insert=[externs.host(3)])
+    answer = client.restore(switch.name, 1)
+    resume(switch)
+    assert (rated(switch), answer.restored_rows, answer.discarded_rows) == ([True, False], 1, 0)
+    if held_edits < 10:
+        write(switch, modify=[externs.host(1, meter_config=None)])
+        undo(switch, 1)
+        assert rated(switch) == [False, False]
+
+
+def test_an_undo_keeps_the_rows_that_serve_however_many_versions_were_held(new_switch):
+    switch = new_switch(**PLAIN.keys(rule(2, 22)))
+    write(switch, insert=[rule(1, 11)], delete=[rule(2)])
+    switch.rig.client.pause(switch.name)
+    for _ in range(12):
+        submit(switch, **Shape(rules_size=0).keys(), accept_loss=True)
+    switch.rig.client.restore(switch.name, 1)
+    resume(switch)
+    assert [met(switch, key).rule for key in (1, 2)] == [11, 0]
+
+
+@pytest.mark.parametrize("taken_back", ["by an undo", "by a held undo", "by a held edit"])
+def test_an_argument_that_an_undo_did_without_comes_back_when_that_is_taken_back(new_switch, taken_back):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    client = switch.rig.client
+    write(switch, insert=[offset_route(key, 10 * key, 7) for key in (1, 2)])
+    if "held" in taken_back:
+        client.pause(switch.name)
+    assert client.restore(switch.name, 1).discarded_rows == 0
+    write(switch, delete=[{"table": "routes", "match": {"a": 2}}])
+    answer = submit(switch, **OFFSET_KEYS) if "edit" in taken_back else client.restore(switch.name, 2)
+    resume(switch)
+    assert (answer.discarded_rows, [met(switch, key).route for key in (1, 2)]) == (0, [17, 0])
+
+
+def test_an_edit_that_follows_a_held_undo_need_not_have_the_parameter_that_it_gave_up(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    switch.rig.client.pause(switch.name)
+    switch.rig.client.restore(switch.name, 1)
+    submit(switch, **Shape(key_bits=16).keys())
+    resume(switch)
+    assert met(switch, 1).route == 10
+
+
+def test_a_held_version_turns_no_digest_off(new_switch):
+    switch = new_switch(**externs.KEYS)
+    controller = switch.primary()
+    wanted = p4r.DigestEntry(digest_id=controller.get_pipeline().p4info.digests[0].preamble.id)
+    wanted.config.max_list_size = 1
+    assert controller.write((INSERT, wanted)) == ["OK"]
+    switch.rig.client.pause(switch.name)
+    renamed = json.loads(externs.PROGRAM.replace(b"stranger_t", b"other_t"))
+    submit(switch, **externs.KEYS | {"program": renamed, "p4info": None})
+    submit(switch, **externs.KEYS)
+    resume(switch)
+    assert controller.read(p4r.DigestEntry()) == [wanted]
