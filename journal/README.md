@@ -232,7 +232,6 @@ One that is *superseded in part* says at its top by what.
 
 - [A program's clock jumps between machines](bugs/registers/a-programs-clock-jumps-between-machines.md)
 - [A replaced row loses counts at a change of leader](bugs/counts/a-replaced-row-loses-counts-at-a-change-of-leader.md)
-- [A new leader forgets a tenant's small blobs](bugs/store/a-new-leader-forgets-small-blobs.md)
 - [Two string types that an edit merges can disagree](bugs/controllers/merged-string-types-can-disagree.md)
 - [Strings from before 0.6.0 can miss the renaming of their type](bugs/controllers/upgraded-strings-do-not-follow-a-renamed-type.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)

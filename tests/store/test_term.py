@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import random
+import time
 from contextlib import asynccontextmanager
 from itertools import pairwise
 
@@ -23,7 +25,7 @@ from tasuki.store import (
     restore,
     write_backup,
 )
-from tasuki.store.backends.interface import KeyRange
+from tasuki.store.backends.interface import KeyRange, Usage
 from tasuki.store.election import bid
 from tasuki.store.fence import HEAD_KEY, Head
 from tests.support.waiting import until
@@ -290,6 +292,7 @@ async def test_a_blob_is_read_though_its_base_is_replaced_and_swept_meanwhile(st
         """Between a reader's first record and its second, the leader moves on."""
 
         get, swap, compact, usage, is_armed = store.get, store.swap, store.compact, store.usage, False
+        scan_several = store.scan_several
 
         async def scan(self, keys, *, keys_only=False):
             found = await store.scan(keys, keys_only=keys_only)
@@ -529,6 +532,25 @@ async def test_the_room_of_deleted_values_comes_back_with_no_further_commit(stor
         while len(await store.scan(KeyRange.under("ledger/"), keys_only=True)) > 1:  # noqa: ASYNC110
             await asyncio.sleep(0.05)
     assert await ledger_of(store) == {"small": b"value"}
+
+
+async def test_room_for_the_next_checkpoint_is_kept_just_after_the_last_one_too(store):
+    async with leading(store) as term:
+        await term.commit({"large": noise(2 << 20)})
+        await until(lambda: math.isfinite(term._ledger.checkpointed_s))
+        term._ledger.checkpointed_s = time.monotonic()
+        for used_bytes in (0, 2 << 20, 4 << 20):  # Too early, after the compaction, and before it.
+            term.usage = Usage(used_bytes=used_bytes, capacity_bytes=1 << 30)
+            assert used_bytes + term.checkpoint_bytes == pytest.approx(4 << 20, rel=0.01)
+
+
+async def test_a_new_leader_knows_the_room_that_blobs_take(store):
+    sizes = [*range(100_000, 100_020), 300_000]
+    async with leading(store) as term:
+        names = await term.put_blobs(map(noise, sizes))
+    async with leading(store) as term:
+        await until(lambda: term.stored_bytes(set(names)) >= sum(sizes))
+        assert term.stored_bytes(set(names)) < 1.01 * sum(sizes)
 
 
 async def test_a_leader_is_not_deposed_by_a_namesake_at_another_address(store):

@@ -6,7 +6,7 @@
 the log had grown as long as they were.
 
 **Fix.** Admission keeps room for the next checkpoint. One is due once garbage outweighs the map, or an eighth of the store. Counting that
-room while the last checkpoint was still in etcd's history gave 429 at 27%, so it is left out for 4 s then.
+room while the last checkpoint was still in etcd's history gave 429 at 27%, so for 4 s [the old records' room is set against it](repeated-writes-crept-past-the-stores-limit.md).
 
 **Test.** `tests/store/test_term.py` has the estimate and the freeing. The full store was tried only outside the suite, on an etcd of 48
 MiB.

@@ -25,6 +25,7 @@ from tasuki.store.fence import Fence
 
 PREFIX = "blobs/"
 _SMALL_BYTES = 1 << 20
+_MEASURED_AT_ONCE = 16
 _LARGEST_DIFFERENCE_SHARE = 0.25
 """A blob whose difference exceeds this share is stored whole, and becomes the base of later blobs."""
 
@@ -55,6 +56,7 @@ class Blobs:
         self._sizes = {
             name_and_base(record)[0]: records.least_size(count) for record, count in pieces.items()
         }
+        self._unmeasured = {records.last_piece(record, count): count for record, count in pieces.items()}
         self._unlike: set[tuple[str, str]] = set()
         self._put_since_sweep: set[str] = set()
         self._next_group: _Group | None = None
@@ -64,6 +66,18 @@ class Blobs:
     @classmethod
     async def read(cls, fence: Fence) -> "Blobs":
         return cls(fence, await fence.scan(KeyRange.under(PREFIX), keys_only=True))
+
+    async def measure_inherited(self) -> None:
+        """Learn the exact sizes of earlier terms' blobs. Their keys tell all but each one's last piece."""
+        while self._unmeasured:
+            batch = dict(
+                self._unmeasured.popitem() for _ in range(min(_MEASURED_AT_ONCE, len(self._unmeasured)))
+            )
+            async with self._collecting:
+                found = await self._fence.scan_several([KeyRange.under(key) for key in batch])
+            for key in batch.keys() & found.keys():
+                name, _ = name_and_base(records.name_of(key))
+                self._sizes[name] = records.least_size(batch[key]) + len(found[key])
 
     async def put(self, blobs: Sequence[bytes]) -> list[str]:
         """Store blobs. A blob that already exists is read back, so that a put repairs it if it is damaged."""
@@ -124,12 +138,13 @@ class Blobs:
                 return await asyncio.to_thread(_unpack, name, packed, base_content)
 
     def stored_bytes(self, names: Set[str]) -> int:
-        """Sum the sizes of these blobs and their bases.
-
-        For blobs from earlier terms, only whole pieces count.
-        """
+        """Sum the sizes of these blobs and their bases."""
         bases = {self._base_of[name] for name in names if name in self._base_of}
         return sum(self._sizes.get(name, 0) for name in bases.union(names))
+
+    @property
+    def total_bytes(self) -> int:
+        return sum(self._sizes.values())
 
     def holds(self, name: str) -> bool:
         return name in self._whole

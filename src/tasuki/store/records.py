@@ -75,6 +75,10 @@ def least_size(pieces: int) -> int:
     return (pieces - 1) * _PIECE_BYTES
 
 
+def last_piece(name: str, pieces: int) -> str:
+    return f"{name}/{pieces - 1}"
+
+
 def is_whole(name: str, pairs: Mapping[str, bytes]) -> bool:
     return f"{name}/0" in pairs
 

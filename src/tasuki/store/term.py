@@ -64,6 +64,7 @@ class Term:
         self._start(self._repeat(COMPACT_PERIOD_S, self._compact))
         self._start(self._repeat(COMPACT_PERIOD_S, self._measure))
         self._start(self._measure())
+        self._start(self._blobs.measure_inherited())
 
     async def lost(self) -> None:
         """Wait until this term is known to be over."""
@@ -111,9 +112,17 @@ class Term:
 
     @property
     def checkpoint_bytes(self) -> int:
-        """The room that a checkpoint needs beyond `usage`, which has the last one until a compaction."""
-        is_in_usage = time.monotonic() < self._ledger.checkpointed_s + _COMPACTED_AND_MEASURED_WITHIN_S
-        return 0 if is_in_usage else self._ledger.checkpoint_bytes
+        """The room that the next checkpoint needs beyond `usage`.
+
+        Until a compaction, `usage` may still have the records that the last checkpoint replaced. Their room
+        will be free in time. It is at most what `usage` has beyond the blobs and the ledger's live values.
+        """
+        needed_bytes = self._ledger.checkpoint_bytes
+        is_recent = time.monotonic() < self._ledger.checkpointed_s + _COMPACTED_AND_MEASURED_WITHIN_S
+        if not (self.usage and is_recent):
+            return needed_bytes
+        replaced_bytes = self.usage.used_bytes - self._blobs.total_bytes - needed_bytes
+        return max(0, needed_bytes - replaced_bytes)
 
     async def commit(self, changes: Changes) -> None:
         """Set these keys, and delete the keys set to None: atomically, durably, and in the order of calls."""
