@@ -13,6 +13,7 @@ from tasuki.rollout.wishes import intent
 from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
+from tests.rollout.test_partitions import idle
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
 from tests.simulator.writes import Replica, WritingLeader, WritingWorld
 
@@ -181,3 +182,57 @@ def test_the_checks_notice_routes_that_are_committed_before_they_are_level(monke
     with pytest.raises(BrokenPromiseError, match=ONE_VERSION):
         for seed in range(100):
             FailingNowAndThen.of(seed, "roomy").run()
+
+
+def test_a_feed_that_keeps_failing_is_sent_ever_more_seldom():
+    cluster, sent = with_a_write_that_fails(), []
+    deliver = cluster._deliver_feeds
+
+    def count_and_deliver():
+        sent.extend(node for node, feed, _ in cluster.feeds if feed.records)
+        deliver()
+
+    cluster._deliver_feeds = count_and_deliver
+    cluster.wait(10)
+    assert 1 <= sent.count(sent[0]) <= 5
+
+
+class Deadly(Scenario, WritingWorld):
+    """A switch that is fed a write dies, and restarts, until so many have died."""
+
+    deaths = most_deaths = 0
+
+    def _deliver_feeds(self) -> None:
+        for node in sorted({node for node, feed, _ in self.feeds if feed.records}):
+            if self.deaths < self.most_deaths and node in self.wiring.processes:
+                self.deaths += 1
+                self.fail_node(node, "kill", 0.5)
+        super()._deliver_feeds()
+
+
+def with_a_deadly_write(most_deaths: int) -> Deadly:
+    cluster = Deadly()
+    cluster.deploy("a", "x")
+    cluster.most_deaths = most_deaths
+    cluster.leader.write("a", {("repeated", 0): 1})
+    cluster.leader.writer._unsaved.clear()  # Its caller has given up.
+    cluster.leader.asked.clear()
+    return cluster
+
+
+def test_a_write_that_kills_its_switches_is_tried_ever_more_seldom():
+    cluster = with_a_deadly_write(most_deaths=1000)
+    idle(cluster, 40)
+    assert cluster.deaths <= 3 * len(cluster.leader.state.release(cluster.deployment("a").serving).hosts[0])
+    assert cluster.leader.writer.failing
+    cluster.most_deaths = 0
+    idle(cluster, 45)
+    assert cluster.leader.writer.deployment("a").feeding.live == 1
+    assert not cluster.leader.writer.failing
+
+
+def test_a_write_is_not_held_back_because_all_its_switches_once_died_with_it():
+    cluster = with_a_deadly_write(most_deaths=2)
+    idle(cluster, 5)
+    assert (cluster.deaths, cluster.leader.writer.failing) == (2, frozenset())
+    assert not cluster.leader.state.pending("a")

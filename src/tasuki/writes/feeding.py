@@ -38,8 +38,11 @@ from tasuki.rollout import (
 )
 from tasuki.writes.log import RECORD_OVERHEAD_BYTES, Log, tables_in
 from tasuki.writes.sharded import ShardedLog
+from tasuki.writes.suspects import Suspects
 
 RETRY_S = 0.25
+_MOST_DOUBLINGS = 4
+"""Each failure in a row doubles the wait before a host is fed again, so many times at most."""
 FEED_BYTES = 128 << 10
 """About 2,000 rows, which keep a switch from another tenant's feed for some 20 ms."""
 CATCH_UP_FEED_BYTES = 640 << 10
@@ -66,6 +69,7 @@ class _Host:
     has_answered: bool = False
     has_seen_the_end: bool = False
     has_failed: bool = False
+    failures: int = 0
     under_way: Feed | None = None
     piece: int = 0
     sent_s: float = 0.0
@@ -158,6 +162,7 @@ class Feeding:
         self._ended: set[int] = set()
         """The generations that stand for routes from before a restore, if packets may still enter those."""
         self._numbers = itertools.count()
+        self.suspects = Suspects()
 
     @property
     def live(self) -> int:
@@ -183,7 +188,9 @@ class Feeding:
     @property
     def is_failing(self) -> bool:
         """Whether a host could not apply its last feed. Another release on such a host stays `lagging`."""
-        return any(audience.is_failing() for audience in self._audiences.values())
+        return self.suspects.are_held_back or any(
+            audience.is_failing() for audience in self._audiences.values()
+        )
 
     @property
     def generations(self) -> list[Generation]:
@@ -230,6 +237,7 @@ class Feeding:
                     or all(situation.progress(host.node, generation) for host in audience.hosts.values())
                 )
         self._serving = self._audiences.get(committed[-1].number) if committed else None
+        self.suspects.keep_only({generation.release for generation in generations})
         self.is_idle &= known.keys() == self._audiences.keys()
         self._has_followed = True
 
@@ -275,8 +283,11 @@ class Feeding:
         host = audience.hosts.get((node, fed.segment)) if audience else None
         if audience is None or host is None or host.under_way is None or host.under_way.number != fed.number:
             return
+        if host.under_way.records and fed.next_piece is None:
+            self.suspects.note_answer((audience.generation.release, host.segment), node, fed.through)
         if fed.has_failed:  # The feed is sent again when its timer expires.
-            host.has_failed = True
+            host.retry_s = max(host.retry_s, host.sent_s + RETRY_S * 2 ** min(host.failures, _MOST_DOUBLINGS))
+            host.has_failed, host.failures = True, host.failures + 1
             return
         if fed.next_piece is not None:
             # Otherwise this answers a repeat, and the wanted piece is already on its way.
@@ -284,6 +295,7 @@ class Feeding:
                 host.piece, host.retry_s = fed.next_piece, -math.inf
             return
         feed, host.under_way, host.has_failed = host.under_way, None, False
+        host.failures = 0 if feed.records else host.failures
         if feed.after is None:
             self._begin(host, fed, audience.log)
         elif fed.through < feed.after:
@@ -316,6 +328,7 @@ class Feeding:
         """Yield what each node is to be sent now."""
         prepared_in_newer: dict[int, float] = {}
         self.is_idle = True
+        self.suspects.note_restarts(situation.observed.reports, now_s)
         for audience in reversed(self._audiences.values()):
             hosts, may_stamp = list(audience.hosts.values()), 0.0
             if audience.log.is_empty:
@@ -336,7 +349,12 @@ class Feeding:
                     feed = piece_of(host.under_way, host.piece)
                     size_bytes = sum(record.size_bytes for record in feed.records)
                     host.sent_s, host.retry_s = now_s, now_s + RETRY_S * (1 + size_bytes / FEED_BYTES)
-                    yield host.node, feed
+                    segment = audience.generation.release, host.segment
+                    if not self.suspects.must_hold_back(segment, feed, now_s):
+                        self.suspects.note_sent(
+                            segment, host.node, situation.observed.reports[host.node].boot, feed
+                        )
+                        yield host.node, feed
 
     def _catch_up(self, audience: _Audience) -> None:
         if not audience.is_lagging or audience.lacks_its_log:

@@ -315,6 +315,8 @@ class Writer:
                 self._outputs.append(Divide(writes.id, each, writes.feeding.revision))
         lagging = writes.feeding.lagging
         self._outputs += [Send(node, feed) for node, feed in writes.feeding.feeds(self._situation, now_s)]
+        if writes.feeding.suspects.are_held_back:
+            self._failing.add(writes.id)
         if lagging and lagging != writes.feeding.lagging:
             self._outputs.append(CaughtUp())
 
