@@ -82,7 +82,7 @@ class Process:
             segments=self._runner,
             new_cells=self._new_cells,
             new_loop=self._new_loop,
-            empty_sockets=self.read_datagrams,
+            empty_sockets=self._empty_sockets,
         )
         self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
@@ -107,6 +107,10 @@ class Process:
     def _new_loop(self, budget_bytes: int) -> WatchedLoop:
         self.loop = WatchedLoop(budget_bytes)
         return self.loop
+
+    def _empty_sockets(self) -> bool:
+        self.read_datagrams()
+        return True
 
     def read_datagrams(self) -> None:
         while self.datagrams:

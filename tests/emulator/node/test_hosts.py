@@ -245,6 +245,15 @@ async def test_an_endpoint_that_has_left_reads_no_more(start_rig):
     assert not rig.counts()
 
 
+async def test_an_endpoint_that_has_left_confirms_no_transfer(start_rig):
+    """Its sockets may have the last owner's datagrams, so its successor must be told."""
+    west = (await start_rig()).nodes["west"]
+    west.transfer_vnis({VNI: 7})
+    await west.leave()
+    west.transfer_vnis({VNI: 8})
+    assert west.last_transfer() == 7
+
+
 @pytest.fixture
 def guarded():
     """Sends one train of datagrams, and gives the VNIs that get in. VNI 9 comes after the rules."""

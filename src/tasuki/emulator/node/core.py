@@ -249,9 +249,8 @@ class Node:
         with self.exclusive():
             self._machine.transfer_vnis(transfers)
 
-    def _empty_sockets(self) -> None:
-        if self._hosts:
-            self._hosts.empty_sockets()
+    def _empty_sockets(self) -> bool:
+        return self._hosts is None or self._hosts.empty_sockets()
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
         with self.exclusive():

@@ -138,11 +138,12 @@ class Hosts:
             if has_new_ports:
                 self._empty_common_socket()
 
-    def empty_sockets(self) -> None:
-        """Reads all that hosts have sent so far, each port's datagrams in the order in which they came."""
+    def empty_sockets(self) -> bool:
+        """Reads all that hosts have sent so far, each port's datagrams in order. False once it has left."""
         for sock, _, elder in () if self._has_left else self._intake.sources():
             for each in filter(None, (elder, sock)):
                 self._datapath.empty_intake(each.fileno())
+        return not self._has_left
 
     def _empty_common_socket(self) -> None:
         """Reads what came for the VNIs without a socket of their own, so that nothing later gets ahead."""

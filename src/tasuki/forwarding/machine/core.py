@@ -89,12 +89,12 @@ class NodeMachine(Inspection):
         spare_bytes: Callable[[str], float] = lambda _: math.inf,
         digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
         fast_path: FastPath | None = None,
-        empty_sockets: Callable[[], None] = lambda: None,
+        empty_sockets: Callable[[], bool] = lambda: True,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
         `spare_bytes` says how much excess a neighbour's link could take now. `empty_sockets` gives the loop
-        all the datagrams that hosts have sent so far.
+        all the datagrams that hosts have sent so far, and says whether it could.
         """
         traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
         copies = Copies(new_cells, new_buckets or new_cells, traffic.marks)
@@ -224,9 +224,9 @@ class NodeMachine(Inspection):
         """Gives up what has come on VNIs that have changed hands. `transfers` has each change's number."""
         ports = self._traffic.ports
         if unheard := {vni for vni, number in transfers.items() if number > ports.last_transfer}:
-            self._empty_sockets()
+            if self._empty_sockets():  # Otherwise whoever reads them next must hear of the transfers.
+                ports.last_transfer = max(transfers.values())
             ports.give_up(unheard)
-            ports.last_transfer = max(transfers.values())
             self._note_change()
 
     def await_ports(self, ports: Mapping[int, str] | None) -> None:
