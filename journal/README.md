@@ -98,6 +98,7 @@ One that is *superseded in part* says at its top by what.
 - [Counting at the dead links](decisions/counting-at-the-dead-links.md)
 - [Counting losses when the witnesses die too](decisions/counting-what-nobody-saw.md)
 - [Settling counts that come late, or never](decisions/settling-late-counts.md)
+- [Showing what waits and what is unknown, instead of dropping and guessing](decisions/waiting-and-unknown-packets.md)
 - [Counting each packet once, beside silent machines and crashed racks](decisions/counting-each-packet-once.md)
 - [Was it still in flight?](decisions/was-it-still-in-flight.md)
 - [Telling a slow neighbour from a dead one](decisions/slow-or-dead.md)
@@ -248,7 +249,6 @@ One that is *superseded in part* says at its top by what.
 - [Some programs that clone and recirculate are refused](bugs/compiler-and-placer/some-clones-of-later-passes-are-refused.md)
 - [Some refusals are needless](bugs/compiler-and-placer/some-refusals-are-needless.md)
 - [Some splits turn jumbo frames away](bugs/compiler-and-placer/some-splits-turn-jumbo-frames-away.md)
-- [On too few cores, the drops of a cut are counted late](bugs/counts/too-few-cores-delay-the-counts-of-a-cut.md)
 - [A rack that crashes sends no ICMP for the frames that it had let in](bugs/overload/a-crashed-rack-sends-no-icmp.md)
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bugs/overload/a-deep-link-queue-slows-drains-and-edits.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bugs/overload/demand-was-lost-at-full-size.md)

@@ -1,10 +1,10 @@
-"""Buffered packets keep their place in the queue, and go only at the second sweep that finds them."""
+"""Buffered packets keep their place in the queue, and a sweep drops them only once they are stale."""
 
 from types import SimpleNamespace
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
 from tasuki.forwarding.packets import ORIGIN_BYTES, record
 
 FIRST, SECOND = (Batch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))
@@ -20,9 +20,11 @@ class Entry(NamedTuple):
 def test_moved_packets_stay_ahead_of_later_ones_and_expire_on_time():
     buffer, old, new = PacketBuffer(), NoRoute(Entry(0), 0), NoRoute(Entry(1), 0)
     buffer.put(old, FIRST)
+    buffer.age(STALE_AFTER_S - 1)
     assert not list(buffer.sweep("a", 1))
     buffer.put(new, SECOND)
     assert buffer.move(old, new) == 1
+    buffer.age(1)
     assert list(buffer.sweep("a", 2)) == [(new, FIRST)]
     assert buffer.take(new) == SECOND
 
@@ -41,6 +43,8 @@ def test_one_deployments_flood_leaves_room_for_another_deployments_packets():
 def test_a_repeated_sweep_and_other_deployments_sweeps_drop_nothing():
     buffer, place = PacketBuffer(), NoRoute(Entry(2), 0)
     buffer.put(place, FIRST)
-    for deployment, number in [("a", 1), ("a", 1), ("b", 2), ("b", 3)]:
+    assert not list(buffer.sweep("a", 1))
+    buffer.age(STALE_AFTER_S)
+    for deployment, number in [("a", 1), ("b", 2), ("b", 3)]:
         assert not list(buffer.sweep(deployment, number))
     assert buffer.take(place) == FIRST

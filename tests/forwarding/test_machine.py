@@ -19,7 +19,7 @@ from tasuki.forwarding import (
     Resume,
     Run,
 )
-from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, TURN_BYTES
 from tasuki.forwarding.packets import PIECE_BYTES, record
 from tasuki.forwarding.terms import ReplicaSet
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, alone, square, stateful, stateless
@@ -233,13 +233,15 @@ def with_no_route(packets):
     return scene
 
 
-def test_packets_with_no_route_are_buffered_until_the_second_sweep_drops_them():
+def test_packets_with_no_route_are_buffered_until_a_sweep_finds_them_stale():
     scene = with_no_route(4)
     assert scene.progress(1)["a"].buffered == {(0, 2)}
     assert scene.counts("tenant") == {"entered": 4}
     for _ in range(round(60 / TICK_S)):
         scene.tick("a")
     scene.nodes["a"].sweep("tenant", 1)
+    assert scene.counts("tenant") == {"entered": 4}
+    scene.nodes["a"].retry(STALE_AFTER_S)
     assert scene.counts("tenant") == {"entered": 4}
     scene.nodes["a"].sweep("tenant", 2)
     assert scene.counts("tenant") == {"entered": 4, "no_path": 4}
@@ -284,7 +286,7 @@ def test_the_next_generation_resumes_buffered_packets_and_takes_over_their_accou
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_packets_that_come_while_a_refusal_travels_are_all_buffered_until_the_second_sweep(seed):
+def test_packets_that_come_while_a_refusal_travels_are_all_buffered_until_they_are_stale(seed):
     scene = Scene(stateless(1), seed)
     scene.kill("d")
     scene.cut("a", "b")
@@ -293,6 +295,7 @@ def test_packets_that_come_while_a_refusal_travels_are_all_buffered_until_the_se
     for number, counts in [(1, {"entered": 4}), (2, {"entered": 4, "no_path": 4})]:
         for node in ("west", "a"):
             scene.nodes[node].sweep("tenant", number)
+            scene.nodes[node].retry(STALE_AFTER_S)
         assert scene.counts("tenant") == counts
 
 

@@ -133,6 +133,27 @@ def test_packet_outs_that_a_relay_repeats_do_not_enter_again_where_the_cpu_port_
         switch.deploy(ports=ports)
         as_a_relay(first, 1, range(first, first + 2))
         assert switch.delivered() == frame(first + 1)
+    eventually(lambda: switch.rig.client.deployment(switch.name).unknown_fate == 2)
+
+
+@pytest.mark.parametrize("role", ["controller", "endpoint"])
+def test_packet_outs_wait_while_their_way_to_the_cpu_port_is_silent(switch, role):
+    controller, cluster = switch.primary(), switch.rig.cluster
+    silent = [name for name, each in cluster.processes().items() if each.role == role]
+
+    def send(address: int) -> None:
+        controller.send(packet={"payload": frame(address), "metadata": [{"metadata_id": 1, "value": b"\2"}]})
+
+    send(0)
+    assert switch.delivered() == frame(0)
+    cluster.signal(signal.SIGSTOP, *silent)
+    try:
+        for address in range(1, 15):
+            send(address)
+            time.sleep(0.5)
+    finally:
+        cluster.signal(signal.SIGCONT, *silent)
+    eventually(lambda: switch.rig.client.deployment(switch.name).entered == 15)
 
 
 async def test_a_stream_outlasts_any_number_of_leaders_that_each_answer_its_bid(monkeypatch):

@@ -25,7 +25,7 @@ class Reader:
         self.cluster.deploy("a", "x", racks=(0, 2, 4))
         self._have_racks_report()
         idle(self.cluster, 4)
-        self._before = self._ended(self.status())
+        self._before = self._accounted_for(self.status())
         self._sent_s: list[float] = []
         self.oldest_s = 0.0
 
@@ -42,8 +42,8 @@ class Reader:
         return views.deployment(situation, self.cluster.deployment("a"), counts, None)
 
     @staticmethod
-    def _ended(status: api.Deployment) -> int:
-        return status.delivered + sum(status.drops.values())
+    def _accounted_for(status: api.Deployment) -> int:
+        return status.delivered + status.waiting + sum(status.drops.values())
 
     def run(self, seconds: float, each_tick: Callable[[], None] = lambda: None) -> None:
         for _ in range(round(seconds / self.cluster.tick_s)):
@@ -51,7 +51,7 @@ class Reader:
             self._sent_s.append(self.cluster.now_s)
             self.cluster.tick(each_tick)
             status = self.status()
-            missing_s = self._sent_s[self._ended(status) - self._before :]
+            missing_s = self._sent_s[self._accounted_for(status) - self._before :]
             lag_s = self.cluster.now_s - missing_s[0] if missing_s else 0.0
             assert lag_s <= status.counts_age_s + FLIGHT_S
             assert status.stale_counts_s == (status.counts_age_s if status.counts_age_s > 5 else None)
@@ -74,7 +74,7 @@ def test_drops_that_are_swept_on_time_are_not_called_stale():
 
 
 @pytest.mark.parametrize("after_s", [0, 1, 2, 3, 4, 5, 6, 9])
-def test_drops_whose_sweeps_wait_for_a_slow_step_are_shown_with_their_age(after_s):
+def test_packets_whose_sweeps_wait_for_a_slow_step_are_shown_with_their_age(after_s):
     reader = Reader()
     cluster = reader.cluster
     cut_between_pods(cluster)
@@ -82,7 +82,7 @@ def test_drops_whose_sweeps_wait_for_a_slow_step_are_shown_with_their_age(after_
     slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
     cluster.send_version("b", cluster.build("b", "x", racks=(0, 1)))
     reader.run(12)
-    assert reader.oldest_s > 5
+    assert (reader.oldest_s <= 5) == (after_s >= 2)  # Before that, the step delays the repair too.
     slow.finish()
     reader.run(10)
     assert reader.status().stale_counts_s is None

@@ -3,7 +3,7 @@
 import math
 from types import SimpleNamespace
 
-from tasuki.rollout import DEFAULT_POLICY, Freshness, WaitForDrops
+from tasuki.rollout import DEFAULT_POLICY, Freshness
 
 LONGEST_CATCH_UP_S = DEFAULT_POLICY.longest_catch_up_s
 
@@ -156,15 +156,3 @@ def test_counts_are_withheld_while_the_stored_ones_are_old():
     assert [term.step()[0] for _ in range(5)] == [False] * 3 + [True] * 2
     term.stored_until_s = math.inf
     assert term.step() == [False]
-
-
-def test_waits_for_drops_that_follow_each_other_let_a_read_through_in_time():
-    wait = WaitForDrops()
-    withheld = [wait.withholds(now_s, is_behind=now_s < 2, is_overdue=True) for now_s in range(8)]
-    assert withheld == [True, True, True, False] * 2
-
-
-def test_every_read_that_has_waited_for_drops_is_let_through_and_not_only_the_first():
-    wait = WaitForDrops()
-    withheld = [wait.withholds(now_s, is_behind=False, is_overdue=True) for now_s in (0, 3, 3.02, 3.3, 4)]
-    assert withheld == [True, False, False, False, True]

@@ -197,7 +197,7 @@ def test_a_new_leader_passes_on_no_sweep_that_the_last_had_ordered():
         last = cluster.leader.state.node(RACKS[0]).sweeps
         cluster.until(lambda: cluster.leader.state.node(RACKS[0]).sweeps not in (last, {}))
 
-    await_a_sweep()
+    cluster.until(lambda: "no_path" in machine.counts()["a"])
     await_a_sweep()
     cluster.wait(0.7)
     cluster.out_of_reach.add(RACKS[0])

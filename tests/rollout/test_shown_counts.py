@@ -6,7 +6,7 @@ import pytest
 
 from tasuki.control.views import Counts, PacketCounts, drops
 from tasuki.forwarding import NodeMachine
-from tasuki.rollout import RouteBatch, Situation, has_overdue_drops
+from tasuki.rollout import RouteBatch, Situation
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import cut_links, send_across
 from tests.rollout.test_partitions import RACKS, idle
@@ -122,41 +122,38 @@ def cut_between_pods(cluster: Scenario) -> None:
 
 
 @pytest.mark.parametrize("routing_s", [2, 3, 4, 5, 9])
-def test_drops_that_wait_for_slow_routes_are_never_missing_from_counts_that_pass_for_fresh(routing_s):
+def test_packets_that_wait_for_slow_routes_are_shown_within_5_s_and_dropped_within_20_s(routing_s):
     cluster = Scenario(small_clos(pods=3, spines=4))
     cluster.deploy("a", "x", racks=(0, 2, 4))
     idle(cluster, 1)
     cut_between_pods(cluster)
-    began_s, waits = cluster.now_s, 0
+    sent_s = cluster.now_s
     send_across(cluster, 20)
     idle(cluster, 2.5)
     slow = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch))
     cluster.after(routing_s, slow.finish)
-    while shown(cluster)["no_path"] < 20:
-        assert cluster.now_s < began_s + routing_s + 5
-        waits += has_overdue_drops(cluster.situation)
-        assert cluster.now_s < began_s + 5 or stale_counts_s(cluster.situation, "a")
-        cluster.tick(lambda: None)
-    assert waits * cluster.tick_s < 5
-    idle(cluster, 1)
-    assert stale_counts_s(cluster.situation, "a") is None
+    follow_until_dropped(cluster, 20, sent_s)
 
 
-def test_drops_that_wait_for_the_probes_of_a_cut_are_never_missing_from_fresh_counts(monkeypatch):
+def test_packets_that_wait_for_the_probes_of_a_cut_are_shown_within_5_s_and_dropped_within_20_s(monkeypatch):
     cluster = Scenario(small_clos(pods=3, spines=4))
     cluster.deploy("a", "x", racks=(0, 2, 4))
     idle(cluster, 1)
     cut_between_pods(cluster)
-    began_s = cluster.now_s
     monkeypatch.setattr(NodeMachine, "probed", lambda _: {})
     cluster.after(12, monkeypatch.undo)
     send_across(cluster, 20)
-    while shown(cluster)["no_path"] < 20:
-        assert cluster.now_s < began_s + 20
-        assert cluster.now_s < began_s + 5 or stale_counts_s(cluster.situation, "a")
+    follow_until_dropped(cluster, 20, cluster.now_s)
+
+
+def follow_until_dropped(cluster: Scenario, packets: int, sent_s: float) -> None:
+    while (counts := shown(cluster))["no_path"] < packets:
+        assert cluster.now_s < sent_s + 20
+        assert cluster.now_s < sent_s + 5 or counts["no_path"] + counts["waiting"] == packets
         cluster.tick(lambda: None)
-    idle(cluster, 3)
-    assert stale_counts_s(cluster.situation, "a") is None
+    assert cluster.now_s > sent_s + 13
+    idle(cluster, 1)
+    assert shown(cluster)["waiting"] == 0
 
 
 def test_counts_are_not_stale_for_a_rack_that_is_dead():

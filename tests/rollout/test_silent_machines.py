@@ -261,13 +261,15 @@ def test_the_switches_of_a_machine_that_is_off_are_drained_with_one_rehearsal():
     assert sum(map(is_the_rehearsal_of_a_drain, jobs)) == 1
 
 
-def test_drops_are_counted_in_time_although_each_edit_buffers_them_on_another_switch():
+def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_on_another_switch():
     """Reports come at once here, so a second of the five is left for them."""
     cluster = with_a_pod_given_up()
     for segment in "yzvwqr":
         assert cluster.submit("a", 2 * segment, racks=(2, 0)) is None
         for _ in range(30):
             cluster.tick(lambda: [cluster.send_packets() for _ in range(4)])
-            due = [each for each in cluster.promises.packets if each.sent_s < cluster.now_s - 4]
-            pathless = sum((each.endpoint, each.to_port) == ("pod2-rack0", 2) for each in due)
-            assert packet_counts(cluster.leader.state)["a"]["no_path"] >= pathless
+            counts, packets = packet_counts(cluster.leader.state)["a"], cluster.promises.packets
+            pathless = [each for each in packets if (each.endpoint, each.to_port) == ("pod2-rack0", 2)]
+            ages_s = [cluster.now_s - each.sent_s for each in pathless]
+            assert counts["no_path"] + counts["waiting"] >= sum(age_s > 4 for age_s in ages_s)
+            assert counts["no_path"] + counts["switch_failure"] >= sum(age_s > 20 for age_s in ages_s)

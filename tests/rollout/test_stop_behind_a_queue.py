@@ -109,7 +109,7 @@ def with_packets_buffered_for(node: str, *, paused_s: float) -> tuple[Scenario, 
     idle(cluster, 1.6)
     sent = send_across(cluster, 5)
     idle(cluster, 0.3)
-    assert buffering_nodes(cluster)
+    assert any(report.waiting for report in cluster.situation.observed.reports.values())
     return cluster, sent
 
 

@@ -177,11 +177,11 @@ def test_a_drain_that_waiting_packets_do_not_need_ends_after_their_wait():
 
 
 def test_new_routes_do_not_lengthen_the_time_for_which_a_packet_is_buffered():
-    cluster = slow_cluster(policy=replace(DEFAULT_POLICY, sweep_every_s=2.0))
+    cluster = slow_cluster(reprogram_ms=19_000)
     busy, doomed = last_uplinks(cluster)
     reprogram(cluster, busy)
     fail(cluster, [doomed], "kill")
-    cluster.wait(3)
+    cluster.wait(13.5)
     waiting = cluster.leader.state.current("a")
     fail(cluster, [min(waiting.routing.carrying & cluster.fabric.switches.keys())], "kill")
     cluster.wait(2.5)

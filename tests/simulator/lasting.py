@@ -1,5 +1,6 @@
 """A world in which faults do not heal, and racks may be idle. The cluster must get on all the same."""
 
+from collections import Counter
 from collections.abc import Callable
 
 from tasuki.rollout import Receipt, Release, packet_counts
@@ -72,12 +73,17 @@ class LastingWorld(ReturningWorld):
         lost = [packet for packet in sent if not packet.delivered and packet.at_endpoint]
         needless = [packet for packet in lost if self._is_joined(packet)]
         expect(not needless, NO_DROPS, f"{len(needless)} were lost that had a path, such as {needless[:1]}")
-        for name in {packet.deployment for packet in lost}:
-            counted = sum(
-                after[name][why] - before[name][why] for why in ("no_path", "switch_failure", "overtaken")
-            )
-            missing = sum(packet.deployment == name for packet in lost)
-            expect(counted >= missing, NO_DROPS, f"{name} lost {missing}, and {counted} were counted in time")
+        missing = Counter(packet.deployment for packet in lost)
+        drops = "no_path", "switch_failure", "overtaken"
+        for name, packets in missing.items():
+            shown = sum(after[name][why] - before[name][why] for why in (*drops, "waiting"))
+            expect(shown >= packets, NO_DROPS, f"{name} lost {packets}, and {shown} were shown in time")
+        if any(counts["waiting"] for counts in after.values()):
+            self._pass(15, lambda: None)
+            after = packet_counts(self.leader.state)
+        for name, packets in missing.items():
+            counted = sum(after[name][why] - before[name][why] for why in drops) - before[name]["waiting"]
+            expect(counted >= packets, NO_DROPS, f"{name} lost {packets}, and {counted} were counted in time")
 
     def _check_an_edit(self) -> None:
         """New entries need no switch, so only a rack that may be running unheard can hold them back."""

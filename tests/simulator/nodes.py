@@ -149,7 +149,7 @@ class Process:
         self.stirred = False
         machine = self.machine
         content = self.revision, bool(self.loading), machine.progress(), machine.counts(), machine.probed()
-        content += machine.strays(), machine.last_transfer(), machine.holdings()
+        content += machine.strays(), machine.last_transfer(), machine.holdings(), machine.waiting_packets()
         if content == self._last_report and not even_if_unchanged:
             return None
         self._last_report, self._sequence = content, self._sequence + 1
@@ -166,6 +166,7 @@ class Process:
             strays=content[5],
             last_transfer=content[6],
             registers=content[7],
+            waiting=content[8],
             once_admitted=self.machine.once_admitted(),
             inherited_notes=self.inherited_notes,
         )
@@ -205,6 +206,7 @@ class Wiring:
         self.rng, self.fabric, self.promises = rng, fabric, promises
         self.processes: dict[str, Process] = {}
         self.cut: set[frozenset[str]] = set()
+        self._ticked_s = 0.0
         self.long_silent: set[str] = set()
         self.after_reading: Callable[[], None] | None = None
         """Is called between each node's reading and its sending. It may kill or pause any node."""
@@ -229,6 +231,9 @@ class Wiring:
 
     def turn(self, now_s: float, *, tick: bool, only: set[str] | None = None) -> None:
         processes = [each for name, each in self.processes.items() if only is None or name in only]
+        elapsed_s = max(0.0, now_s - self._ticked_s)
+        if tick:
+            self._ticked_s = now_s
         for process in self.rng.sample(processes, len(processes)):
             if not self._runs(process):
                 process.was_paused = True
@@ -239,7 +244,7 @@ class Wiring:
             if tick and process.machine.needs_tick:
                 process.machine.tick()
             if tick and process.machine.needs_retry:
-                process.machine.retry()
+                process.machine.retry(elapsed_s)
             if process.machine.needs_turn:
                 process.machine.next_turn()
             self._receive(process)

@@ -4,11 +4,12 @@ All failures begin before the packets that are judged, so a packet that has a pa
 """
 
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
 from tasuki.forwarding.messages import Stamp
 from tasuki.rollout import Release
 from tests.simulator.histories import Write, includes
@@ -76,6 +77,21 @@ class ReturningWorld(World):
             self._note_releases()
             self.tick(happen)
             self._note_missed_writes()
+            self._check_silence_drops_nothing_young()
+
+    def _check_silence_drops_nothing_young(self) -> None:
+        """Until a node is killed, a packet is dropped for lack of a path only once it is stale."""
+        if self.promises.killed:
+            return
+        dropped = Counter[str]()
+        for process in self.wiring.processes.values():
+            dropped.update({name: each.get("no_path", 0) for name, each in process.machine.counts().items()})
+        if +dropped:
+            due = (
+                each for each in self.promises.packets if each.sent_s < self.now_s - STALE_AFTER_S + TICK_S
+            )
+            young = dropped - Counter(packet.deployment for packet in due if not packet.delivered)
+            expect(not young, NO_DROPS, f"silence alone has dropped {young} by {self.now_s:.1f}")
 
     def _note_missed_writes(self) -> None:
         machines = [process.machine for process in self.wiring.processes.values()]

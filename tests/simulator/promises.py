@@ -117,6 +117,7 @@ class Promises:
         self._copiers: dict[str, set[str]] = defaultdict(set)
         self._stored_sequences: Counter[str] = Counter()
         self._segments: dict[str, tuple] = {}
+        self._known_drops: Counter[str] = Counter()
 
     def propose(self, build: Build) -> None:
         for index, segment in enumerate(build.chain.segments):
@@ -204,6 +205,7 @@ class Promises:
         """Called with what a new leader finds, and with each state that one saves."""
         for tally in state.tallies.values():
             self._stored_sequences[tally.boot] = tally.sequence
+        self._check_known_drops(state)
         for generation in state.generations.values():
             self._holders[generation.deployment].update(*generation.routing.holders.values())
             self._copiers[generation.deployment] |= generation.routing.copiers
@@ -224,6 +226,15 @@ class Promises:
                 self.live[deployment.id] = deployment.live_version
             if deployment.reachable_version:
                 self._note_reachable(state, deployment)
+
+    def _check_known_drops(self, state: State) -> None:
+        """Drops that are called known never fall, so the last count of them vouches for each earlier one."""
+        for name, counts in packet_counts(state).items():
+            known, before = known_drops(counts), self._known_drops[name]
+            expect(known >= before, NO_DROPS, f"{name} had {before} known drops, and now shows {counts}")
+            is_a_part = counts["unknown_fate"] <= counts["switch_failure"]
+            expect(is_a_part, NO_DROPS, f"{name} has packets of unknown fate outside its drops: {counts}")
+            self._known_drops[name] = known
 
     def _note_reachable(self, state: State, deployment: Deployment) -> None:
         version, by_port = deployment.reachable_version, self.reachable[deployment.id]
@@ -327,6 +338,10 @@ class Promises:
             racks = {p.endpoint for build in self.stored[name].values() for p in build.chain.service.ports}
             sources = racks | self._copiers[name]
             dropped = sum(n for reason, n in counts.items() if reason not in NOT_DROPS)
+            expect(
+                known_drops(counts) <= len(packets) - delivered, NO_DROPS, f"a guess is called known: {how}"
+            )
+            expect(not counts["waiting"], NO_DROPS, f"packets are shown as waiting at rest: {how}")
             is_counted_once = dropped <= len(packets) - delivered
             expect(is_counted_once or self.killed & sources, NO_DROPS, f"too many are counted as lost: {how}")
             if state.totals.get(name, Totals()).count_gaps:
@@ -403,6 +418,10 @@ class Promises:
             # After a failure, `check_histories` decides: writes that nobody has seen may be undone.
             may_differ = nodes_failed and (self.is_strict or excused)
             expect(exact or may_differ, NO_DROPS, f"{register} counted {values}")
+
+
+def known_drops(counts: Counter[str]) -> int:
+    return sum(n for reason, n in counts.items() if reason not in NOT_DROPS) - counts["unknown_fate"]
 
 
 def _way_of(packet: Packet) -> int:

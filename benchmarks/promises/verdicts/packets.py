@@ -209,7 +209,7 @@ def _has_a_failed_host(seen: Evidence, index: int, at: float) -> bool:
 
 
 def drops_are_counted(seen: Evidence) -> Finding:
-    """In the end every missing packet is counted, and only `switch_failure` may count more.
+    """In the end every missing packet is counted, and only those of unknown fate may be too many.
 
     A deleted deployment ends with its last reading, which must have all that was due by then.
     """
@@ -221,8 +221,9 @@ def drops_are_counted(seen: Evidence) -> Finding:
         if life.was_deleted:
             missing = missing[seen.record.sent["at"][missing] < last["ended"]]
             least = (_set_out(seen, life.stream, due) < last["asked"] - COUNTS_LAG_S).sum()
+            least -= last.get("waiting") or 0
         by_program = drops["program"] + drops["no_such_port"]
-        if drops.total() < least or drops.total() - drops["switch_failure"] > len(missing):
+        if drops.total() < least or _known_drops(last) > len(missing):
             counted = f"{drops.total()} counted by {seen.record.when(last['ended'])}: {dict(drops)}"
             breaches.append(f"{life.name}: {least} to {len(missing)} are missing, and {counted}")
         elif by_program > seen.fates.droppable[missing].sum():
@@ -303,7 +304,13 @@ def counts_never_fall(seen: Evidence) -> Finding:
 def _totals(row: Note) -> Counter:
     totals = Counter(row["drops"]) + Counter({what: row[what] or 0 for what in _OTHER_TOTALS})
     del totals["switch_failure"]
+    totals["known drops"] = _known_drops(row)
     return totals
+
+
+def _known_drops(row: Note) -> int:
+    """In a record that lacks `unknown_fate`, all of `switch_failure` is in doubt."""
+    return sum(row["drops"].values()) - row.get("unknown_fate", row["drops"].get("switch_failure", 0))
 
 
 def overestimates_have_a_cause(seen: Evidence) -> Finding:
@@ -368,15 +375,20 @@ def counts_keep_up(seen: Evidence) -> Finding:
 
 
 def count_lags(seen: Evidence, life: Life) -> dict[str, list[float]]:
-    """For drops and for deliveries: at each reading, how long ago the first that it lacks was due."""
+    """For drops and for deliveries: at each reading, how long ago the first that it lacks was due.
+
+    A packet that never arrives may be shown as waiting while it may be buffered, and then as dropped.
+    """
 
     def lags_s(due: np.ndarray, counts: list[int]) -> list[float]:
         rows = zip(life.readings, counts, strict=True)
         return [row["asked"] - due[counted] if counted < len(due) else 0 for row, counted in rows]
 
     drops_due = _set_out(seen, life.stream, _must_be_counted(seen, life))
+    dropped = [sum(row["drops"].values()) for row in life.readings]
+    shown = [sum(row["drops"].values(), row.get("waiting") or 0) for row in life.readings]
     return {
-        "drops": lags_s(drops_due, [sum(row["drops"].values()) for row in life.readings]),
+        "drops": list(map(max, lags_s(drops_due, shown), lags_s(drops_due + BUFFERING_S, dropped))),
         "deliveries": lags_s(_deliveries_due(seen, life), [row["delivered"] or 0 for row in life.readings]),
     }
 

@@ -12,3 +12,6 @@ placement. To make one at once would move segments for every short pause of a do
 fail.
 
 **Cost.** None.
+
+**In 0.6.0** the packets [wait for the new copy](silence-dropped-young-packets.md), and arrive. The test still fails for another cause: its packets are the first
+on an idle link, which nobody yet knows to be dead. Only sending them again would save them.

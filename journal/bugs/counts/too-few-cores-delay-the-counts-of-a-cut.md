@@ -1,4 +1,4 @@
-# Open: on too few cores, the drops of a cut are counted late
+# On too few cores, the drops of a cut were counted late
 
 **Seen.** Drops were counted over 5 s after their packets were sent, though the status said so. Counts were withheld for 9 s, and flows waited
 8 s after a healing.
@@ -8,7 +8,7 @@ delays had [another cause](../buffering/a-full-machine-found-cuts-late.md), whic
 
 **Fix.** Only [so that the status says so](late-counts-passed-for-fresh.md). To drop them after 5 s, whatever the routes, would lose packets that have a path.
 
-**Test.** `tests/rollout/test_late_counts.py` has one that is expected to fail.
+**Test.** `tests/rollout/test_late_counts.py` has one for a step that waits for a worker.
 
 **Found by.** The promise check.
 
@@ -16,3 +16,5 @@ delays had [another cause](../buffering/a-full-machine-found-cuts-late.md), whic
 counts by the last sweep changed nothing that the simulator could show, and was left out.
 
 The status now [says so in every case that the simulator can make](../../decisions/the-age-of-counts.md). The drops are as late as before.
+
+**In 0.6.0** such packets are [shown as waiting](../../decisions/waiting-and-unknown-packets.md), which needs no step of the planner.

@@ -124,6 +124,10 @@ class Deployment(Document):
     """Packets that are in neither count, because a rack and a switch that makes copies crashed together."""
     delivered: int
     drops: dict[str, int]
+    unknown_fate: int = 0
+    """How many of the drops under `switch_failure` may not have been lost. All other drops are certain."""
+    waiting: int = 0
+    """The packets that have entered, and that nodes now hold until they have a route or their turn."""
     lost_digests: dict[str, int] = Field(default_factory=dict)
     """By reason, the digests that some role's primary did not get. Lost packet-ins are among the `drops`."""
     queued_packet_ins: int = 0

@@ -15,6 +15,8 @@ from tasuki.forwarding.terms import Holding, ReplicaSet
 
 TICK_S = 0.05
 """A node sends its registers' changes at least this often."""
+RETRY_S = 0.2
+"""A node asks its lost neighbours to come back this often."""
 
 SHED_EXCESS = "shed_excess"
 """The packets counted as `over_demand` that never entered."""
@@ -26,8 +28,23 @@ LOST_DIGESTS = (DIGEST_CHANGED, DIGEST_OVER_RATE, DIGEST_SWITCH_FAILURE, DIGEST_
 """These count digests, and not packets."""
 ENTERED_OR_REPLICATED = "entered_or_replicated"
 """Packets that came out of a rack and a copier which crashed together. Only the leader counts them."""
-NEVER_ENTERED = (SHED_EXCESS, UNREAD_TRAINS)
-NOT_DROPS = ("entered", "replicated", ENTERED_OR_REPLICATED, "delivered", *NEVER_ENTERED, *LOST_DIGESTS)
+UNSENT_PACKET_OUTS = "unsent_packet_outs"
+"""The packets counted as `switch_failure` that stand for packet-outs which the leader gave up."""
+NEVER_ENTERED = (SHED_EXCESS, UNREAD_TRAINS, UNSENT_PACKET_OUTS)
+UNKNOWN_FATE = "unknown_fate"
+"""The packets counted as `switch_failure` that are not known to be lost. No other drop is ever taken back."""
+WAITING = "waiting"
+"""The packets that nodes hold at present. The leader shows them with the counts, which are totals."""
+NOT_DROPS = (
+    "entered",
+    "replicated",
+    ENTERED_OR_REPLICATED,
+    "delivered",
+    UNKNOWN_FATE,
+    WAITING,
+    *NEVER_ENTERED,
+    *LOST_DIGESTS,
+)
 """All other counts in a report are of drops."""
 
 
@@ -112,6 +129,8 @@ class NodeRoutes:
     allowances: Mapping[int, tuple[float, float, float]] = field(default_factory=dict)
     invitations: Mapping[str, "NodeRoutes"] = field(default_factory=dict)
     """The shares of this switch's endpoints that were silent, to be handed to them once they answer."""
+    gone_endpoints: frozenset[str] = frozenset()
+    """The endpoints in `invitations` that are known to run no more. Packets wait only for the others."""
     senders: tuple[SenderRule, ...] = ()
     """In an invited endpoint's share, the rules for senders, which the endpoint may also have missed."""
     transfers: Mapping[int, int] = field(default_factory=dict)
@@ -173,7 +192,7 @@ class NodeConfig:
     switch has been proved empty, and is done unless the switch has that number. `forget` names deleted
     deployments, whose counts the node need no longer keep. Only an endpoint has `senders`. `invited` has, by
     generation, the endpoints that get it from their switches instead. Each new number in `sweeps` drops the
-    buffered packets of a deployment that the previous sweep found, and a negative number only finds them. The
+    buffered packets of a deployment that are stale, and a negative number drops them all. The
     cells of `kept_registers`, and the votes on them, stay even if no route names them.
     """
 
@@ -336,5 +355,9 @@ class NodeReport(msgspec.Struct, frozen=True):
     """By name, the queues that the node keeps only until the store has them. They do not count as queued."""
     inherited_queues_of: str = ""
     """The boot of this rack that left its queues to this one."""
+    waiting: Mapping[str, int] = {}
+    """By deployment, the packets that have entered, and are buffered or held here."""
+    clock_s: float | None = None
+    """When the report was made, by the node's own steady clock."""
     kept_sram_blocks: int = 0
     """The SRAM that its routes take beside its pipeline, for an arbiter's or a cells-only standby's cells."""

@@ -27,7 +27,9 @@ _FIELDS = typing.get_type_hints(NodeReport)
 _MAPPINGS = {
     name: typing.get_args(kind) for name, kind in _FIELDS.items() if typing.get_origin(kind) is Mapping
 }
-_NEVER_AWAITED = frozenset({"sequence", "revision", "route_entries", "counts", "once_admitted"})
+_NEVER_AWAITED = frozenset(
+    {"sequence", "revision", "route_entries", "counts", "once_admitted", "waiting", "clock_s"}
+)
 _UNTROUBLED = Progress(Phase.INSTALLED).troubles
 
 

@@ -45,7 +45,7 @@ from tasuki.rollout.model.state import (
 )
 from tasuki.rollout.model.totals import add_cells, owner_of
 from tasuki.rollout.operations import forecast, restoring, stopping
-from tasuki.rollout.operations.freshness import Freshness, WaitForDrops, counts_age_s, has_overdue_drops
+from tasuki.rollout.operations.freshness import Freshness, counts_age_s
 from tasuki.rollout.operations.status import (
     MaintenanceProgress,
     hosts_of,
@@ -120,14 +120,12 @@ __all__ = [
     "Tenant",
     "Totals",
     "Version",
-    "WaitForDrops",
     "add_cells",
     "admitting_racks",
     "buffers_begun_packets",
     "counts_age_s",
     "custody",
     "forecast",
-    "has_overdue_drops",
     "hosts_of",
     "intent",
     "is_cut_off",

@@ -269,7 +269,6 @@ class Reconciler:
         # The reports whose counts are in `stored`, and the reports whose counts are in `state`.
         self._counts_stored = self._counts_in_force = Counted(now_s)
         self._reports_trusted_s = now_s
-        self._undecided_since_s: dict[str, float] = {}
         self._has_told_all = False
         self._has_new_events = False
         self._has_put_off = False
@@ -294,7 +293,7 @@ class Reconciler:
     @property
     def counted(self) -> Counted:
         """What the counts in `stored` lack."""
-        return replace(self._counts_stored, undecided_since_s=self._undecided_since_s)
+        return self._counts_stored
 
     @property
     def is_idle(self) -> bool:
@@ -562,8 +561,7 @@ class Reconciler:
 
     def _counted_from(self, reports: Situation, state: State, until_s: float) -> Counted:
         """Keep the reports from which a state takes its counts. The age of the counts follows from them."""
-        memory = Memory(backlogs=self._memory.backlogs)
-        return Counted(until_s, basis=replace(reports, state=state, memory=memory))
+        return Counted(until_s, basis=replace(reports, state=state, memory=Memory()))
 
     def _save_counts_during_a_step(self) -> None:
         """Keep the counts that clients are shown from ageing while the planner waits for a worker.
@@ -633,8 +631,6 @@ class Reconciler:
             self._counts_in_force = write.counted
         if not has_unsaved_counts:
             self._counts_stored = self._counts_in_force
-        if write.planned:
-            self._note_undecided(has_unsaved_counts=has_unsaved_counts)
         if is_saved:
             self._durable, self._counts_saved_s = write.state, self._now_s
         if self._observed.is_complete and not self.frozen:
@@ -649,12 +645,6 @@ class Reconciler:
         if write.planned:
             self._outputs.append(replace(write.planned, counted_s=self._counted_s))
         self._runnable.update(write.outcomes)
-
-    def _note_undecided(self, *, has_unsaved_counts: bool) -> None:
-        """Packets that have been dropped since the last step still count, until their drop is stored."""
-        backlogs = self._memory.backlogs.items()
-        undecided = {deployment: each.held_up_s for deployment, each in backlogs if each.is_undecided}
-        self._undecided_since_s = undecided | self._undecided_since_s if has_unsaved_counts else undecided
 
 
 def too_late(policy: Policy) -> TooLateError:

@@ -31,7 +31,7 @@ async def test_reprogramming_an_undrained_switch_loses_packets_and_leaves_it_emp
     await leader.outcome("s0")
     await until(lambda: leader["left"].counts["marker"]["entered"] == 12)
     for number in (1, 2):
-        await leader.configure("left", sweeps={"marker": number})
+        await leader.configure("left", sweeps={"marker": -number})
     await until(lambda: leader["left"].counts["marker"].get("no_path") == 7)
 
     assert len(hosts.marks) == 5

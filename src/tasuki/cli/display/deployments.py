@@ -166,6 +166,11 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
             f"{shown.entered_or_replicated:,} more" if shown.entered_or_replicated else "",
         ),
         ("dropped", ", ".join(f"{count:,} {reason}" for reason, count in shown.drops.items())),
+        (
+            "fate unknown",
+            f"{shown.unknown_fate:,} of those under switch_failure" if shown.unknown_fate else None,
+        ),
+        ("waiting", counted(shown.waiting, "packet") if shown.waiting else None),
         ("digests lost", ", ".join(f"{count:,} {reason}" for reason, count in shown.lost_digests.items())),
         (
             "queued",

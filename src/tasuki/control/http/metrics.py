@@ -42,6 +42,14 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
         lambda d: d.stale_counts_s or 0,
     ),
     "stranded_pairs": ("Pairs of ports that have no path.", lambda d: len(d.stranded)),
+    "packets_waiting": (
+        "Packets that nodes hold until they have a route or their turn.",
+        lambda d: d.waiting,
+    ),
+    "packets_of_unknown_fate": (
+        "Packets that count as `switch_failure`, and may not have been lost.",
+        lambda d: d.unknown_fate,
+    ),
     "queued_packet_ins": ("Packet-ins that wait for a controller.", lambda d: d.queued_packet_ins),
     "queued_digests": ("Digests that wait for a controller.", lambda d: d.queued_digests),
 }

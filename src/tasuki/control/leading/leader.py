@@ -61,8 +61,6 @@ from tasuki.rollout import (
     SituationJob,
     State,
     SteadyClock,
-    WaitForDrops,
-    has_overdue_drops,
     reconciler,
 )
 from tasuki.rollout.focus import changing
@@ -175,7 +173,6 @@ class Leader:
         self._freshness = Freshness(
             time.monotonic(), self.fleet.heard_until_s, self._damage, stored_age_s=self._stored_age_s
         )
-        self._wait_for_drops = WaitForDrops()
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
         self._woken = asyncio.Event()
@@ -234,15 +231,10 @@ class Leader:
     async def catch_up(self, *, allow_stale: bool = False) -> None:
         """Wait until the counts may be shown, which is at once unless `Freshness` knows them to be old."""
         deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
-        while self._is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
+        while self._freshness.is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
             if now_s > deadline_s:
                 raise UnavailableError("The leader's counts are not yet up to date.")
             await asyncio.sleep(POLL_S)
-
-    def _is_behind(self, now_s: float, *, allow_stale: bool) -> bool:
-        is_behind = self._freshness.is_behind(now_s, allow_stale=allow_stale)
-        is_overdue = has_overdue_drops(self.situation())
-        return self._wait_for_drops.withholds(now_s, is_behind=is_behind, is_overdue=is_overdue)
 
     def deaf_s(self) -> float:
         """Say for how long some nodes' reports have been stuck in a controller, or have had no controller."""

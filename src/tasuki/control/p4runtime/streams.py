@@ -4,6 +4,9 @@ Packet-outs are numbered. A relay is told which ones have been handled, and rese
 leader. The endpoint skips a number that it has already seen. If its record is newer than a packet's first
 offer, it cannot know, and skips that packet too. So no packet enters twice.
 
+A packet-out waits like any buffered packet: for as long as the control plane is at fault, and for 14 s if its
+rack is. One that is given up or skipped is counted as of unknown fate before a relay may forget it.
+
 To take a new kind of request, name its handler in `_REQUESTS`. To send a new kind of message, add a task to
 `_FEEDS` that calls `Outbox.offer`.
 """
@@ -28,10 +31,12 @@ from tasuki.control.p4runtime.switch import PASSING_ERRORS, RETURN_WITHIN_S, Swi
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.forwarding.cpu_port import MOST_PPS, Entered, Entrance
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
 from tasuki.p4runtime.arbitration import election_id_of
 from tasuki.p4runtime.values import invalid
-from tasuki.rollout import Release
+from tasuki.rollout import DEFAULT_POLICY, Release
+from tasuki.rollout.counts.accounts import with_unsent_packet_outs
 from tasuki.wire.p4runtime import calls, parcels, relay
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
@@ -39,7 +44,6 @@ from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
 _MOST_PACKETS_OUT = 256
 """The most packet-outs that may be queued for one stream."""
 _RETRY_AFTER_S = 0.05
-_SEND_WITHIN_S = 2.0
 _INTRODUCE_WITHIN_S = 0.5
 _TIME_TO_LEAVE_S = 2.0
 """A controller that reconnects can overtake the end of its last stream, which holds its election id."""
@@ -346,7 +350,9 @@ async def _send_packets_out(controller: Controller) -> None:
         try:
             async with controller.offering:
                 await _send_patiently(controller, packets)
-        except (ConflictError, NotFoundError, UnavailableError) as error:
+        except (ConflictError, UnavailableError) as error:
+            await _give_up(controller, len(packets), str(error))
+        except NotFoundError as error:
             _report_doubt(controller, len(packets), str(error))
         controller.confirm(taken[-1][0] + 1)
         for _ in taken:
@@ -355,8 +361,8 @@ async def _send_packets_out(controller: Controller) -> None:
 
 
 async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketOut]) -> None:
-    """Try for a while, since a new leader may not reach the endpoint yet, and an old one no longer does."""
-    switch, deadline_s = controller.switch, time.monotonic() + _SEND_WITHIN_S
+    """Try until the packets have entered, or have waited in vain."""
+    switch, waiting_since_s = controller.switch, time.monotonic()
     while packets:
         if (cpu_port := _cpu_port_of(switch)) is None:
             raise NotFoundError("No version with a `cpu_port` serves.")
@@ -372,15 +378,24 @@ async def _send_patiently(controller: Controller, packets: dict[int, p4r.PacketO
         try:
             entered = await _offer(controller, cpu_port[1], frames, entrance)
         except (ConflictError, UnavailableError):
-            if time.monotonic() > deadline_s:
+            if switch.leader.deaf_s() >= DEFAULT_POLICY.stall_s:  # The rack may be as well as ever.
+                waiting_since_s = time.monotonic()
+            elif time.monotonic() > waiting_since_s + STALE_AFTER_S or _lacks_room(controller, cpu_port[1]):
                 raise
             await asyncio.sleep(_RETRY_AFTER_S)
             continue
         if entered.entrance == entrance:
             controller.outbox.offer(misfits)
             if skipped := sum(number < entered.known_from for number in frames):
-                _report_doubt(controller, skipped, "The CPU port has moved, or its rack has restarted.")
+                await _give_up(controller, skipped, "The CPU port has moved, or its rack has restarted.")
             return
+
+
+def _lacks_room(controller: Controller, rack: str) -> bool:
+    """Say whether packets for a rack that has long been down fill the queue, and so block the stream."""
+    situation = controller.switch.leader.situation()
+    down_s = situation.now_s - situation.observed.down.get(rack, situation.now_s)
+    return controller.packets_out.full() and down_s > STALE_AFTER_S
 
 
 async def _offer(
@@ -417,6 +432,12 @@ async def _introduce_sender(controller: Controller) -> None:
                 introduced_in = entered.entrance.origin.generation
         controller.is_introduced.set()
         await asyncio.sleep(_INTRODUCE_WITHIN_S)
+
+
+async def _give_up(controller: Controller, count: int, why: str) -> None:
+    switch = controller.switch
+    await switch.leader.change(partial(with_unsent_packet_outs, deployment=switch.found.id, packets=count))
+    _report_doubt(controller, count, why)
 
 
 def _report_doubt(controller: Controller, count: int, why: str) -> None:

@@ -48,9 +48,30 @@ def _note_committed_clearings(tables: Tables) -> None:
             deployment["committed_epoch"] = epoch
 
 
+def _doubt_estimated_losses(tables: Tables) -> None:
+    """Call all of `switch_failure` of unknown fate where it may hold estimates, which were not kept apart."""
+    for totals in tables["totals"].values():
+        counts = totals.get("counts", {})
+        has_estimates = any(map(totals.get, ("count_gaps", "overestimate", "unsettled")))
+        if unknown := counts.get("switch_failure" if has_estimates else "unread_trains"):
+            counts["unknown_fate"] = unknown
+    for tally in tables["tallies"].values():
+        for counts in tally.get("counts", {}).values():
+            if unknown := counts.get("unread_trains"):
+                counts["unknown_fate"] = unknown
+
+
+def _forget_sweeps(tables: Tables) -> None:
+    """A negative sweep only found packets, and would now drop them."""
+    for node in tables["nodes"].values():
+        node.pop("sweeps", None)
+
+
 STEPS_TO_6: list[Callable[[Tables], None]] = [
     _keep_the_sound_splits,
     _drop_votes_and_learners,
     _note_committed_clearings,
+    _doubt_estimated_losses,
+    _forget_sweeps,
 ]
 """They run in this order."""

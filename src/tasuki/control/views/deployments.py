@@ -125,6 +125,8 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         entered_or_replicated=packets["entered_or_replicated"],
         delivered=packets["delivered"],
         drops=_dropped(packets),
+        unknown_fate=packets["unknown_fate"],
+        waiting=packets["waiting"],
         lost_digests={reason: packets[reason] for reason in LOST_DIGESTS if packets[reason]},
         queued_packet_ins=queued_packet_ins,
         queued_digests=queued_digests,

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import secrets
+import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
@@ -156,7 +157,7 @@ class Device:
     def is_to_report(self, last: NodeReport, patch: ReportPatch, *, is_due: bool) -> bool:
         """Decide on a report that has just been made. A source reports even with nothing new to say."""
         if is_due:
-            return patch.keys() != {"sequence"} or self._is_a_source()
+            return not patch.keys() <= {"sequence", "clock_s"} or self._is_a_source()
         if not is_awaited(last, patch, self.routes):
             return False
         self.reporter.note_report(have_counts_moved=self.node.has_announced_traffic)
@@ -178,6 +179,7 @@ class Device:
         return NodeReport(
             boot=self._boot,
             sequence=self._sequence,
+            clock_s=time.monotonic(),
             revision=self._revision,
             pipeline=self.tables.pipeline.number,
             reprogramming=self._outage is not None,
@@ -196,6 +198,7 @@ class Device:
             once_admitted=self.node.once_admitted(),
             probed=self.node.probed(),
             has_left=self.node.has_left,
+            waiting=self.node.waiting_packets(),
             strays=self.node.strays(),
             last_transfer=self.node.last_transfer(),
             registers=self.left_cells.holdings() | self.node.holdings(),

@@ -49,6 +49,7 @@ from tasuki.forwarding import (
 from tasuki.forwarding.cpu_port import Entered, PacketsIn
 from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.messages import Order
+from tasuki.forwarding.node import RETRY_S
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.forwarding.terms import Holding, Stamp
@@ -56,7 +57,6 @@ from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
 
 # How often a lost neighbour is dialled again.
-RETRY_S = 0.2
 # To find a register's changes takes time with its size. Exports between ticks may have this share of a core.
 _EXPORTING_SHARE = 0.1
 _LONGEST_WAIT_FOR_A_RECEIPT_S = 2.0
@@ -383,6 +383,9 @@ class Node:
 
     def probed(self) -> dict[str, bool]:
         return self._machine.probed()
+
+    def waiting_packets(self) -> dict[str, int]:
+        return self._machine.waiting_packets()
 
     def strays(self) -> dict[int, int]:
         return self._machine.strays()

@@ -24,7 +24,7 @@ from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
-from tasuki.forwarding.node import SHED_EXCESS, UNREAD_TRAINS
+from tasuki.forwarding.node import SHED_EXCESS, UNKNOWN_FATE, UNREAD_TRAINS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Directory
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
@@ -195,6 +195,7 @@ class Hosts:
             self._machine.count_outside(deployment, reason, packets)
             if reason == "switch_failure":
                 self._machine.count_outside(deployment, UNREAD_TRAINS, packets)
+                self._machine.count_outside(deployment, UNKNOWN_FATE, packets)
         for vni, admitted, shed in self._datapath.take_policed():
             totals = self._admitted.setdefault(vni, [0, 0])
             self._offered[vni] += sum(admitted) + sum(shed)

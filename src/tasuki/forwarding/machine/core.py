@@ -46,7 +46,7 @@ from tasuki.forwarding.messages import (
     StreamMessage,
     Unbind,
 )
-from tasuki.forwarding.node import Binding, NodeRoutes, SenderRule
+from tasuki.forwarding.node import RETRY_S, Binding, NodeRoutes, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
 from tasuki.forwarding.pages import Page
 from tasuki.forwarding.sampling import SegmentRun
@@ -217,7 +217,7 @@ class NodeMachine(Inspection):
             self.remove(number)
 
     def sweep(self, deployment: str, number: int) -> None:
-        """Drops, as `no_path`, a deployment's buffered packets that the last sweep found."""
+        """Drops, as `no_path`, a deployment's buffered packets that are stale."""
         self._traffic.sweep(deployment, number)
 
     def transfer_vnis(self, transfers: Mapping[int, int]) -> None:
@@ -370,13 +370,13 @@ class NodeMachine(Inspection):
         self._closing.examine(self._closing.behind_packets)
         self._custody.end_session(neighbour)
 
-    def retry(self) -> None:
+    def retry(self, elapsed_s: float = RETRY_S) -> None:
         """Asks lost neighbours to come back. To be called a few times a second while `needs_retry`."""
         for generation in self._generations.values():
             self._rebinding.recall(generation)
         self._custody.retry()
         self._probes.ping()
-        self._traffic.buffer.age()
+        self._traffic.buffer.age(elapsed_s)
         if self._traffic.ports.strays.are_ageing:
             self._traffic.ports.age_strays()
         self._awaited, self._needs_retry = None, False

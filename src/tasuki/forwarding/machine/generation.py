@@ -217,10 +217,19 @@ class Vertex:
             return False
         if not (hops := self.entry.groups[group]):
             return not self.waits(group)
-        generation = self.generation
+        gone = self.generation.routes.gone_endpoints
+        return self.lacks_an_invited_endpoint(group) and any(hop.node in gone for hop in hops)
+
+    def lacks_an_invited_endpoint(self, group: int) -> bool:
+        """Whether a group has no live hop, and leads to a silent endpoint that has yet to join."""
+        generation, hops = self.generation, self.entry.groups.get(group, ())
         is_invited = any(hop.node in generation.routes.invitations for hop in hops)
         is_unjoined = any(hop.node in generation.unjoined for hop in hops)
         return is_invited and is_unjoined and not any(map(self.is_live, hops))
+
+    def _takes_packets(self, group: int) -> bool:
+        """Whether a group sends packets on, drops them, or is where they are to await an endpoint."""
+        return bool(self.next_hop(group)) or self.drops(group) or self.lacks_an_invited_endpoint(group)
 
     def next_hop(self, group: int) -> Hop | None:
         """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake.
@@ -279,12 +288,12 @@ class Vertex:
         for group, hops in self.entry.groups.items():
             if hops and (group == TO_STANDBY) == (self.duty is Duty.PASS):
                 groups.append(group)
-        return bool(groups) and not any(self.next_hop(group) or self.drops(group) for group in groups)
+        return bool(groups) and not any(map(self._takes_packets, groups))
 
     @property
     def buffers_all(self) -> bool:
         """Whether none of its groups would send a packet on, or drop it."""
-        return not any(self.next_hop(group) or self.drops(group) for group in self.entry.groups)
+        return not any(map(self._takes_packets, self.entry.groups))
 
     def is_live(self, hop: Hop) -> bool:
         """Whether this entry may send to a hop now."""

@@ -62,6 +62,16 @@ class Inspection:
         self._traffic.books.uncounted = self._traffic.books.has_dropped = False
         return {deployment: dict(counts) for deployment, counts in self._traffic.books.counts.items()}
 
+    def waiting_packets(self) -> dict[str, int]:
+        """Counts, by deployment, the packets that wait here for a route, for their turn or for cells."""
+        waiting = self._traffic.buffer.packets.copy()
+        for generation in self._generations.values():
+            if (deployment := generation.routes.deployment) in self._traffic.holds.size_bytes:
+                waiting[deployment] += sum(
+                    each.packets for vertex in generation.vertices for each in vertex.held
+                )
+        return dict(+waiting)
+
     def strays(self) -> dict[int, int]:
         return self._traffic.ports.strays.uncounted()
 

@@ -12,15 +12,23 @@ from msgspec import structs
 
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, BufferNote, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
-from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE, ENTERED_OR_REPLICATED, NEVER_ENTERED
+from tasuki.forwarding.node import (
+    DIGEST_SWITCH_FAILURE,
+    ENTERED_OR_REPLICATED,
+    NEVER_ENTERED,
+    UNKNOWN_FATE,
+    UNSENT_PACKET_OUTS,
+    WAITING,
+)
 from tasuki.rollout.counts.counters import retire_pipeline
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import differences, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import Event, State
-from tasuki.rollout.model.totals import add_to_totals, is_kept
+from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
 from tasuki.rollout.model.vni_transfers import unheard_transfers
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.situation import Situation
 
@@ -92,6 +100,7 @@ def absorb(
         queued_digests=_queued_digests(state, node, report),
         stand_ins=stand_ins,
         sealed_queues=report.sealed_queues,
+        waiting=report.waiting,
     )
 
 
@@ -152,8 +161,8 @@ def _strays_by_deployment(state: State, endpoint: str, strays: Mapping[int, int]
 def _count_unreported_buffers(state: State, rack: str, note: BufferNote, reported: Tally) -> None:
     """Count the packets that a crashed rack took in after its last stored report, and had not sent on.
 
-    They may have left just after the note. So they count as `switch_failure`, which may be too high,
-    and not as `entered`, which may not.
+    They may have left just after the note. So their fate is unknown. They do not count as `entered`,
+    which may never be too high.
     """
     if note.sequence < reported.sequence:
         return
@@ -163,21 +172,21 @@ def _count_unreported_buffers(state: State, rack: str, note: BufferNote, reporte
         undelivered = note.buffered.get(deployment, 0) + note.no_path.get(deployment, 0) - counts["no_path"]
         lost[deployment] += max(0, min(undelivered, entered - counts["entered"]))
     for deployment in sorted((+lost).keys() & state.deployments.keys()):
-        add_to_totals(state, deployment, counts={"switch_failure": lost[deployment]})
+        add_unknown_fates(state, deployment, lost[deployment])
         totals = state.totals[deployment]
         state.totals[deployment] = replace(totals, overestimate=totals.overestimate + lost[deployment])
 
 
 def book_dead_queues(situation: Situation) -> None:
-    """Count what waited for controllers on the nodes that have died. Those nodes may never restart.
+    """Count what waited for controllers on the nodes that are gone. Those nodes may never restart.
 
     A rack that restarts by order leaves its queues to its successor, which says whether it got them.
     """
     state = situation.state
-    for node in sorted(situation.observed.dead & state.tallies.keys()):
+    for node in sorted(situation.observed.down.keys() & state.tallies.keys()):
         tally = state.tallies[node]
         has_a_successor = node in situation.fabric.endpoints and state.node(node).is_restarting
-        if (tally.queued or tally.sealed_queues) and not has_a_successor:
+        if (tally.queued or tally.sealed_queues) and not has_a_successor and is_gone(situation, node):
             _count_lost_queues(state, node, tally, situation.now_s)
             state.tallies[node] = structs.replace(
                 tally, queued_packet_ins={}, queued_digests={}, sealed_queues={}
@@ -255,6 +264,7 @@ def with_latest_counts(given: State, observed: Observed) -> State:
                     queued_packet_ins=report.queued_packet_ins,
                     queued_digests=_queued_digests(state, node, report),
                     sealed_queues=report.sealed_queues,
+                    waiting=report.waiting,
                 )
     return state
 
@@ -320,8 +330,17 @@ def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict
     counts = {name: _with_totals(state, name, tallied) for name in (*state.deployments, NO_DEPLOYMENT)}
     for generation in state.generations.values():
         if lost := max(generation.lost, losses.get(generation.number, 0)):
-            counts[generation.deployment]["switch_failure"] += lost
+            counts[generation.deployment].update({"switch_failure": lost, UNKNOWN_FATE: lost})
+    for name, by_node in _waiting_by_deployment(state.tallies).items():
+        if name in counts:
+            counts[name][WAITING] = sum(by_node.values())
     return counts
+
+
+@inverted
+def _waiting_by_deployment(tally: Tally) -> Mapping[str, int]:
+    """What a silent node held is counted among the packets of unknown fate instead."""
+    return tally.waiting if tally.silent_since_s is None else {}
 
 
 def _with_totals(state: State, deployment: str, tallied: Mapping[str, Mapping[str, int]]) -> Counter[str]:
@@ -349,6 +368,14 @@ def unexplained_packets(state: State, deployment: str) -> int:
     counts = _with_totals(state, deployment, _added_up(_counts_by_deployment(state.tallies)))
     in_generations = sum(balance_of(state, each) + each.lost for each in state.generations_of(deployment))
     return inside(counts) - in_generations
+
+
+def with_unsent_packet_outs(situation: Situation, deployment: str, packets: int) -> State:
+    """Count packet-outs that were given up. Some may have entered, and then have other counts as well."""
+    state = situation.state.draft()
+    add_unknown_fates(state, deployment, packets)
+    add_to_totals(state, deployment, counts={UNSENT_PACKET_OUTS: packets})
+    return state
 
 
 def report_count_gap(situation: Situation, deployment: str, why: str) -> None:

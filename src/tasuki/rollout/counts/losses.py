@@ -27,7 +27,8 @@ from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.indexed import cached_while_alive, difference, differences, inverted
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import State
-from tasuki.rollout.model.totals import add_to_totals
+from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Situation
 
 
@@ -47,14 +48,20 @@ def lost_packets(situation: Situation, generation: Generation) -> int | None:
 
 
 def book_losses(situation: Situation, closed: Generation) -> None:
-    """Move the final figure to the deployment's totals, as the generation is forgotten."""
+    """Move the final figure to the deployment's totals, as the generation is forgotten.
+
+    The packets are known to be lost only if no node owes the deployment any counts.
+    """
     state = situation.state
     if (totals := state.totals.get(closed.deployment)) and totals.unsettled:
         beyond = totals.unsettled.beyond_balances - balance_of(state, closed)
-        unsettled = replace(totals.unsettled, beyond_balances=beyond)
+        feared = totals.unsettled.feared_lost + closed.lost
+        unsettled = replace(totals.unsettled, beyond_balances=beyond, feared_lost=feared)
         state.totals[closed.deployment] = replace(totals, unsettled=unsettled)
-    if closed.lost:
+        add_unknown_fates(state, closed.deployment, closed.lost)
+    elif closed.lost:
         add_to_totals(state, closed.deployment, counts={"switch_failure": closed.lost})
+    if closed.lost:
         message = f"Up to {closed.lost} packets were lost with a failed node."
         situation.record("packets_lost", message, deployment=closed.deployment)
 
@@ -254,7 +261,7 @@ def _unwitnessed_copies(situation: Situation, closed: Generation) -> int:
     """
     state, most = situation.state, 0
     for copier in closed.routing.copiers:
-        has_crashed = copier in closed.restarted or copier in situation.observed.dead
+        has_crashed = copier in closed.restarted or is_gone(situation, copier)
         is_unwitnessed = not closed.unheard.isdisjoint(neighbours_in(closed).get(copier, ()))
         if has_crashed and is_unwitnessed and closed.number not in state.tallies[copier].closed:
             most = max(most, _exits_since_report(state, closed, copier))
@@ -264,7 +271,7 @@ def _unwitnessed_copies(situation: Situation, closed: Generation) -> int:
 def may_hide_a_crash(situation: Situation, closed: Generation) -> bool:
     """Say whether a copier that went out of reach with all its neighbours still is. It may have crashed."""
     for copier in closed.routing.copiers & closed.unheard:
-        is_silent = not situation.up(copier) and copier not in situation.observed.dead
+        is_silent = not situation.up(copier) and not is_gone(situation, copier)
         if is_silent and closed.unheard.issuperset(neighbours_in(closed).get(copier, ())):
             return True
     return False

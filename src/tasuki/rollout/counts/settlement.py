@@ -11,18 +11,22 @@ exact only if every node has given its final counts. A node that has not will do
 
 So unless a source has crashed, each packet is in the end counted once. Only `switch_failure` is ever too
 high, and no count stays too low unless `count_gaps` says that it may.
+
+Whatever is added to `switch_failure` while a node owes counts is also counted as of `UNKNOWN_FATE`. It stops
+being so once all have answered, and stays so if a source has crashed. A source that the operator has given up
+may yet answer, so only its supervisor's word, or a new boot, shows that it has crashed.
 """
 
 from dataclasses import replace
 
-from tasuki.forwarding.node import ENTERED_OR_REPLICATED
+from tasuki.forwarding.node import ENTERED_OR_REPLICATED, UNKNOWN_FATE
 from tasuki.rollout.counts import accounts
 from tasuki.rollout.counts.losses import neighbours_in
 from tasuki.rollout.model.count_records import AwaitedCounts, Tally, Totals, Unsettled
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
-from tasuki.rollout.model.totals import add_to_totals
-from tasuki.rollout.view.giving_up import is_given_up
+from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Situation, in_words
 
 
@@ -86,7 +90,7 @@ def _after_news(situation: Situation, unsettled: Unsettled) -> Unsettled:
                 crashed.add(node)
         elif not situation.up(node) or counts.generation in situation.observed.reports[node].generations:
             awaited[node] = counts
-            if counts.is_source and is_given_up(situation, node):
+            if counts.is_source and is_gone(situation, node):
                 given_up.add(node)
     return replace(unsettled, awaited=awaited, crashed=frozenset(crashed), given_up=frozenset(given_up))
 
@@ -147,9 +151,15 @@ def _settle(situation: Situation, deployment: str, unsettled: Unsettled) -> None
     else:
         lost = max(-booked, unexplained + totals.overestimate)
     surplus = max(0, -unexplained - booked) if crashed else 0
-    remaining = Unsettled(unsettled.awaited, is_due=False) if unsettled.awaited and not crashed else None
+    feared = unsettled.feared_lost + lost
+    is_waiting = unsettled.awaited and not crashed
+    remaining = Unsettled(unsettled.awaited, feared_lost=feared, is_due=False) if is_waiting else None
     state.totals[deployment] = replace(totals, unsettled=remaining, overestimate=lost - surplus - unexplained)
-    add_to_totals(state, deployment, counts={"switch_failure": lost, _origin(situation, crashed): surplus})
+    add_unknown_fates(state, deployment, lost)
+    if crashed:
+        add_to_totals(state, deployment, counts={_origin(situation, crashed): surplus})
+    elif not is_waiting:
+        add_to_totals(state, deployment, counts={UNKNOWN_FATE: -feared})
     if lost > 0:
         message = f"Up to {lost} packets were lost while nodes were out of reach."
         situation.record("packets_lost", message, deployment=deployment)

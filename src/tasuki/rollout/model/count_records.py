@@ -66,6 +66,8 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     stand_ins: Mapping[int, int] = {}
     """By each of its generations that a restore has ended, the empty generation that stands for it."""
     sealed_queues: Mapping[str, QueueSummary] = {}
+    waiting: Mapping[str, int] = {}
+    """By deployment, the packets that are buffered or held on the node."""
 
     @property
     def queued(self) -> Mapping[str, int]:
@@ -137,6 +139,8 @@ class Unsettled:
     """The sources for which a gap was reported on the operator's word. They may yet answer."""
     beyond_balances: int = 0
     """What forgotten generations booked as lost beyond their balances, to cover unreported packets."""
+    feared_lost: int = 0
+    """What has been counted as of unknown fate meanwhile. It is known once all nodes have answered."""
     is_due: bool = True
     """Whether a generation has closed, or a node has answered, since the counts were last settled."""
 

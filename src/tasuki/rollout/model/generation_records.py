@@ -59,6 +59,8 @@ class Generation:
     waits: tuple[Wait, ...] = ()
     silent_waits: tuple[Wait, ...] = ()
     invited: frozenset[str] = frozenset()
+    gone_endpoints: frozenset[str] = frozenset()
+    """The `invited` endpoints that were known to run no more when it was laid."""
     unheard: frozenset[str] = frozenset()
     restarted: frozenset[str] = frozenset()
     """Its racks and copiers that have restarted since it was committed."""

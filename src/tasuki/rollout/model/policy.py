@@ -54,23 +54,12 @@ class Policy:
     """
     suspect_a_cut_after_s: float = 0.4
     """Links that broke this long ago point to a cut. Until then one of their ends may prove to be silent."""
-    sweep_every_s: float = 10.0
-    """Buffered packets that no new routes take are swept this often. The second sweep drops them."""
+    first_sweep_after_s: float = 10.0
+    """A leader has this long to find routes for packets that were buffered before it saw them."""
+    sweep_every_s: float = 1.5
+    """From then on, buffered packets that no new routes take are swept this often."""
     long_absence_s: float = 15.0
     """A node that no sweep could reach for this long drops its oldest buffered packets when it returns."""
-    sweep_for_silent_every_s: float = 1.5
-    """How often packets that wait for a silent switch are swept.
-
-    The switch may be dead, and the packets must be counted in time.
-    """
-    first_sweep_for_silent_s: float = 2.25
-    """The first packets that wait for a silent switch are dropped this long after they were seen."""
-    probes_answered_within_s: float = 0.5
-    """How long probes get to be answered after a sweep."""
-    sweep_after_a_move_s: float = 1.0
-    """While a deployment is being swept, its packets on a further node are dropped after this long."""
-    backlog_unseen_s: float = 2.5
-    """Packets that go from one buffer to another may be in no report this long, while their port waits."""
     give_up_a_holder_after_s: float = 60.0
     """A switch that the operator has declared off is given up once it has been silent this long."""
     short_absence_s: float = 3.0
@@ -294,12 +283,6 @@ class Policy:
     """A controller that is silent this long, or a planner that takes this long, may be hiding losses."""
     uncounted_for_s: float = 3.25
     """Noticing that a node has frozen takes 1.5 s, and a sum of counts is shown for 0.25 s."""
-    longest_wait_for_a_sweep_s: float = 4.0
-    """Reads wait this long at most for buffered packets to be dropped, or to get a path."""
-    show_counts_every_s: float = 3.0
-    """Counts are not withheld for buffered packets for longer than this at a stretch."""
-    show_counts_for_s: float = 0.5
-    """Withheld counts are then shown for this long, so that every reader who waits or polls gets them."""
     longest_catch_up_s: float = 15.0
     """Counts are withheld for at most this long.
 

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.epochs import since_epoch
+from tasuki.forwarding.node import UNKNOWN_FATE
 from tasuki.rollout.model.count_records import Arrays, Cells, Totals
 from tasuki.rollout.model.state import State
 
@@ -50,6 +51,11 @@ def add_to_totals(
         counter_losses=totals.counter_losses + counter_losses,
         count_gaps=totals.count_gaps + count_gaps,
     )
+
+
+def add_unknown_fates(state: State, deployment: str, packets: int) -> None:
+    """Count packets that may be lost. They are among the drops, so that no drop is missing there."""
+    add_to_totals(state, deployment, counts={"switch_failure": packets, UNKNOWN_FATE: packets})
 
 
 def add_cells(arrays: Iterable[Cells]) -> Cells:

@@ -2,11 +2,10 @@
 
 Only stored counts are shown. Their **age** is the time since the last moment up to which they are known to be
 complete. It is worked out from the very reports that those counts came from. So delays that follow one
-another add up, and no later good news can make old counts look fresh. Those reports lack three things:
+another add up, and no later good news can make old counts look fresh. Those reports lack two things:
 
-- what a node has counted since it was last heard,
-- what a failure has taken, until its links are reported,
-- buffered packets, until they have arrived or a sweep has dropped them.
+- what a node has counted since it made its last report,
+- what a failure has taken, until its links are reported.
 
 Counts are saved every second even while the planner is busy. A leader that knows them to be late withholds
 them for a moment. It may not be hearing the nodes: it is new or was paused, or a controller is silent. Or a
@@ -24,11 +23,10 @@ import math
 from collections.abc import Callable, Iterator
 
 from tasuki.forwarding import NO_DEPLOYMENT
-from tasuki.rollout.counts.accounts import balance_of, silent_since_s
+from tasuki.rollout.counts.accounts import silent_since_s
 from tasuki.rollout.counts.losses import Damage, is_hit, lost_packets
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
-from tasuki.rollout.routing.buffering import is_undecided
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Counted, Situation
 
@@ -53,14 +51,7 @@ def _unheard_racks_s(then: Situation) -> Iterator[float]:
 
 def _gaps_s(then: Situation, deployment: str) -> Iterator[float]:
     """Yield each time from which something was missing in a deployment's counts."""
-    generations, backlog = then.state.generations_of(deployment), then.memory.backlogs.get(deployment)
-    held_up_s = [then.observed.held_up_since_s.get(each.number, math.inf) for each in generations]
-    first_held_up_s = min(held_up_s, default=math.inf)
-    if backlog is None:  # The planner has yet to see any buffered packets.
-        yield first_held_up_s - then.policy.noticing_silence_s
-    elif first_held_up_s < math.inf or any(balance_of(then.state, each) > 0 for each in generations):
-        yield backlog.uncounted_since_s  # Packets that no node reports may be between two buffers.
-    for generation in generations:
+    for generation in then.state.generations_of(deployment):
         if generation.stage is not Stage.PENDING:
             yield from _unheard_since_s(then, generation)
     if (totals := then.state.totals.get(deployment)) and totals.unsettled:
@@ -93,49 +84,6 @@ def _unheard_since_s(then: Situation, generation: Generation) -> Iterator[float]
 
 
 # Withholding them
-
-
-def _undecided_since_s(situation: Situation, deployment: str) -> float | None:
-    """Say since when packets are held up that may yet be dropped. The planner may not have seen them."""
-    earliest_s = situation.counted.undecided_since_s.get(deployment, math.inf)
-    for generation in situation.state.generations_of(deployment):
-        since_s = situation.observed.held_up_since_s.get(generation.number, math.inf)
-        if since_s < earliest_s and is_undecided(situation, generation):
-            earliest_s = since_s
-    return earliest_s if earliest_s < math.inf else None
-
-
-def has_overdue_drops(situation: Situation) -> bool:
-    """Say whether packets that may have no path would be counted late, unless reads wait a moment."""
-    policy, generations = situation.policy, situation.state.generations
-    held_up = situation.observed.held_up_since_s.keys() & generations.keys()
-    for deployment in {*situation.counted.undecided_since_s, *(generations[n].deployment for n in held_up)}:
-        if (since_s := _undecided_since_s(situation, deployment)) is None:
-            continue
-        if 0 <= situation.now_s - since_s - policy.uncounted_for_s < policy.longest_wait_for_a_sweep_s:
-            return True
-    return False
-
-
-class WaitForDrops:
-    """Lets reads through now and then, or one deployment's wait after another's would hide all counts."""
-
-    def __init__(self, policy: Policy = DEFAULT_POLICY) -> None:
-        self._policy = policy
-        self._withheld_since_s = math.inf
-        self._open_until_s = -math.inf
-
-    def withholds(self, now_s: float, *, is_behind: bool, is_overdue: bool) -> bool:
-        """Say whether to withhold counts.
-
-        `is_behind` is set if there is another cause, whose time also counts.
-        """
-        since_s = min(self._withheld_since_s, now_s)
-        if now_s >= since_s + self._policy.show_counts_every_s:
-            self._open_until_s = now_s + self._policy.show_counts_for_s
-        withholds = is_behind or (is_overdue and now_s >= self._open_until_s)
-        self._withheld_since_s = since_s if withholds else math.inf
-        return withholds
 
 
 class Freshness:

@@ -14,6 +14,7 @@ from dataclasses import replace
 from msgspec import structs
 
 from tasuki.fabric import Fabric, Reason
+from tasuki.forwarding.node import WAITING
 from tasuki.p4 import is_added
 from tasuki.place import Network, gate
 from tasuki.rollout.counts import accounts, counters
@@ -25,7 +26,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import RETIREMENT
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import Event, Node, Nodes, State
-from tasuki.rollout.model.totals import add_to_totals, is_kept
+from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
 from tasuki.rollout.routing.generations import empty_generation, empty_successor
 from tasuki.rollout.view.giving_up import is_about_a_machine
 from tasuki.rollout.view.misfits import conflicts_of_edit
@@ -53,7 +54,7 @@ def restored(
     state.serial = max(state.serial, after_serial)
     for generation in state.generations.values():
         if generation.lost:
-            add_to_totals(state, generation.deployment, counts={"switch_failure": generation.lost})
+            add_unknown_fates(state, generation.deployment, generation.lost)
     situation = Situation(Network(fabric), state, Observed(), now_s)
     if latest:
         _keep_losses(state, latest, now_s)
@@ -193,7 +194,7 @@ def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
     """Count as lost what has entered and not come out, unless later routes have it in their books."""
     state = situation.state
     if (lost := accounts.unexplained_packets(state, deployment)) > 0:
-        add_to_totals(state, deployment, counts={"switch_failure": lost})
+        add_unknown_fates(state, deployment, lost)
         message = f"Up to {lost} packets were lost in the restore."
         situation.record("packets_lost", message, deployment=deployment)
 
@@ -289,7 +290,7 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
             overestimate=so_far.overestimate,
         )
         if lost := sum(generation.lost for generation in latest.generations_of(name)):
-            add_to_totals(state, name, counts={"switch_failure": lost})
+            add_unknown_fates(state, name, lost)
 
 
 def _raise_packet_counts(state: State, saved: State) -> None:
@@ -297,6 +298,7 @@ def _raise_packet_counts(state: State, saved: State) -> None:
     present = accounts.packet_counts(state)
     for name, counts in accounts.packet_counts(saved).items():
         if counts["entered"] > present[name]["entered"]:
+            del counts[WAITING]
             add_to_totals(state, name, counts=counts - present[name])
 
 

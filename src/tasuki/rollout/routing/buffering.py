@@ -9,12 +9,10 @@ generation goes ahead all the same, so that no other flow waits, and the groups 
 
 Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
 be slow or gone when they do. But the switches and links may also never return. So such a wait holds nothing
-else back, and the leader keeps *sweeping* its packets, to count them in time: see `sweeps.py`.
+else back, and the leader *sweeps* the packets that have waited for 14 s: see `sweeps.py`.
 """
 
 from collections.abc import Container, Iterable, Iterator, Sequence
-from functools import cache, partial
-from itertools import permutations
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -28,7 +26,6 @@ from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Stage, Wait
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import wanted_segments
-from tasuki.rollout.model.state import link_ends
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import custody
 from tasuki.rollout.view.giving_up import in_service_on_return
@@ -124,28 +121,10 @@ def buffers_begun_packets(situation: Situation, generations: Iterable[Generation
     for generation in generations:
         for group in buffering_groups(situation, generation):
             is_swept_soon = _wait_at(generation, group) in generation.silent_waits
+            is_swept_soon |= _awaits_a_silent_rack(situation, generation, group)
             if group.node in situation.fabric.switches and not is_swept_soon:
                 return True
     return False
-
-
-def is_undecided(situation: Situation, generation: Generation) -> bool:
-    """Say whether packets are buffered of which only new routes or probes can show that they have a path."""
-    groups = (group for group in buffering_groups(situation, generation) if situation.up(group.node))
-    waits = [_wait_at(generation, group) for group in groups]
-    if any(wait in generation.waits for wait in waits) and _unanswered(situation) - situation.dead_links():
-        return True
-    return None in waits
-
-
-def _unanswered(situation: Situation) -> frozenset[frozenset[str]]:
-    """Return the links in hold-down over which no probe has been answered."""
-    links, reports = map(link_ends, situation.state.hold_downs), situation.observed.reports
-    return frozenset(
-        link
-        for link in links
-        if not any(situation.up(end) and reports[end].probed.get(other) for end, other in permutations(link))
-    )
 
 
 def buffering_groups(situation: Situation, generation: Generation) -> Iterator[_Group]:
@@ -385,11 +364,13 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
     """
     state = situation.state
     release = state.release(generation.release)
-    has_waits = generation.waits or generation.silent_waits
+    has_waits = generation.waits or generation.silent_waits or generation.invited
     if not has_waits or not release or generation is not state.last_routed(generation.deployment):
         return False
     outlook = _Outlook(situation, release, generation.routing)
     for group in groups:
+        if _awaits_a_silent_rack(situation, generation, group):
+            continue
         wait = _wait_at(generation, group)
         if wait is None or outlook.has_route_now(wait):
             return False
@@ -400,58 +381,19 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
 
 
 def may_wait_in_vain(situation: Situation, generation: Generation, group: _Group) -> bool:
-    """Say whether a group waits for switches that are still silent."""
+    """Say whether a group waits for nodes that are still silent."""
+    if _awaits_a_silent_rack(situation, generation, group):
+        return True
     wait, release = _wait_at(generation, group), situation.state.release(generation.release)
     if wait is None or release is None or wait not in generation.silent_waits:
         return False
     return not _Outlook(situation, release, generation.routing).has_route_soon(wait)
 
 
-def is_in_doubt(situation: Situation, generation: Generation, group: _Group) -> bool:
-    """Say whether a group has no wait, or one that needs a link which may yet prove to be dead."""
-    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
-    if release and wait and wait in generation.waits and (unanswered := _unanswered(situation)):
-        return not _Outlook(situation, release, generation.routing).has_route_without(wait, unanswered)
-    return wait is None
-
-
-def awaited_switches(situation: Situation) -> frozenset[str]:
-    """Return the silent switches, if packets may be waiting for any. Their neighbours are to probe them."""
-    is_any_waiting = any(generation.silent_waits for generation in situation.state.generations.unusual)
-    return _silent_switches(situation) if is_any_waiting else frozenset()
-
-
-def likely_awake(situation: Situation, *, or_unprobed: bool = False) -> frozenset[str]:
-    """Return the silent switches that answer a neighbour, and the unprobed switches behind them.
-
-    With `or_unprobed`, a neighbour in service whose probe has no outcome yet counts as answered.
-    """
-    silent, neighbours = _silent_switches(situation), situation.fabric.neighbours
-    ahead, unknown = [], set()
-    for switch in silent:
-        in_reach = filter(situation.up, neighbours[switch])
-        outcomes = {each: situation.observed.reports[each].probed.get(switch) for each in in_reach}
-        probing = (each for each, outcome in outcomes.items() if outcome is None)
-        if True in outcomes.values() or (or_unprobed and any(map(situation.in_service, probing))):
-            ahead.append(switch)
-        elif False not in outcomes.values():
-            unknown.add(switch)
-    awake = set(ahead)
-    while ahead:
-        behind = unknown.intersection(neighbours[ahead.pop()]) - awake
-        awake |= behind
-        ahead += behind
-    return frozenset(awake)
-
-
-def has_a_path_through(
-    situation: Situation, generation: Generation, group: _Group, awake: frozenset[str]
-) -> bool:
-    """Say whether a waiting group has a path, if these silent switches are in fact running."""
-    wait, release = _wait_at(generation, group), situation.state.release(generation.release)
-    if wait is None or release is None or not awake:
-        return False
-    return _Outlook(situation, release, generation.routing).has_route_if_they_wake(wait, awake)
+def _awaits_a_silent_rack(situation: Situation, generation: Generation, group: _Group) -> bool:
+    """Say whether a group's next hop is an invited rack that is still silent. No other route would help."""
+    hops = generation.routing.entries[group.node][group.entry].groups.get(group.number, ())
+    return any(hop.node in generation.invited and not situation.up(hop.node) for hop in hops)
 
 
 def _silent_switches(situation: Situation) -> frozenset[str]:
@@ -477,7 +419,6 @@ class _Outlook:
         self._outage = situation.outage()
         self._invited = situation.silent_endpoints()
         self._silent = _silent_switches(situation)
-        self._likely_awake = cache(partial(likely_awake, situation))
         self._dead_links = situation.dead_links()
         self._hosts = situation.hosts(release)
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
@@ -489,25 +430,15 @@ class _Outlook:
         return self._has_route(wait, frozenset(), self._outage.links)
 
     def has_route_soon(self, wait: Wait) -> bool:
-        # A switch cannot empty while it holds packets, so a draining switch never waits for another draining
-        # switch.
-        if wait.node in self._outage.draining:
-            return self._has_route(wait, self._returning - self._outage.draining, self._dead_links)
-        return self._has_route(wait, self._returning, self._dead_links)
-
-    def has_route_without(self, wait: Wait, links: frozenset[frozenset[str]]) -> bool:
-        return self._has_route(wait, self._returning, links)
-
-    def has_route_if_they_wake(self, wait: Wait, switches: frozenset[str]) -> bool:
-        return self._has_route(wait, self._returning | switches, self._dead_links)
+        return self._has_route(wait, self._returning_for(wait), self._dead_links)
 
     def has_route_if_silent_wake(self, wait: Wait) -> bool:
-        if wait.node not in self._outage.draining:
-            return self._has_route(wait, self._returning | self._silent)
-        # It keeps its drain waiting, until the next sweeps, only for switches that answer their neighbours.
-        awake = self._likely_awake()
-        returning = self._returning - self._outage.draining
-        return bool(awake) and self._has_route(wait, returning | awake, self._dead_links)
+        return self._has_route(wait, self._returning_for(wait) | self._silent)
+
+    def _returning_for(self, wait: Wait) -> frozenset[str]:
+        """A switch cannot empty while it holds packets, so no draining switch waits for another."""
+        draining = self._outage.draining
+        return self._returning - draining if wait.node in draining else self._returning
 
     def _has_route(
         self, wait: Wait, returning: frozenset[str], held_down: frozenset[frozenset[str]] = frozenset()

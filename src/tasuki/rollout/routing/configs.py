@@ -269,6 +269,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
             endpoint: _share(fabric, state, release, generation, endpoint)
             for endpoint in sorted(generation.invited & neighbours)
         },
+        gone_endpoints=generation.gone_endpoints & neighbours,
         senders=_sender_rules(state) if node in generation.invited else (),
         transfers=unheard_transfers(state, node) if node in generation.invited else {},
         growth_bytes=chain.greatest_growth_bytes,

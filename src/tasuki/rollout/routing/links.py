@@ -148,9 +148,6 @@ def _order_probes(situation: Situation, suspects: list[tuple[str, str]]) -> None
         probes[node].add(neighbour)
     for neighbour, silent in _links_to_silent_nodes(situation):
         probes[neighbour].add(silent)
-    for silent in buffering.awaited_switches(situation):
-        for neighbour in filter(situation.up, situation.fabric.neighbours[silent]):
-            probes[neighbour].add(silent)
     for node in sorted(probes.keys() | state.nodes.probing):
         if probes[node] != state.node(node).probes:
             situation.update_node(node, probes=frozenset(probes[node]))

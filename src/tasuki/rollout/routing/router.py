@@ -33,7 +33,7 @@ from tasuki.rollout.routing.harms import (
     worsened_links,
 )
 from tasuki.rollout.routing.sweeps import unswept_nodes
-from tasuki.rollout.view.giving_up import is_given_up
+from tasuki.rollout.view.giving_up import is_given_up, is_gone
 from tasuki.rollout.view.jobs import ForJob, Procedure
 from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob
 from tasuki.rollout.view.situation import Situation
@@ -239,6 +239,7 @@ class Router:
             waits=waits,
             silent_waits=silent_waits,
             invited=invited,
+            gone_endpoints=frozenset(rack for rack in invited if is_gone(situation, rack)),
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
             borrows_from=borrows_from,
             keepers=custody.keepers_for(situation, state.current(deployment.id), release),

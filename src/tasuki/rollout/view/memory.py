@@ -35,41 +35,10 @@ class Setback:
 
 @dataclass(frozen=True, slots=True)
 class Sweep:
-    """The number that a node was given, and the time from which the next sweep is due.
+    """The number of the last sweep that this leader has given a node, if any, and when the next is due."""
 
-    A sweep drops what the sweep before it found. So the sweep that was ordered at `ordered_s` drops the
-    packets from before `drops_until_s`. The node has reported that the packets from before `dropped_until_s`
-    are gone.
-    """
-
-    order: int
-    at_s: float
-    ordered_s: float
-    is_first: bool = False
-    drops_until_s: float = -math.inf
-    dropped_until_s: float = -math.inf
-    done_s: float = math.inf
-    """When the node was first known to have carried it out."""
-
-    @property
-    def has_dropped(self) -> bool:
-        return self.dropped_until_s > -math.inf
-
-
-@dataclass(frozen=True, slots=True)
-class Backlog:
-    """Since when a deployment has had packets held up, on one node or another, and when it last had.
-
-    It is `undecided` while some of the packets may have no path, and no sweep has dropped any of them yet.
-    None of its packets was sent before `uncounted_since_s`.
-    """
-
-    held_up_s: float
-    seen_s: float
-    is_undecided: bool
-    uncounted_since_s: float
-    was_swept: bool = False
-    """Whether a sweep has dropped any of its packets, on whichever node."""
+    number: int | None
+    next_due_s: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -109,8 +78,6 @@ class Memory:
     orders: RouteOrders = field(default_factory=RouteOrders)
     sweeps: dict[tuple[str, str], Sweep] = field(default_factory=dict)
     """By node and deployment, the last sweep of its buffered packets."""
-    backlogs: dict[str, Backlog] = field(default_factory=dict)
-    """By deployment."""
     giving_way_since_s: float | None = None
     """Since when drains, loads and flips have been waiting for repairs."""
     clock_s: float = -math.inf

@@ -1,5 +1,6 @@
 """The nodes' reports that one leader has received. A new leader starts with none."""
 
+from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
@@ -14,8 +15,9 @@ from tasuki.rollout.view.milestones import is_short_of_a_milestone
 _KEPT_SENDERS = 1 << 16
 _NOBODY = frozenset[str]()
 _KEPT_OUTLINES = 1 << 15
-# Packets may wait for one dead backup after another before they are buffered.
-_TRYING_BACKUPS_S = 3.0
+_COMPARED_REPORTS = 16
+_QUICKEST_TRANSIT_S = 0.25
+"""The quickest of a node's last `_COMPARED_REPORTS` is taken to have come within this time."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -28,7 +30,7 @@ class Observed:
     reports: Mapping[str, NodeReport] = field(default_factory=dict)
     """The latest from each node."""
     heard_s: Mapping[str, float] = field(default_factory=dict)
-    """When that came."""
+    """When that was made, on this leader's clock, or a little earlier."""
     down: Mapping[str, float] = field(default_factory=dict)
     """Since when each of these nodes has been out of reach."""
     dead: frozenset[str] = frozenset()
@@ -60,8 +62,6 @@ class Observed:
     """The generations with a cut link or buffered packets on any node. Most often there are none."""
     troubled_since_s: Mapping[int, float] = field(default_factory=dict)
     """When each generation in `troubled` was first reported as troubled."""
-    held_up_since_s: Mapping[int, float] = field(default_factory=dict)
-    """For each generation with buffered packets, when the first sign came of what holds them up."""
     latest_revision: int = 0
     """The highest that any node has reported."""
     pipelines: Stamp = field(default_factory=Stamp)
@@ -116,6 +116,7 @@ class Observer:
         self._outlines = IndexedTable[str, NodeReport]()
         self._sram_blocks = IndexedTable[str, int]()
         self._heard_s: dict[str, float] = {}
+        self._clock_offsets_s: dict[str, deque[float]] = {}
         self._senders: list[str] = []
         self._forgotten_senders = 0
         self._mishaps = 0
@@ -127,8 +128,6 @@ class Observer:
         self._ailing: set[str] = set()
         self._troubles: dict[str, set[int]] = {}
         self._troubled_since_s: dict[int, float] = {}
-        self._buffering: dict[str, set[int]] = {}
-        self._held_up_since_s: dict[int, float] = {}
         self._latest_revision = 0
         self._pipelines = Stamp()
         self._news = self._minor_news = 0
@@ -160,7 +159,6 @@ class Observer:
                 faultless=self._faultless.snapshot,
                 troubled=frozenset[int]().union(*self._troubles.values()),
                 troubled_since_s=self._troubled_since_s,
-                held_up_since_s=self._held_up_since_s,
                 latest_revision=self._latest_revision,
                 is_outranked=self._is_outranked,
                 lagging=self._lagging,
@@ -185,7 +183,7 @@ class Observer:
             is_news = node not in self._down
             self._down.setdefault(node, now_s)
         else:
-            self._reports[node], self._heard_s[node] = report, now_s
+            self._reports[node], self._heard_s[node] = report, self._made_s(node, report, now_s)
             if earlier is None or (earlier.pipeline, earlier.stages) != (report.pipeline, report.stages):
                 self._outlines[node] = _outline_of_report(report.pipeline)
                 self._sram_blocks[node] = sum(stage.sram_blocks for stage in report.stages)
@@ -204,7 +202,7 @@ class Observer:
         self._index(node, report, changed)
         self._mishaps += not goes_well or node in self._ailing
         if self._troubles or self._troubled_since_s:
-            self._date_troubles(node, report, now_s)
+            self._date_troubles(now_s)
         elif state and goes_well and not is_news and self._can_wait(state, node, moved_on, live_before):
             self._minor_news += 1
             return False
@@ -213,6 +211,15 @@ class Observer:
         for number in moved_on:
             self._stirred.put(number, self._news if number in self._faultless else None)
         return True
+
+    def _made_s(self, node: str, report: NodeReport, now_s: float) -> float:
+        """Date a report by the node's clock, so that a delay on its way does not make it look newer."""
+        if report.clock_s is None:
+            return now_s
+        if node not in self._reports or self._reports[node].boot != report.boot:
+            self._clock_offsets_s[node] = deque(maxlen=_COMPARED_REPORTS)
+        self._clock_offsets_s[node].append(now_s - report.clock_s)
+        return report.clock_s + min(self._clock_offsets_s[node]) - _QUICKEST_TRANSIT_S
 
     def _can_wait(self, state: State, node: str, moved_on: list[int], before: Mapping[int, Progress]) -> bool:
         for number in moved_on:
@@ -245,16 +252,9 @@ class Observer:
             if troubles := {n for n, each in report.generations.items() if each.cut or each.buffered}:
                 self._troubles[node] = troubles
 
-    def _date_troubles(self, node: str, report: NodeReport | None, now_s: float) -> None:
-        self._buffering.pop(node, None)
-        if report and (buffering := {n for n, each in report.generations.items() if each.buffered}):
-            self._buffering[node] = buffering
-        troubled_s, held_up_s = self._troubled_since_s, self._held_up_since_s
+    def _date_troubles(self, now_s: float) -> None:
+        troubled_s = self._troubled_since_s
         self._troubled_since_s = {n: troubled_s.get(n, now_s) for n in set().union(*self._troubles.values())}
-        self._held_up_since_s = {}
-        for number in set[int]().union(*self._buffering.values()):
-            first_sign_s = max(self._troubled_since_s[number], now_s - _TRYING_BACKUPS_S)
-            self._held_up_since_s[number] = held_up_s.get(number, first_sign_s)
 
     def hear_of_death(self, node: str) -> None:
         """Take in that a node which is out of reach has no process any more."""

@@ -5,7 +5,7 @@ Only the state is stored. A new leader listens to the nodes afresh, and tries ev
 
 import contextlib
 import math
-from collections.abc import Collection, Hashable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -27,13 +27,12 @@ from tasuki.rollout.view.observed import (
 
 @dataclass(frozen=True, slots=True)
 class Counted:
-    """What the stored counts lack: later reports, and by deployment, undecided packets of a given age.
+    """The stored counts have the reports that came until `until_s`.
 
     `basis` is all that was known when they were taken in, if this leader has taken any in.
     """
 
     until_s: float = math.inf
-    undecided_since_s: Mapping[str, float] = field(default_factory=dict)
     basis: "Situation | None" = None
 
 

@@ -1,7 +1,7 @@
 """Packets whose next-hop group has no live hop, until one returns or a later generation resumes them.
 
 A node cannot tell whether a packet has a path, so it drops a packet only for lack of room, or on a leader's
-order. With no leader, packets wait until there is a leader.
+order once it is stale. With no leader, packets wait until there is a leader.
 """
 
 import heapq
@@ -15,8 +15,8 @@ from tasuki.forwarding.machine.outbox import Batch
 MOST_BUFFERED_BYTES = 128 << 20
 TURN_BYTES = 2 << 20
 """How much is moved at once. A node that ran a long hold in one go would fall silent, and be fenced."""
-STALE_AFTER_RETRIES = 70
-"""About 14 s. Younger packets can still arrive within the 20 s that buffering may last under a leader."""
+STALE_AFTER_S = 14.0
+"""Younger packets can still arrive within the 20 s that buffering may last under a leader."""
 _TAKEN_FOR_EACH_FREE_BYTE = 4
 
 
@@ -38,13 +38,7 @@ class NoRoute(NamedTuple):
 class _Lot(NamedTuple):
     number: int
     batch: Batch
-
-
-class _Sweep(NamedTuple):
-    """The leader's number for a sweep, and the newest lot that it found."""
-
-    number: int = 0
-    newest_lot: int = 0
+    since_s: float
 
 
 class PacketBuffer:
@@ -54,8 +48,8 @@ class PacketBuffer:
         self.news = False
         self._lots: dict[NoRoute, deque[_Lot]] = {}
         self._newest_lot = 0
-        self._sweeps: dict[str, _Sweep] = {}
-        self._newest_at_retries = deque([0], maxlen=STALE_AFTER_RETRIES)
+        self._sweeps: dict[str, int] = {}  # By deployment, the number of the last.
+        self._clock_s = 0.0  # It stands still while the node is paused.
         self._bytes: Counter[str] = Counter()
         self.packets: Counter[str] = Counter()  # By deployment.
 
@@ -79,7 +73,7 @@ class PacketBuffer:
         if not self._make_room(end, batch):
             return False
         self._newest_lot += 1
-        self._open(end).append(_Lot(self._newest_lot, batch))
+        self._open(end).append(_Lot(self._newest_lot, batch, self._clock_s))
         return True
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
@@ -87,7 +81,7 @@ class PacketBuffer:
         if not self.put(end, batch):
             return False
         lots = self._lots[end]
-        lots.appendleft(_Lot(lots[0].number, lots.pop().batch))
+        lots.appendleft(lots[0]._replace(batch=lots.pop().batch))
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
@@ -122,30 +116,20 @@ class PacketBuffer:
         return batch
 
     def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, Batch]]:
-        """Drops the packets of a deployment that its last sweep already found here.
+        """Drops a deployment's stale packets, once for each number. A negative number drops them all."""
+        if abs(number) > self._sweeps.get(deployment, 0):
+            self._sweeps[deployment] = abs(number)
+            yield from self.take_stale(deployment, STALE_AFTER_S if number > 0 else 0.0)
 
-        So an order that is late cannot cost a packet that came after a path had returned. An order with a
-        negative number only finds the packets.
-        """
-        last = self._sweeps.get(deployment, _Sweep())
-        if abs(number) <= last.number:
-            return
-        self._sweeps[deployment] = _Sweep(abs(number), self._newest_lot)
-        if number > 0:
-            yield from self._take_up_to(deployment, last.newest_lot)
-
-    def age(self) -> None:
+    def age(self, elapsed_s: float) -> None:
         """To be called at each of the node's retries, while it `has_packets`."""
-        self._newest_at_retries.append(self._newest_lot)
+        self._clock_s += elapsed_s
 
-    def take_stale(self, deployment: str) -> Iterator[tuple[NoRoute, Batch]]:
-        """Drops the packets of a deployment that have been here for `STALE_AFTER_RETRIES`."""
-        return self._take_up_to(deployment, self._newest_at_retries[0])
-
-    def _take_up_to(self, deployment: str, newest_lot: int) -> Iterator[tuple[NoRoute, Batch]]:
+    def take_stale(self, deployment: str, age_s: float = STALE_AFTER_S) -> Iterator[tuple[NoRoute, Batch]]:
+        """Drops the packets of a deployment that have been here for `age_s`."""
         for end, lots in list(self._lots.items()):
             is_swept = end.vertex.generation.routes.deployment == deployment
-            while is_swept and lots and lots[0].number <= newest_lot:
+            while is_swept and lots and lots[0].since_s <= self._clock_s - age_s:
                 yield end, self.take(end)
 
     def forget(self, deployment: str) -> None:

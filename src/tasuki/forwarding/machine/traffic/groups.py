@@ -64,7 +64,7 @@ class Groups:
         """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
         while not vertex.entry.groups and end in self._buffer:
             self._books.count_out(end.vertex.tag, "switch_failure", self._buffer.take(end).packets)
-        if vertex.waits(0):
+        if vertex.waits(0) or (vertex.lacks_an_invited_endpoint(0) and not vertex.drops(0)):
             self._books.move(end.vertex, vertex, self._buffer.move(end, NoRoute(vertex, 0)))
         for batch in self._buffer.take_one_turn(end):
             self._books.move(end.vertex, vertex, batch.packets)

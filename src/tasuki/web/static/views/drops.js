@@ -75,6 +75,8 @@ export class DropsView {
         ["Delivered", number(total("delivered"))],
         ["Dropped by programs", number(packetsOf(rows) - faults)],
         ["Dropped otherwise", number(faults), faults > 0 && "bad"],
+        ["Of those, fate unknown", number(total("unknown_fate"))],
+        ["Waiting", number(total("waiting"))],
         ["Register losses", number(total("register_losses")), total("register_losses") > 0 && "bad"],
         ...factsOfCounts(deployments),
       ),

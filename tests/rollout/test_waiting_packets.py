@@ -1,0 +1,124 @@
+"""Silence alone drops no young packet, and each packet that has not arrived is shown for what it is."""
+
+import pytest
+from msgspec import structs
+
+from tasuki.forwarding import NodeReport
+from tasuki.rollout.counts.accounts import inside, with_unsent_packet_outs
+from tasuki.rollout.view.observed import Observer
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_dead_links import send_across
+from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, whole_rack
+from tests.rollout.test_shown_counts import shown
+
+
+def deployed() -> Scenario:
+    """The deployment's hosts are beside none of its racks."""
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    build = cluster.build("a", "x")
+    near = {switch for rack in RACKS for switch in cluster.fabric.neighbours[rack]}
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(near)))
+    cluster.settle()
+    return cluster
+
+
+def every_copy(cluster: Scenario) -> set[str]:
+    return set(cluster.leader.state.current("a").hosts[0])
+
+
+def the_receiver(cluster: Scenario) -> set[str]:
+    return {cluster.build("a", "x").chain.service.ports[1].endpoint}
+
+
+def the_receiver_and_its_switches(cluster: Scenario) -> set[str]:
+    return whole_rack(cluster, *the_receiver(cluster))
+
+
+def the_senders_switches(cluster: Scenario) -> set[str]:
+    return set(cluster.fabric.neighbours[RACKS[0]])
+
+
+silent_racks = [the_receiver, the_receiver_and_its_switches, the_senders_switches]
+
+
+@pytest.mark.parametrize("silent", [every_copy, *silent_racks])
+def test_packets_outlast_ten_seconds_of_silence_and_are_shown_meanwhile(silent):
+    cluster = deployed()
+    cut_off(cluster, silent(cluster))
+    cluster.wait(4)
+    sent = send_across(cluster, 20)
+    idle(cluster, 3)
+    assert shown(cluster)["waiting"] >= 20
+    idle(cluster, 3)
+    heal(cluster)
+    idle(cluster, 8)
+    assert all(packet.delivered for packet in sent)
+    counts = shown(cluster)
+    assert (counts["no_path"], counts["waiting"], counts["unknown_fate"], inside(counts)) == (0, 0, 0, 0)
+
+
+@pytest.mark.parametrize("silent", silent_racks)
+def test_packets_that_wait_in_vain_are_dropped_within_20_s_whatever_edits_come(silent):
+    cluster = deployed()
+    cut_off(cluster, silent(cluster))
+    idle(cluster, 6)
+    send_across(cluster, 20)
+    for edit in range(5):
+        cluster.send_version("a", cluster.build("a", "x", entries=f"edit {edit}"))
+        idle(cluster, 4)
+        counts = shown(cluster)
+        assert inside(counts) == counts["waiting"]
+    assert counts["waiting"] == 0
+    assert counts["no_path"] + counts["switch_failure"] == 20
+
+
+def test_nothing_waits_for_a_rack_that_is_known_to_be_dead():
+    cluster = deployed()
+    cluster.kill(*the_receiver(cluster))
+    idle(cluster, 3)
+    send_across(cluster, 20)
+    idle(cluster, 3)
+    assert (shown(cluster)["no_path"], shown(cluster)["waiting"]) == (20, 0)
+
+
+def test_what_a_crashed_rack_delivered_unreported_is_of_unknown_fate():
+    cluster = deployed()
+    [rack] = the_receiver(cluster)
+    cluster.wiring.processes[rack].report = lambda **_: None
+    sent = send_across(cluster, 20)
+    idle(cluster, 1)
+    cluster.fail_node(rack, "kill", 1)
+    idle(cluster, 10)
+    assert all(packet.delivered for packet in sent)
+    assert shown(cluster)["unknown_fate"] == shown(cluster)["switch_failure"] >= 20
+
+
+def test_what_a_switch_has_lost_is_of_unknown_fate_until_the_switch_is_known_to_be_dead():
+    cluster = deployed()
+    hosts = every_copy(cluster)
+    for host in hosts:
+        cluster.wiring.processes[host].paused = True
+    send_across(cluster, 20)
+    idle(cluster, 5)
+    assert (shown(cluster)["switch_failure"], shown(cluster)["unknown_fate"]) == (20, 20)
+    for host in hosts:
+        cluster.kill(host)
+    idle(cluster, 5)
+    assert (shown(cluster)["switch_failure"], shown(cluster)["unknown_fate"]) == (20, 0)
+
+
+def test_packet_outs_that_were_given_up_stay_counted_after_a_settlement():
+    cluster = deployed()
+    cluster.change(with_unsent_packet_outs, "a", 7)
+    cut_off(cluster, the_receiver_and_its_switches(cluster))
+    idle(cluster, 8)
+    heal(cluster)
+    idle(cluster, 8)
+    assert (shown(cluster)["switch_failure"], shown(cluster)["unknown_fate"]) == (7, 7)
+
+
+def test_a_report_that_was_slow_to_come_is_dated_by_when_it_was_made():
+    observer, first = Observer(["rack"]), NodeReport("boot", 1, clock_s=5.0)
+    observer.hear("rack", first, 1000.01)
+    observer.hear("rack", structs.replace(first, sequence=2, clock_s=7.0), 1004.5)
+    assert 1001.5 < observer.observed().heard_s["rack"] <= 1002
