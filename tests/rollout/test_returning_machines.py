@@ -84,12 +84,17 @@ def with_a_host_that_has_missed_an_edit() -> Scenario:
     return cluster
 
 
-@pytest.mark.xfail(
-    reason="A switch runs packets until it hears that its routes are gone.",
+is_fenced = pytest.mark.xfail(
+    reason="A given-up switch runs packets until it hears that its routes are gone.",
     raises=AssertionError,
     strict=True,
 )
-@pytest.mark.parametrize("with_a_host_cut_off", [with_a_host_given_up, with_a_host_that_has_missed_an_edit])
+
+
+@pytest.mark.parametrize(
+    "with_a_host_cut_off",
+    [pytest.param(with_a_host_given_up, marks=is_fenced), with_a_host_that_has_missed_an_edit],
+)
 def test_a_host_that_was_cut_off_with_its_rack_loses_no_packet_sent_after_the_healing(with_a_host_cut_off):
     cluster = with_a_host_cut_off()
     cluster.wiring.cut.clear()

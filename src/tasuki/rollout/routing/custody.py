@@ -33,6 +33,7 @@ from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import early_routes
+from tasuki.rollout.routing.returned_hosts import without_returned_hosts
 from tasuki.rollout.view.giving_up import is_given_up, is_gone
 from tasuki.rollout.view.jobs import CellsRead
 from tasuki.rollout.view.situation import Situation, in_words
@@ -273,6 +274,7 @@ def usable_hosts(
     A segment whose cells are out of reach has no usable copy.
     """
     hosts = early_routes.hosts(situation, release, back) if back else situation.hosts(release)
+    hosts = without_returned_hosts(situation, release, hosts)
     if not situation.observed.down:
         return hosts
     rows = []
