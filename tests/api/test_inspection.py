@@ -5,7 +5,6 @@ import json
 import shutil
 import socket
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
@@ -16,6 +15,7 @@ import pytest
 from tasuki import api, frames, p4
 from tasuki.client import pcap
 from tasuki.client.files import read_deployment
+from tasuki.program_clock import PROGRAM_CLOCK
 from tests.support.cluster import DEPTH, FABRIC, RACKS, body, program
 from tests.support.programs import samples
 from tests.support.waiting import eventually
@@ -76,8 +76,8 @@ def test_a_trace_has_the_switches_clock_by_which_meters_refill(rig):
     clock = p4.Field(p4.STANDARD_METADATA, "ingress_global_timestamp")
     stamping = samples.running(p4.Assign(samples.OUT, clock), p4.Assign(p4.EGRESS_SPEC, p4.Const(2)))
     rig.deploy("stamp", rig.vni(), program=json.loads(p4.dump_program(stamping)), entries=None)
-    before_us, found = time.monotonic_ns() // 1000, trace(rig, "stamp")
-    assert before_us <= int.from_bytes(bytes.fromhex(found.frame)[5:13]) <= time.monotonic_ns() // 1000
+    before_us, found = PROGRAM_CLOCK.now_us(), trace(rig, "stamp")
+    assert before_us <= int.from_bytes(bytes.fromhex(found.frame)[5:13]) <= PROGRAM_CLOCK.now_us()
 
 
 def test_a_trace_gives_the_same_port_and_frame_as_the_real_packet(rig):

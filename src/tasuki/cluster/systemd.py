@@ -7,7 +7,8 @@ _UNIT = """\
 [Unit]
 Description=Tasuki: this machine's switches and control plane
 Wants=network-online.target
-After=network-online.target
+# Programs' timestamps start from the time of day.
+After=network-online.target time-sync.target
 # A machine that has been removed, or cannot work with the others, is not started for ever.
 StartLimitIntervalSec=300
 StartLimitBurst=10

@@ -21,6 +21,7 @@ from tasuki.cluster.service import Conduct, Service, members_of
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, load_fabric
+from tasuki.program_clock import booted_us
 
 log = structlog.get_logger()
 
@@ -46,6 +47,11 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
                 fabric = kept
         else:
             blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
+        if blueprint.clock_origin_us is None:
+            # Before 0.6.0, the times that programs keep in registers counted from the machine's boot.
+            blueprint = replace(
+                blueprint, clock_origin_us=booted_us() if state.blueprint_file.exists() else 0
+            )
         if blueprint.store == "etcd":
             blueprint = _with_store_tls(blueprint, ports)
         blueprint = _as_chosen(blueprint, choices)

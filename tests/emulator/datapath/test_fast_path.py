@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import math
-import time
 from random import Random
 
 import pytest
@@ -22,6 +21,7 @@ from tasuki.forwarding.marks import Lanes, MarkTable
 from tasuki.forwarding.messages import Receipt, Writes
 from tasuki.forwarding.terms import Stamp
 from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
+from tasuki.program_clock import PROGRAM_CLOCK
 from tests.emulator.datapath.test_datapath import IN, NEXT_TAG, OUT, TAG, Bench, frame
 from tests.emulator.datapath.test_histories import moved
 from tests.emulator.datapath.wired import ALWAYS_TICKING, UNTIMED, WiredScene
@@ -217,7 +217,7 @@ def buckets_on(loop, **options):
 @pytest.mark.parametrize("is_running", [True, False])
 @pytest.mark.parametrize("lag_us", [0, 10**9, -(10**9)])
 def test_a_meters_times_move_to_the_clock_of_the_standbys_machine(bench, is_running, lag_us):
-    booted_us = (time.time_ns() - time.monotonic_ns()) // 1000 + (-lag_us if is_running else lag_us)
+    booted_us = PROGRAM_CLOCK.zero_at_us() + (-lag_us if is_running else lag_us)
     ours, theirs = buckets_on(bench.loop), buckets_on(NativeLoop(48), booted_us=lambda: booted_us)
     owner, standby = (ours, theirs) if is_running else (theirs, ours)
     others = (1 << 192) - 1 & ~((1 << TIME_BITS) - 1 << TIME_POSITION)

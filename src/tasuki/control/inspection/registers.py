@@ -27,6 +27,7 @@ from tasuki.errors import ConflictError, NotFoundError, OvertakenError, Unavaila
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.forwarding.pages import cast_number, presets_of
 from tasuki.p4 import presets_in_bank
+from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.rollout import Build, Deployment, Situation, State
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.routing.router import holders_of
@@ -141,9 +142,9 @@ async def clock_lag_us(leader: Leader, deployment: Deployment, register: Registe
     """Return how far the clock of a register's owner is behind this machine's."""
 
     async def ask(owner: str, generation: int) -> int:
-        asked_us = time.monotonic_ns() // 1000
+        asked_us = PROGRAM_CLOCK.now_us()
         answer = await leader.fleet.read_page(owner, OwnerQuery(register.id, generation, 0, 1))
-        answered_us = time.monotonic_ns() // 1000
+        answered_us = PROGRAM_CLOCK.now_us()
         # The smallest clock offset that fits the answer. On one machine it is 0.
         return min(max(answer.now_us, asked_us), answered_us) - answer.now_us
 

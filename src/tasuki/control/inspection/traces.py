@@ -5,7 +5,6 @@ The segments give the route, the carried values and the verdict. `narration` giv
 
 import contextlib
 import copy
-import time
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator, Mapping
@@ -33,6 +32,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding import Deliver, Hop, Ingress, Page, Run, Shape
 from tasuki.forwarding.flows import flow_hash, share_bounds
 from tasuki.forwarding.packets import drop_after_segment
+from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.rollout import Deployment, Generation, Release, Situation
 from tasuki.rollout.model.heritage import Heritage
 from tasuki.shards import shard_name, sharded_entries
@@ -204,7 +204,7 @@ async def _take_snapshot(
         names = {cells.start: shard_name(name, number) for number, cells in enumerate(shards.slices)}
         if slices := {first: registers[own] for first, own in names.items() if own in registers}:
             registers[name] = PagedCells.joined(slices, shards.size)
-    return replace(snapshot, registers=registers, now_us=time.monotonic_ns() // 1000)
+    return replace(snapshot, registers=registers, now_us=PROGRAM_CLOCK.now_us())
 
 
 async def _with_heritage(

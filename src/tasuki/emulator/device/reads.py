@@ -18,6 +18,7 @@ from tasuki.emulator.engine import Cells
 from tasuki.entries.banks import load_bank
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.forwarding.pages import Span
+from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
 from tasuki.wire.p4runtime.schema import Schema
@@ -139,7 +140,7 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
             if not (may_change or query.start):
                 marks = device.node.marks(query.register_id)
     page = structs.replace(cells.page_of(span), marks=marks) if span.marks else None
-    now_us = time.monotonic_ns() // 1000
+    now_us = PROGRAM_CLOCK.now_us()
     return externs.NextPage(page, device.node.stamp(query.register_id), now_us, may_change)
 
 

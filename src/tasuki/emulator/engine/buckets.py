@@ -1,29 +1,24 @@
 """A meter's token buckets. Times from another computer are converted to this computer's clock.
 
-A cell holds the time of its last packet by the monotonic clock, which counts from the computer's boot. So
-records and pages are sent with the wall-clock time of that boot, and a holder with a different boot time
-shifts them.
+A cell holds the time of its last packet by the program clock. Two clocks differ if the time of day was set
+after one began, or if one is an earlier release's. So records and pages are sent with the time of day at
+which their clock showed 0, and a holder with another shifts them.
 
 An edit may assign different cells to a direct meter's rows. Each cell records which row it belongs to, so the
 new version moves the buckets when it takes the cells up.
 """
 
-import time
 from collections.abc import Callable, Mapping
 
 from tasuki.emulator.engine.cells import INDEX_BYTES, Cells
 from tasuki.emulator.engine.memory import WORD_BITS, words_for
 from tasuki.forwarding.pages import Page, Shape, Span
 from tasuki.p4.metering.buckets import OWNER_BITS, TIME_BITS, TIME_POSITION
+from tasuki.program_clock import PROGRAM_CLOCK
 
 _BOOT_BYTES = 8
 _SAME_BOOT_US = 10_000
 """Two readings on one machine may differ by this much."""
-
-
-def _booted_us() -> int:
-    """The two clocks are read together twice, in case the process lost its core in between."""
-    return max(time.time_ns() - time.monotonic_ns() for _ in range(2)) // 1000
 
 
 def _last_used(cell: int, other: int) -> int:
@@ -35,7 +30,9 @@ def _last_used(cell: int, other: int) -> int:
 class BucketCells(Cells):
     _time_position = TIME_POSITION
 
-    def __init__(self, width_bits: int, size: int, booted_us: Callable[[], int] = _booted_us) -> None:
+    def __init__(
+        self, width_bits: int, size: int, booted_us: Callable[[], int] = PROGRAM_CLOCK.zero_at_us
+    ) -> None:
         super().__init__(width_bits, size)
         self._booted_us = booted_us
 

@@ -7,6 +7,7 @@ from tasuki.emulator.engine import _native
 from tasuki.emulator.engine.segment import Runner
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.packets import Exit, IngressRule, Records, Rule
+from tasuki.program_clock import PROGRAM_CLOCK
 
 _VNI_KEY = 1 << 24
 _NO_OUTLET = -1
@@ -15,7 +16,7 @@ _NO_ROUTE = Exit(_NO_OUTLET, 0)
 
 class NativeLoop:
     def __init__(self, budget_bytes: int) -> None:
-        self._loop = _native.Loop(budget_bytes - TAG_BYTES)
+        self._loop = _native.Loop(budget_bytes - TAG_BYTES, PROGRAM_CLOCK.lead_us)
         self._earlier_counts: list[tuple[int, int, int]] = []
 
     def start_datapath(self, fence_s: float) -> _native.Datapath:

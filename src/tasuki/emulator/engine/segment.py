@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import time
 from array import array
 from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -37,6 +36,7 @@ from tasuki.p4 import (
 )
 from tasuki.p4.metering.rates import cells_by_row
 from tasuki.p4runtime.hits import Hits
+from tasuki.program_clock import PROGRAM_CLOCK
 
 
 class Result(NamedTuple):
@@ -79,8 +79,8 @@ class Runner:
         return self.machine.meet(revision, stamps)
 
     def process(self, port: int, frame: bytes, now_us: int | None = None) -> Result:
-        """Timestamps are those of the monotonic clock, unless `now_us` is given."""
-        now_us = time.monotonic_ns() // 1000 if now_us is None else now_us
+        """Timestamps are those of the program clock, unless `now_us` is given."""
+        now_us = PROGRAM_CLOCK.now_us() if now_us is None else now_us
         return _result(*self.machine.process(port, frame, now_us))
 
     @property

@@ -56,7 +56,9 @@ bool has_time_at(Cells *self, size_t position) {
     return position + TIME_BITS <= 8 * (size_t)self->value_bytes;
 }
 
-/* The two clocks are read together twice, in case the thread lost its core in between. */
+i64 clock_lead_us;
+
+/* When the program clock showed 0. The two clocks are read twice, in case the thread lost its core in between. */
 static i64 booted_us(void) {
     i64 latest_ns = INT64_MIN;
     for (int reading = 0; reading < 2; reading++) {
@@ -65,7 +67,7 @@ static i64 booted_us(void) {
         clock_gettime(CLOCK_MONOTONIC, &uptime);
         latest_ns = Py_MAX(latest_ns, (wall.tv_sec - uptime.tv_sec) * 1000000000 + wall.tv_nsec - uptime.tv_nsec);
     }
-    return latest_ns / 1000;
+    return latest_ns / 1000 - clock_lead_us;
 }
 
 void append_boot_time(Buffer *records) {

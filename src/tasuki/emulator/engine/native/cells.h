@@ -2,6 +2,9 @@
 #pragma once
 #include "records.h"
 
+/* How far this process's program clock is ahead of the monotonic clock. See program_clock.py. */
+extern i64 clock_lead_us;
+
 enum { DIRTY = 1, CLEAN };
 
 typedef struct {

@@ -1,5 +1,6 @@
 /* The twin of tasuki.forwarding.loop.PacketLoop, which is the one to read first. */
 #include "markers.h"
+#include "cells.h"
 
 enum { NO_OUTLET = -1, ETHERNET_HEADER_BYTES = 14, RELEASED = 0 };
 enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
@@ -271,7 +272,7 @@ static void show_queues(Loop *self, Rule *rule, i64 link) {
 void loop_process(Loop *self, i64 link, Frame records) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
-    const u64 now_us = now.tv_sec * 1000000 + now.tv_nsec / 1000;
+    const u64 now_us = (now.tv_sec * 1000000 + now.tv_nsec / 1000 + clock_lead_us) & ((1ull << 48) - 1);
     Gathered gathered;
     gathered.count = gathered.excess_count = gathered.bytes = gathered.cpu_s = 0;
     Markers *markers = markers_of(self, link);

@@ -1,5 +1,6 @@
 /* What Python sees of the packet loop. ../_native.pyi describes it. */
 #include "markers.h"
+#include "cells.h"
 
 bool loop_is_ours(Loop *self) {
     if (self->in_thread)
@@ -257,7 +258,7 @@ static PyObject *keep_strays(Loop *self, PyObject *arguments) {
 
 static int loop_init(Loop *self, PyObject *arguments, PyObject *Py_UNUSED(keywords)) {
     self->untagged.tag = NO_TAG;
-    return PyArg_ParseTuple(arguments, "L", &self->most_carried_bytes) ? 0 : -1;
+    return PyArg_ParseTuple(arguments, "LL", &self->most_carried_bytes, &clock_lead_us) ? 0 : -1;
 }
 
 static void loop_dealloc(Loop *self) {

@@ -1,4 +1,4 @@
-"""A program's clock differs between machines. It is in docs/known-issues.md."""
+"""A program's clock is the same on every machine."""
 
 import shutil
 import subprocess
@@ -9,7 +9,6 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.engine import Compiler, RunningSegment
 from tests.live.test_clocks_of_machines import A_DAY_AHEAD
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.programs import samples
 
 AN_HOUR_US = 3600 * 10**6
@@ -26,11 +25,10 @@ def timestamp_us() -> int:
     return int.from_bytes(runner.process(1, bytes(64)).frame[5:13])
 
 
-@known_issue("Timestamps count from the boot of the switch's machine.")
 def test_a_machine_that_was_booted_a_day_earlier_gives_a_program_the_same_time(pytestconfig):
     if not shutil.which("unshare") or subprocess.run([*A_DAY_AHEAD, "true"], check=False).returncode:
         pytest.skip("time namespaces are not allowed")
     command = [*A_DAY_AHEAD, sys.executable, "-c", f"import {__name__} as this; print(this.timestamp_us())"]
     there_us, here_us = int(subprocess.check_output(command, cwd=pytestconfig.rootpath)), timestamp_us()
     assert here_us > 0
-    expect_once_mended(abs(there_us - here_us) < AN_HOUR_US)
+    assert abs(there_us - here_us) < AN_HOUR_US
