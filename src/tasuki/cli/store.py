@@ -69,11 +69,22 @@ def backup(
     Example:
       tasuki store backup monday.backup --state run
     """
+    from tasuki.cluster import StateFolder
+
+    _blueprint(state)  # A folder with no cluster is to get no lock.
+    with StateFolder(state).turn_to_back_up():
+        _back_up(file, state, salvage=salvage)
+
+
+def _back_up(file: Path, state: Path, *, salvage: bool) -> None:
     from tasuki import store
     from tasuki.control import recovery
 
-    _store_registers(state)
+    missed = _store_registers(state)
     copy = _on_store(state, store.read_store)
+    if missed is None:
+        missed = recovery.with_cells_on_switches(copy)
+        _warn([f"The backup has no cells of {name} but those that were stored earlier." for name in missed])
     lost = recovery.losses(copy)
     if lost and (file.exists() or not salvage):
         remedy = f"{_REMEDY} With --salvage, the rest is saved to a file that does not exist yet."
@@ -82,6 +93,11 @@ def backup(
         raise ConflictError(
             f"{file} may hold changes that this store has not been through, so it was not replaced. "
             "If the store was lost, restore that backup. Otherwise give another file."
+        )
+    if earlier and missed and recovery.lacks_cells_of(copy, earlier, missed):
+        raise ConflictError(
+            f"{file} has register cells that this backup would lack, so it was not replaced. "
+            "Try again once a leader reaches the switches, or give another file."
         )
     asyncio.run(store.write_backup(copy, file))
     _warn([loss.message for loss in lost])
@@ -155,19 +171,21 @@ def serve(state: State) -> None:
     asyncio.run(serve_members(_blueprint(state), StateFolder(state), say))
 
 
-def _store_registers(state: Path) -> None:
-    """Have the leader of a running cluster copy the registers into the store. Go on without, if it cannot."""
+def _store_registers(state: Path) -> list[str] | None:
+    """Have the leader store the registers. Return the deployments that it missed, or None if none leads."""
     from tasuki.client import Client
     from tasuki.cluster import StateFolder
 
     if not StateFolder(state).info_file.exists():
-        return
+        return None
     try:
         with Client.from_state(state, patience_s=_WAIT_FOR_A_LEADER_S) as client:
             missed = client.store_registers()
-        _warn([f"The present registers of {name} could not all be stored." for name in missed])
     except TasukiError as error:
         _warn([f"The present registers could not be stored. {error}"])
+        return None
+    _warn([f"The present registers of {name} could not all be stored." for name in missed])
+    return missed
 
 
 def _earlier_backup(file: Path) -> "Backup | None":

@@ -16,7 +16,7 @@ from urllib.parse import quote
 import msgspec
 
 from tasuki.errors import ConflictError, NotFoundError
-from tasuki.private_files import replace_file
+from tasuki.private_files import create_for_folders_owner, replace_file
 
 _PROCESSES_END_WITHIN_S = 10.0
 _LONGEST_LOG_BYTES = 32 << 20
@@ -123,6 +123,14 @@ class StateFolder:
             finally:
                 self.lock = None
                 self.info_file.unlink(missing_ok=True)
+
+    @contextmanager
+    def turn_to_back_up(self) -> Iterator[None]:
+        """Wait for any other backup from this folder. A slow one could otherwise replace a later one."""
+        create_for_folders_owner(file := self.path / "backup.lock")
+        with file.open("rb") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            yield
 
     def mark_as_in_use(self) -> None:
         """Keep the next supervisor waiting until this process, and those that it forks, have ended."""

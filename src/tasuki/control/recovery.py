@@ -1,7 +1,7 @@
 """Checks that a backup is complete and fits a fabric, and builds the ledger that restores it."""
 
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, replace
 
 from tasuki import api
@@ -36,6 +36,24 @@ async def converted(copy: Backup) -> tuple[Backup, list[str]]:
     )
     events = state_of(new).events.values() if changes else ()
     return new, [event.message for event in events if (event.kind, event.at_s) == (opening.FAULT, now_s)]
+
+
+def with_cells_on_switches(copy: Backup) -> list[str]:
+    """Name the deployments that have a register whose latest cells were on the switches."""
+    state = state_of(copy)
+    return [each.name for each in state.deployments.values() if restoring.in_switches(state, each.id)]
+
+
+def lacks_cells_of(copy: Backup, earlier: Backup, deployments: Collection[str]) -> bool:
+    """Say whether an `earlier` backup has better cells of a register that these deployments still use."""
+    new, old = state_of(copy), state_of(earlier)
+    named = (each for each in new.deployments.values() if each.name in deployments)
+    in_use = {register for each in named for register in restoring.in_switches(new, each.id)}
+    for register in in_use & old.saved_cells.keys():
+        ours, theirs = new.saved_cells.get(register), old.saved_cells[register]
+        if theirs and (not ours or ours[0].term < theirs[0].term):
+            return True
+    return False
 
 
 def losses(copy: Backup) -> list[Loss]:

@@ -6,6 +6,7 @@ missing one, and a caller that knows which blobs the ledger needs can tell wheth
 
 import asyncio
 import os
+import tempfile
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Mapping, Set
 from contextlib import asynccontextmanager, suppress
@@ -20,7 +21,6 @@ import zstandard
 
 from tasuki.digests import digest
 from tasuki.errors import DamagedError, InputError, NotFoundError, UnavailableError
-from tasuki.private_files import create_private
 from tasuki.store import blobs, ledger, records
 from tasuki.store.backends.interface import KeyRange, Store
 from tasuki.store.election import DEFAULT_TIMING, belongs_to_another, bid
@@ -111,18 +111,18 @@ async def read_ledger(store: Store) -> dict[str, bytes]:
 async def write_backup(backup: Backup, path: Path) -> None:
     """Replace the file atomically, and only after the new content has been read back."""
     path = await asyncio.to_thread(path.resolve)  # A symbolic link stays, and its target is replaced.
-    draft = path.with_name(f"{path.name}.partial")
+    descriptor, name = tempfile.mkstemp(".partial", f"{path.name}.", path.parent)
+    draft = Path(name)
     try:
-        with create_private(draft) as file:
+        with os.fdopen(descriptor, "wb") as file:
             file.write(_MAGIC + await records.compress(msgspec.msgpack.encode(backup)))
             file.flush()
             os.fsync(file.fileno())
-            # Another backup to the same file may have begun its own draft meanwhile.
-            if read_backup(draft) != backup or not os.path.samestat(draft.stat(), os.fstat(file.fileno())):
-                raise DamagedError(f"{draft} does not hold what was written to it.")
-            draft.replace(path)
+        if read_backup(draft) != backup:
+            raise DamagedError(f"{draft} does not hold what was written to it.")
+        await asyncio.to_thread(draft.replace, path)
     finally:
-        draft.unlink(missing_ok=True)
+        await asyncio.to_thread(draft.unlink, missing_ok=True)
     folder = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(folder)

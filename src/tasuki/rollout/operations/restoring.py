@@ -311,7 +311,7 @@ def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
     """
     state = situation.state
     for name, deployment in state.deployments.items():
-        lost, current = _in_switches(state, name), state.current(name)
+        lost, current = in_switches(state, name), state.current(name)
         doubtful = _registers(state, deployment) - lost
         outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}
         if latest and _has_same_versions(deployment, state, latest):
@@ -338,13 +338,13 @@ def _registers(state: State, deployment: Deployment) -> set[str]:
     return {each.id for release in releases for each in release.build.registers if not is_added(each.name)}
 
 
-def _in_switches(state: State, deployment: str) -> set[str]:
+def in_switches(state: State, deployment: str) -> set[str]:
     current = state.current(deployment)
     return {*current.routing.holders, *current.keepers} if current else set()
 
 
 def _has_changed(register: str, deployment: str, saved: State, latest: State) -> bool:
-    is_in_use = register in _in_switches(latest, deployment)
+    is_in_use = register in in_switches(latest, deployment)
     then, now = (
         [(p.start, p.packed) for p in each.saved_cells.get(register, ())] for each in (saved, latest)
     )
