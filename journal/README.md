@@ -46,6 +46,7 @@ One that is *superseded in part* says at its top by what.
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
+- [Every wait has a deadline](decisions/every-wait-has-a-deadline.md)
 - [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*
 - [What creeps over a day of edits](decisions/what-creeps.md)
@@ -254,7 +255,7 @@ One that is *superseded in part* says at its top by what.
 - [Headers that only some packets gain have no room reserved](bugs/overload/some-added-headers-have-no-room.md)
 - [An upgrade reorders the packets for a rack that it restarts](bugs/packet-order/an-upgrade-reorders-a-racks-packets.md)
 - [A write that a switch cannot apply pins its deployment to its hosts](bugs/planner/a-failing-write-pins-its-deployment.md)
-- [An edit waits for a detour that never fits](bugs/planner/an-edit-waits-for-a-detour-that-never-fits.md)
+- [Flows wait if the arbiter dies as a holder is cut off](bugs/planner/no-edit-went-live-beside-a-cut-off-holder.md)
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)

@@ -5,9 +5,10 @@ import pytest
 from tasuki.rollout import Situation, State, packet_counts
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_custody import expect_counting_to_go_on, holders, losses
-from tests.rollout.test_dead_links import cut_links, send_across
+from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
 from tests.rollout.test_domains import nodes_of
 from tests.rollout.test_late_packets import await_the_commit, begin_a_move, last_owner, lost_after_s, send
+from tests.rollout.test_order import on_spines
 from tests.rollout.test_order import send as send_one_flow
 from tests.rollout.test_partitions import RACKS, cut_off, first_switch, heal, idle, whole_rack
 from tests.support.known_issues import expect_once_mended, known_issue
@@ -131,12 +132,38 @@ def test_an_edit_is_not_called_live_beside_a_rack_and_a_switch_that_may_only_be_
     assert cluster.deployment("a").live_version == 1
 
 
-@pytest.mark.xfail(
-    reason="No flip leaves a living holder's cells behind.", raises=AssertionError, strict=True
-)
 def test_a_version_goes_live_although_a_registers_only_holder_is_cut_off_for_good():
     cluster = with_the_only_holder_cut_off_and_an_edit()
     assert cluster.deployment("a").live_version == 2
+
+
+def with_a_dead_arbiter_and_the_standby_cut_off() -> Scenario:
+    """The leader still reaches the standby."""
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    on_spines(cluster, "X")
+    cluster.settle()
+    _, standby = holders(cluster)
+    cluster.fail_node(cluster.leader.state.current("a").routing.arbiters["a:r0"], "kill", 1000)
+    cut_links(cluster, standby, cluster.fabric.neighbours[standby])
+    cluster.wait(25)
+    return cluster
+
+
+@known_issue("Packets wait at the owner, on routes that only their own version can finish.")
+def test_a_version_goes_live_while_its_register_waits_for_a_standby_that_is_cut_off():
+    cluster = with_a_dead_arbiter_and_the_standby_cut_off()
+    assert cluster.submit("a", "X", entries="new") is None
+    cluster.wait(15)
+    was_in_time = cluster.deployment("a").live_version == 2
+    cluster.wiring.cut.clear()
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    assert not losses(cluster)
+    expect_once_mended(was_in_time)
+
+
+@known_issue("Only the leader knows that the standby has not gone on, and it does not tell the owner.")
+def test_flows_go_on_if_the_arbiter_is_dead_and_only_the_leader_reaches_the_standby():
+    expect_once_mended(all_arrive(with_a_dead_arbiter_and_the_standby_cut_off()))
 
 
 def test_an_edit_that_waited_for_a_registers_only_holder_goes_live_with_every_write():

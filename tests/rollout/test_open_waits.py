@@ -6,18 +6,16 @@ from dataclasses import replace
 import pytest
 
 from tasuki.forwarding import Run
-from tasuki.rollout import DEFAULT_POLICY, AdminState
-from tasuki.rollout.wishes import intent
+from tasuki.rollout import DEFAULT_POLICY
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_custody import REGISTER, holders, losses, pause, wake
 from tests.rollout.test_dead_links import all_arrive, cut_links, send_across
 from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_order import on_spines
-from tests.rollout.test_partitions import RACKS, idle, is_live, progress
+from tests.rollout.test_partitions import RACKS, idle, is_live
 from tests.rollout.test_schedules import with_a_large
 from tests.rollout.test_tight_links import slow_down
-from tests.simulator.control import Leader
 from tests.simulator.tenants import MODEL
 from tests.simulator.writes import WritingWorld
 from tests.support.known_issues import expect_once_mended, known_issue
@@ -146,24 +144,6 @@ def test_an_edit_takes_turns_on_its_own_quick_switches_rather_than_go_to_slow_on
     expect_once_mended(cluster.now_s < sent_s + 10)
 
 
-@known_issue("Each leader waits for the switch afresh.")
-def test_a_lost_copy_is_rebuilt_although_no_leader_lasts_for_8_s():
-    cluster = Scenario(small_clos(pods=3))
-    cluster.deploy("a", "x")
-    [[lost, _]] = cluster.leader.state.current("a").hosts
-
-    def is_rebuilt() -> bool:
-        return len(set(cluster.leader.state.current("a").hosts[0]) - {lost}) == 2
-
-    cluster.fail_node(lost, "kill", 100)
-    for _ in range(5):
-        idle(cluster, 6)
-        cluster.leader = Leader(cluster)
-    was_in_time = is_rebuilt()
-    cluster.until(is_rebuilt, within_s=12)
-    expect_once_mended(was_in_time)
-
-
 @known_issue(
     "Each switch that lacks a spare runs the last copy of the other segment, so it cannot be drained."
 )
@@ -190,24 +170,6 @@ def test_a_version_that_a_failure_took_live_early_gets_its_spare_copies():
     idle(cluster, 60)
     assert all_arrive(cluster)
     expect_once_mended(all(len(hosts) == 2 for hosts in cluster.leader.state.current("a").hosts))
-
-
-@known_issue("Only a switch in reach is blocked for a register that it keeps.")
-def test_a_drain_is_decided_although_its_switch_falls_silent_before_it_has_handed_its_register_over():
-    cluster = Scenario(fabric("wa9 wb9 ae9 be9", "ab", from_rack="w", to_rack="e"))
-    cluster.deploy("a", "X", copies=1)
-    [owner] = holders(cluster)
-    cluster.change(intent.request_maintenance, "m", (owner,), "operator", allow_drops=False)
-    cluster.until(lambda: (flip := cluster.leader.state.pending("a")) and owner not in flip.hosts[0])
-    with cluster.stalled():
-        idle(cluster, 1)
-        pause(cluster, [owner])
-    cluster.until(lambda: cluster.situation.admin_state(owner) is AdminState.DRAINING, within_s=1)
-    idle(cluster, 45)
-    was_decided = progress(cluster).state != "draining"
-    wake(cluster, owner)
-    cluster.until(lambda: progress(cluster).state == "ready")
-    expect_once_mended(was_decided)
 
 
 class Writing(Scenario, WritingWorld):

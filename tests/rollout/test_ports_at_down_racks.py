@@ -1,9 +1,14 @@
 """A version with a port at a rack that is down goes live at its other ports, unless that loses a flow."""
 
+from dataclasses import replace
+
 import pytest
 
+from tasuki.rollout import waiting_for
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_domains import machines
+from tests.rollout.test_maintenance import drain
 from tests.rollout.test_partitions import is_live
 
 OUTAGE_S = 25
@@ -35,3 +40,39 @@ def test_a_working_port_does_not_move_to_a_rack_that_is_down():
     cluster.wait(10)
     assert not cluster.leader.state.current("a").routing.stranded
     cluster.until(lambda: is_live(cluster, "a"))
+
+
+def test_a_first_version_serves_although_one_rack_has_a_drained_switch_and_a_dead_one():
+    cluster = Scenario(machines("xyz"))
+    assert drain(cluster, ["z-leaf1"]).state == "ready"
+    cluster.fail_node("z-leaf2", "kill", OUTAGE_S)
+    cluster.wait(5)
+    assert cluster.submit("a", "x", racks=(0, 1, 2)) is None
+    cluster.until(lambda: cluster.deployment("a").reachable_version == 1, within_s=10)
+
+
+@pytest.mark.parametrize("has_the_same_vni", [False, True])
+def test_a_new_port_at_a_paused_rack_waits_only_if_it_may_be_a_removed_port_renumbered(has_the_same_vni):
+    cluster = Scenario(machines("xyz"))
+    cluster.deploy("a", "x", racks=(0, 1, 1))
+    cluster.fail_node("z-rack", "pause", OUTAGE_S)
+    cluster.wait(5)
+    build = cluster.build("a", "x", racks=(0, 1, 1, 2))
+    *kept, removed, added = build.chain.service.ports
+    ports = *kept, replace(added, vni=removed.vni) if has_the_same_vni else added
+    chain = replace(build.chain, service=replace(build.chain.service, ports=ports))
+    cluster.answer(cluster.send_version("a", replace(build, chain=chain)))
+    cluster.wait(10)
+    assert cluster.deployment("a").reachable_version == (1 if has_the_same_vni else 2)
+
+
+def test_an_ordinary_edit_is_never_said_to_lack_a_path():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    build = cluster.build("a", "x", entries="new")
+    edit = intent.Edit("a", "a", "", "tenant", 2, cluster.new_document("a", build))
+    state = intent.acknowledge(cluster.situation, edit, build, cluster.propose("a", build))
+    assert (
+        waiting_for(replace(cluster.situation, state=state), state.deployments["a"])
+        == "routes for all its flows"
+    )

@@ -87,14 +87,10 @@ def test_a_new_leader_tries_undecided_switches_before_it_tries_blocked_ones_agai
     assert decide_in_short_terms(cluster, 7, route_slowly) == {"link_capacity"}
 
 
-@pytest.mark.xfail(
-    reason="Nothing is stored of a try to drain a switch before that try has ended.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_a_drain_is_decided_in_a_minute_of_terms_that_are_each_shorter_than_one_try():
     cluster = with_a_thin_detour()
     route_slowly = partial(delay_jobs, cluster, 6, goes_round_m)
     route_slowly()
     ask_for(cluster, "m", "m")
-    assert decide_in_short_terms(cluster, 12, route_slowly) == {"link_capacity"}
+    assert decide_in_short_terms(cluster, 12, route_slowly) == {"overdue"}
+    cluster.until(lambda: progress(cluster).blocked["m"][0].code == "link_capacity")

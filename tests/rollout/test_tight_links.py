@@ -18,9 +18,9 @@ from tests.simulator import needless
 from tests.simulator.promises import BrokenPromiseError
 
 
-def deploy_on(cluster: Scenario, name: str, switch: str, blocks: int) -> None:
+def deploy_on(cluster: Scenario, name: str, switch: str, blocks: int, **options) -> None:
     build, others = (
-        cluster.build(name, "x", copies=1, blocks=blocks),
+        cluster.build(name, "x", copies=1, blocks=blocks, **options),
         cluster.fabric.switches.keys() - {switch},
     )
     cluster.acknowledge(name, build, cluster.propose(name, build, frozenset(others)))

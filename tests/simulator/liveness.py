@@ -12,12 +12,12 @@ from dataclasses import replace
 
 from tasuki.errors import UnavailableError
 from tasuki.place import Occupancy
-from tasuki.rollout import RouteBatch, RouteJob, State, maintenance_progress, reconciler, waiting_for
+from tasuki.rollout import RouteBatch, RouteJob, State, reconciler, waiting_for
 from tasuki.rollout.wishes import intent
 from tests.simulator import tenants
 from tests.simulator.control import Leader
 from tests.simulator.promises import NO_DROPS, expect
-from tests.simulator.world import Weather, World
+from tests.simulator.world import Weather, World, is_decided
 
 MAINTENANCES = ("m", "n")
 HANGS_FOR_S = 10.0
@@ -107,7 +107,7 @@ class PatientWorld(World):
         situation = self.leader.situation(self.now_s)
         state, waits = situation.state, {}
         for name, request in state.maintenance.items():
-            if maintenance_progress(situation, request).state == "draining":
+            if not is_decided(situation, request):
                 return f"the drain {name}"
         for deployment in state.deployments.values() if not self._dead else ():
             is_live = deployment.target and deployment.live_version == deployment.version

@@ -25,6 +25,8 @@ from tasuki.rollout import (
     reconciler,
     waiting_for,
 )
+from tasuki.rollout.model.state import Maintenance
+from tasuki.rollout.operations.deadlines import OVERDUE
 from tasuki.rollout.routing import custody
 from tasuki.rollout.wishes import intent
 from tests.simulator import tenants
@@ -63,6 +65,15 @@ class Weather:
     def with_pauses(cls, seed: int) -> "Weather":
         """Tenants also pause their rollouts, for long enough that copies must move meanwhile."""
         return replace(cls.of(seed), pauses=0.05, maintenance=0.06, storm_s=12.0)
+
+
+def is_decided(situation: Situation, request: Maintenance) -> bool:
+    """Once the faults have ended, a drain that only its deadline has blocked is stuck."""
+    progress = maintenance_progress(situation, request)
+    codes = {
+        reason.code for reasons in (*progress.blocked.values(), progress.links_blocked) for reason in reasons
+    }
+    return progress.state != "draining" and OVERDUE not in codes
 
 
 class World:
@@ -194,7 +205,7 @@ class World:
         situation = self.leader.situation(self.now_s)
         if not (request := situation.state.maintenance.get("m")):
             return self._unfinished()
-        if maintenance_progress(situation, request).state == "draining":
+        if not is_decided(situation, request):
             return "the drain"
         behind = [
             d for d in situation.state.deployments.values() if d.live_version != d.version or not d.target

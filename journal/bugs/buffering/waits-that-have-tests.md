@@ -8,9 +8,7 @@ Each has a test in `tests/rollout/test_open_waits.py` or `tests/forwarding/test_
 | With no leader, several links of one switch are cut. | A hop has one backup, and a source takes no other way while a hop has earlier packets. An owner keeps its register while it reaches its standby or its arbiter, whether or not it can deliver. | [To take other ways loses packets](../../decisions/late-beside-one-failure.md). |
 | A backup is too slow for its backlog. | Generations take a register in turn, so the repair's routes wait for the last packet on the old ones. | Anything sooner drops that queue as `overtaken`. |
 | A register's writes share a link with its deployment's queue. | They keep their place in that queue, so all packets wait for it at the gate. | [To let them pass](../../decisions/late-beside-one-failure.md) helped one case and harmed another. |
-| Leaders change while a copy is lost. | Each leader counts the 8 s from when it missed the switch itself. With a new one every 5 or 7 s, no copy had been rebuilt after 40 s. This is one way to the 58 s that the promise check saw, whose own cause was not traced. | To count from the stored silence passed the test. But that dates a switch which a leader has never heard from the last leader's end. So after a restart of the whole cluster it would move the copies off every switch that is slow to start. |
 | Only the control plane loses a host and a rack. | The host may still run that rack's packets, so the leader lays no routes without them, and the write cannot reach the host. | An answer would say that packets meet the write. |
 | Spare copies never load, as in `--registers` seed 8201429 at 080224d3. | While flows had no path, a move flipped without its spares. Another tenant then took the old spares' room. Each new spare's switch runs the last copy of another segment. | Only a drop, or room elsewhere, could free either switch. |
-| A drain is never decided, as in `--interruptions` seed 8100183 at 080224d3. | Its switch fell silent as the keeper of a register. `cannot_empty` gives its reasons only for a switch in reach. | Not tried. |
 | An edit comes during a move for shorter routes. | It starts from the placement that the move is loading. | Not tried. |
 | The quick switches are full. | The placer replaces copies in turns [only where nothing else fits](../../decisions/an-edit-inside-the-outage.md#slow-switches). | Not tried. |

@@ -1,14 +1,13 @@
-# An edit waits for a detour that never fits
+# An edit waited for a detour that never fitted
 
-**Open.**
+**Found by.** The simulator: `--paths` 27 at 2dc202ff, and 9100115 at 25fefe84.
 
-**How it showed.** Seed 27 of `--paths` never comes to rest. An edit is acknowledged 0.1 s after a switch is killed. Once all faults have ended, its detour needs 3.1 Mbit/s on a link that has 3.0 free.
-The seed passed until c47c5770, which tells racks of VNIs that change hands. That commit probably only changed the seed's history: `--interruptions` 8100078 ended in the same way in 0.5.0.
+**How it showed.** Once all faults had ended, an acknowledged edit still waited for a drain whose detour lacked room.
 
-**Cause.** Not traced. A rollout is rehearsed only at rest, and repairs can then take the room that it counted on. Nothing takes that room back, or places the edit again.
+**Cause.** Routes that are laid while another deployment's repair has their reserved links take other links. They go round no switch, so nothing that returned ever ended them. They held both rooms for good.
 
-**Fix.** None was tried.
+**Fix.** While anything lacks room on a link, such routes return to their reservation (`rest.is_off_its_reservation`). With this and the back-off applied to 25fefe84, 9100115 comes to rest. Two deployments that each sit on the other's full reservation would still stay: no seed has shown that.
 
-**Test.** `tests/simulator/test_paths.py`, `test_an_edit_that_is_acknowledged_amid_failures_on_tight_links_goes_live`, which is expected to fail.
+**Test.** `tests/rollout/test_borrowed_links.py`.
 
-**Found by.** The simulator.
+**Cost.** One more generation for such a deployment.

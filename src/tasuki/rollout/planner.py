@@ -19,7 +19,7 @@ from tasuki.rollout.model.indexed import differences, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.state import State, link_ends
-from tasuki.rollout.operations import restoring, stopping
+from tasuki.rollout.operations import deadlines, restoring, stopping
 from tasuki.rollout.routing import drain_plan, ended_routes, generations, left_cells, links, routes
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.router import Router
@@ -71,6 +71,7 @@ def step(given: Situation) -> Procedure[State]:
         sweep(situation)
     # During a stop, repairs let the last packets out. All other work waits for the start.
     if situation.state.stop:
+        deadlines.date_waits(situation)
         return situation.state
     if not restarts.awaiting_a_rack(situation):
         situation = yield from _roll_out(situation, has_news=has_news, has_laid_repairs=bool(repairs))
@@ -80,6 +81,7 @@ def step(given: Situation) -> Procedure[State]:
         machines.advance(situation)
         changes.advance(situation)
         moves.advance(situation)
+        deadlines.date_waits(situation)
     return situation.state
 
 
@@ -124,6 +126,7 @@ def _take_in_reports(situation: Situation, before: State) -> None:
             situation.state, node, report, situation.observed.before_restart.get(node), situation.now_s
         )
     accounts.date_silences(situation, before, reporters)
+    _date_absences(situation, reporters)
     counters.book_deaths(situation)
     accounts.book_dead_queues(situation)
     stored_queues.forget_finished(situation.state)
@@ -131,6 +134,19 @@ def _take_in_reports(situation: Situation, before: State) -> None:
     situation.memory.taken_in = situation.state.tallies.stamp, observed.arrivals
     if restarted:
         switches.reload(situation, restarted)
+
+
+def _date_absences(situation: Situation, reporters: list[str]) -> None:
+    """Store when each switch was first missed, so that no new leader begins the wait for it again."""
+    state, observed = situation.state, situation.observed
+    for name in sorted(observed.down.keys() & situation.fabric.switches.keys() & state.nodes.keys()):
+        stored_s, missed_s = state.nodes[name].missed_s, observed.down[name]
+        is_inherited = stored_s is not None and stored_s < missed_s and name not in observed.reports
+        if stored_s != missed_s and not is_inherited:
+            situation.update_node(name, missed_s=missed_s)
+    for name in reporters:
+        if state.node(name).missed_s is not None and situation.up(name):
+            situation.update_node(name, missed_s=None)
 
 
 def _admit_boot(situation: Situation, name: str, boot: str) -> None:

@@ -8,7 +8,8 @@ from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Fabric, dump_fabric
 from tasuki.fabric.changes import Ends, difference
 from tasuki.rollout import AdminState, Situation
-from tasuki.rollout.hardware import changes, machines, moves, outages
+from tasuki.rollout.hardware import changes, machines, outages
+from tasuki.rollout.operations import deadlines
 from tasuki.rollout.operations.trial import Verdict
 from tasuki.rollout.view import giving_up
 
@@ -46,17 +47,15 @@ def _links(found: Iterable[Ends]) -> tuple[api.LinkEnds, ...]:
 
 
 def fabric_change(situation: Situation) -> api.FabricChange:
-    state, topology = situation.state, situation.state.topology
+    topology = situation.state.topology
     if topology is None:
         return api.FabricChange(state="done")
     if topology.change is None:
-        behind = sorted(
-            name for name, machine in state.machines.items() if machine.edition != topology.edition
-        )
+        behind = changes.machines_behind(situation)
         if behind and 0 <= situation.now_s - topology.ended_s < _STOPPING_S:
             return api.FabricChange(state="stopping", waiting_for=f"machine {', '.join(behind)} to follow")
         return api.FabricChange(state="done")
-    wait = changes.waiting_for(situation)
+    wait = deadlines.of_the_change(situation)
     return api.FabricChange(
         state=topology.change.step.value,
         summary=topology.change.summary,
@@ -67,7 +66,7 @@ def fabric_change(situation: Situation) -> api.FabricChange:
 
 
 def move(situation: Situation) -> api.Move:
-    topology, wait = situation.state.topology, moves.waiting_for(situation)
+    topology, wait = situation.state.topology, deadlines.of_the_move(situation)
     if not (topology and topology.move and wait):
         return api.Move(targets={})
     return api.Move(targets=dict(topology.move.targets), waiting_for=wait.what, blocked=reasons(wait.reasons))
@@ -105,7 +104,7 @@ def machine(situation: Situation, name: str, presence: Presence) -> api.Machine:
         is_upgrading=shown.is_upgrading,
         secrets=shown.secrets,
         waiting_for=machines.waiting_for(situation, name),
-        blocked=reasons(changes.lasting_blocks(situation, sorted(shown.outdated))),
+        blocked=reasons(deadlines.blocks_of_restarts(situation, name)),
     )
 
 

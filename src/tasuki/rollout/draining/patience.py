@@ -38,7 +38,7 @@ def awaiting_moves(situation: Situation) -> set[str]:
     state, tired = situation.state, set[str]()
     hosts = _movers_by_switch(plans_of(state)).keys() & state.under_maintenance()
     for request in state.maintenance.values() if hosts else ():
-        if situation.now_s > _moves_due_s(situation, request):
+        if situation.now_s > deadline_s(situation, request) - situation.policy.wait_for_rest_s:
             tired |= hosts.intersection(request.switches)
     for switch in tired & state.may_drop():
         releases = releases_by_host(state.releases)[switch].values()
@@ -71,11 +71,16 @@ def why_drops_wait(situation: Situation, switch: str) -> tuple[Reason, ...]:
 
 def has_run_out(situation: Situation, request: Maintenance) -> bool:
     """Say whether a request has had the time for all its waits. Even a reason that may pass is then shown."""
-    return situation.now_s > _moves_due_s(situation, request) + situation.policy.wait_for_rest_s
+    return situation.now_s > deadline_s(situation, request)
 
 
-def _moves_due_s(situation: Situation, request: Maintenance) -> float:
+def deadline_s(situation: Situation, request: Maintenance) -> float:
+    return request.created_s + time_to_drain_s(situation, len(request.switches))
+
+
+def time_to_drain_s(situation: Situation, switches: int) -> float:
+    """Say how long a drain of so many switches may take: to place its moves, to load them, and for rest."""
     policy = situation.policy
     wave_s = max(model.reprogram_ms for model in situation.network.models) / 1000
-    search_s = policy.stalled_after_s + policy.patience_s(len(request.switches))
-    return request.created_s + search_s + policy.most_moves * wave_s
+    search_s = policy.stalled_after_s + policy.patience_s(switches)
+    return search_s + policy.most_moves * wave_s + policy.wait_for_rest_s

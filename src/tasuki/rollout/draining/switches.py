@@ -206,7 +206,7 @@ def has_waited(situation: Situation, switch: str) -> bool:
     """Say whether a failure to drain a switch would now be final."""
     since_s = situation.memory.awaiting_rest.get(switch, situation.now_s)
     is_overdue = not since_s <= situation.now_s < since_s + situation.policy.wait_for_rest_s
-    return is_overdue or rest.are_routes_at_rest(situation)
+    return is_overdue or (rest.are_routes_at_rest(situation) and not rest.may_links_come_free(situation))
 
 
 def reserve_detours(situation: Situation, verdict: Refusal | rehearsal.Rehearsed) -> tuple[Reason, ...]:

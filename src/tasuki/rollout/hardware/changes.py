@@ -31,6 +31,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import RETIREMENT, FabricChange, Home, Step, Topology, pack, unpack
 from tasuki.rollout.model.state import Maintenance, State, link_ends
 from tasuki.rollout.routing import generations
+from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.misfits import (
     conflicts,
@@ -87,6 +88,7 @@ def forget_lost_detours(state: State, fabric: Fabric) -> None:
 def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Home]) -> State | Refusal:
     """Make a fabric the wanted one. To ask for the present one during a change is to go back to it.
 
+    Any other fabric may replace a change that is blocked, since its undo may be blocked as well.
     `homes` says where the present nodes run.
     """
     situation, topology = given.draft(), topology_of(given)
@@ -94,9 +96,12 @@ def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Hom
     if wanted == topology.wanted:
         return situation.state
     if topology.change and wanted != present:
-        raise ConflictError(
-            "Another change is under way. Wait for it, or apply the present fabric to undo it."
-        )
+        wait = waiting_for(given)
+        if topology.change.has_remodelled or not (wait and wait.reasons):
+            raise ConflictError(
+                "Another change is under way. Wait for it, or apply the present fabric to undo it."
+            )
+        topology = _abandon(situation, topology)
     if topology.move:
         raise ConflictError(
             "Nodes are moving between machines. Wait for that, or run `tasuki machines cancel`."
@@ -114,14 +119,23 @@ def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Hom
 
     change = FabricChange(pack(wanted), Step.STARTING, author, summary(topology.wanted, wanted))
     if topology.change is None:
-        update(situation, change=change)
-        _house_added_nodes(situation, homes)
+        last_device_id = max(topology.last_device_id, *(home.device_id for home in homes.values()))
+        update(situation, change=change, last_device_id=last_device_id)
+        _house_nodes(situation, {name: home.machine for name, home in homes.items()})
         message = f"The fabric is to change: {change.summary}."
     else:
         _turn_back(situation, topology, topology.change, change)
         message = "The change of the fabric is to be undone."
     situation.record("fabric_requested", message, author=author)
     return situation.state
+
+
+def _abandon(situation: Situation, topology: Topology) -> Topology:
+    """End a change where it stands: with every part of both fabrics, and the old models."""
+    if RETIREMENT in situation.state.maintenance:
+        intent.set_maintenance(situation, RETIREMENT, None)
+    update(situation, revise=True, present=pack(topology.cabled()), change=None)
+    return topology_of(situation)
 
 
 def _in_use(state: State) -> Iterator[Release]:
@@ -133,15 +147,31 @@ def _in_use(state: State) -> Iterator[Release]:
             yield release
 
 
-def _house_added_nodes(situation: Situation, present: Mapping[str, Home]) -> None:
-    """Give each a machine, and a device id that no node has had."""
+def _house_nodes(situation: Situation, housed: Mapping[str, str]) -> None:
+    """Give each wanted node that is not `housed` a machine that is not off, and a new device id."""
     topology = topology_of(situation)
-    homes, placed = dict(topology.homes), {name: home.machine for name, home in present.items()}
-    device_id = max(topology.last_device_id, *(home.device_id for home in present.values()))
-    for name, machine in share_out(topology.wanted, placed, sorted(set(placed.values()))).items():
-        device_id += 1
-        homes[name] = Home(machine, device_id)
+    homes, device_id = dict(topology.homes), topology.last_device_id
+    machines = _not_off(situation, housed.values()) or set(housed.values())
+    placed = {name: machine for name, machine in housed.items() if machine in machines}
+    for name, machine in share_out(topology.wanted, placed, sorted(machines)).items():
+        if name not in housed:
+            device_id += 1
+            homes[name] = Home(machine, device_id)
     update(situation, homes=homes, last_device_id=device_id)
+
+
+def _not_off(situation: Situation, machines: Iterable[str]) -> set[str]:
+    return {name for name in set(machines) if not giving_up.is_off(situation, name)}
+
+
+def _house_again_if_off(situation: Situation, topology: Topology) -> None:
+    """Find other machines for the added nodes whose own was said to be off before the planner had them."""
+    housed = {name: topology.homes[name].machine for name in topology.difference.added_nodes}
+    present = {name: machine for name, machine in situation.fabric.machines.items() if name not in housed}
+    running = _not_off(situation, housed.values())
+    staying = {name: machine for name, machine in housed.items() if machine in running}
+    if staying != housed and _not_off(situation, present.values()):
+        _house_nodes(situation, present | staying)
 
 
 def _turn_back(situation: Situation, topology: Topology, under_way: FabricChange, back: FabricChange) -> None:
@@ -194,6 +224,8 @@ def advance(situation: Situation) -> None:
         return
     if topology.is_under_way:
         _drain_retired_switches(situation)
+    else:
+        _house_again_if_off(situation, topology)
     if waiting_for(situation):
         return
     if topology.change.step is Step.STARTING:
@@ -333,11 +365,25 @@ def _waiting_for_retired_nodes(situation: Situation, changes: Difference) -> Wai
     return next(filter(None, waits), None)
 
 
+def machines_behind(situation: Situation) -> list[str]:
+    """List the machines that have yet to follow the latest topology, and are not off."""
+    edition = situation.state.topology.edition if situation.state.topology else 0
+    return sorted(
+        name for name, each in giving_up.awaited_machines(situation).items() if each.edition != edition
+    )
+
+
 def _waiting_for_restarts(situation: Situation, topology: Topology) -> Wait | None:
-    state, remodelled = situation.state, topology.difference.remodelled
-    if behind := sorted(name for name, each in state.machines.items() if each.edition != topology.edition):
+    """A switch that is given up gets its new model if it returns: its machine then reports it as outdated."""
+    state = situation.state
+    remodelled = [
+        name for name in topology.difference.remodelled if not giving_up.is_given_up(situation, name)
+    ]
+    if behind := machines_behind(situation):
         return Wait(f"machine {', '.join(behind)} to hear of the new models")
-    outdated = {name for machine in state.machines.values() for name in machine.outdated}
+    outdated = {
+        name for machine in giving_up.awaited_machines(situation).values() for name in machine.outdated
+    }
     if left := [name for name in remodelled if name in outdated or state.node(name).is_restarting]:
         return Wait(f"{in_words(left)} to be drained and restarted", tuple(lasting_blocks(situation, left)))
     return None

@@ -113,12 +113,13 @@ def _lend_turn(situation: Situation) -> None:
     machines = situation.state.machines
     for name, machine in list(machines.items()):
         if machine.has_borrowed_turn:
-            if machine.is_upgrading or not _outdated_control(situation, machine):
+            is_over = machine.is_upgrading or not _outdated_control(situation, machine)
+            if is_over or giving_up.is_off(situation, name):
                 machines[name] = replace(machine, has_borrowed_turn=False)
             return
     holder = next((machine for machine in machines.values() if machine.has_turn), None)
     if holder and _due_switches(situation, holder) and not _outdated_control(situation, holder):
-        for name, machine in sorted(machines.items()):
+        for name, machine in sorted(giving_up.awaited_machines(situation).items()):
             if _outdated_control(situation, machine) and not machine.is_upgrading:
                 machines[name] = replace(machine, has_borrowed_turn=True)
                 return
@@ -154,9 +155,9 @@ def advance(situation: Situation) -> None:
 
 def _give_turn(situation: Situation) -> None:
     state = situation.state
-    for name, machine in sorted(state.machines.items()):
+    for name, machine in sorted(giving_up.awaited_machines(situation).items()):
         may_begin = restarts.may_restart(state, machine) or _outdated_control(situation, machine)
-        if (machine.outdated or machine.is_upgrading) and may_begin and not giving_up.is_off(situation, name):
+        if (machine.outdated or machine.is_upgrading) and may_begin:
             state.machines[name] = replace(machine, has_turn=True)
             situation.record(
                 "restarting", f"Machine {name} begins to restart {len(machine.outdated)} processes."
@@ -178,7 +179,8 @@ def _has_settled(situation: Situation, machine: Machine) -> bool:
     """Say whether what was restarted carries traffic again, or has had its time to."""
     if situation.now_s > machine.changed_s + situation.policy.settle_after_restarts_s:
         return True
-    return not situation.state.nodes.restarting and not Damage(situation).hit
+    is_awaited = any(not giving_up.is_given_up(situation, name) for name in situation.state.nodes.restarting)
+    return not is_awaited and not Damage(situation).hit
 
 
 def waiting_for(situation: Situation, name: str) -> str | None:

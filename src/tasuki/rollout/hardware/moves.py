@@ -149,6 +149,10 @@ def waiting_for(situation: Situation) -> Wait | None:
     topology = situation.state.topology
     if topology is None or (move := topology.move) is None:
         return None
+    if off := sorted(each for each in set(move.targets.values()) if giving_up.is_off(situation, each)):
+        remedy = "Start it, or run `tasuki machines cancel`."
+        reason = Reason("out_of_reach", f"Nodes are to run on {off[0]}, which is off.", remedy=remedy)
+        return Wait(f"machine {off[0]} to come back", (reason,))
     if machines := _awaited_by_the_wave(situation, topology, move):
         return Wait(f"machine {', '.join(sorted(machines))} to follow")
     running_on = situation.fabric.machines

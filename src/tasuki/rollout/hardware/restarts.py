@@ -18,6 +18,7 @@ from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.records import RESTART, Machine, Step
 from tasuki.rollout.model.state import Maintenance, State
+from tasuki.rollout.view.giving_up import is_given_up
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 
@@ -91,9 +92,8 @@ def follow_hard_cases(situation: Situation) -> None:
 
 
 def _is_over(situation: Situation, request: Maintenance, due_switches: list[str]) -> bool:
-    return not any(
-        name in due_switches or situation.state.node(name).is_restarting for name in request.switches
-    )
+    awaited = (name for name in request.switches if not is_given_up(situation, name))
+    return not any(name in due_switches or situation.state.node(name).is_restarting for name in awaited)
 
 
 def restart_racks(situation: Situation, machine: Machine) -> None:

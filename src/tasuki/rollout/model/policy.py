@@ -114,7 +114,11 @@ class Policy:
     crowded_claims_every_s: float = 4.0
     """While a crowd moves, the switches that it has left are claimed this often, and at its end."""
     retry_drain_s: float = 1.0
-    """A blocked drain is tried again only once the facts have changed, and no sooner than this."""
+    """A blocked drain is tried again once the facts have changed, and no sooner than this."""
+    longest_back_off_s: float = 30.0
+    """A drain, routes or a move that failed are tried again after this long, even against the same facts."""
+    routes_back_off_s: float = 1.0
+    """The first back-off of routes, which often wait for a short timer."""
     steps_between_retries: int = 4
     """A blocked drain also waits this many times as long as its step took.
 
@@ -129,7 +133,7 @@ class Policy:
     move_after_s: float = 1.0
     """A rollout that has been obstructed for this long is placed again."""
     retry_move_s: float = 5.0
-    """A move that found no room is tried again only once the facts have changed, and no sooner than this."""
+    """A move that found no room is tried again once the facts have changed, and no sooner than this."""
     most_moves: int = 4
     """How often a deployment may move with no new request or failure, before it is reported as stuck."""
     crowded_move_s: float = 6.0

@@ -27,6 +27,14 @@ class Step(enum.Enum):
 
 
 @dataclass(frozen=True, slots=True)
+class DatedWait:
+    """What an operation is waiting for, in words, and since when. See `deadlines.py`."""
+
+    what: str
+    since_s: float
+
+
+@dataclass(frozen=True, slots=True)
 class FabricChange:
     """A change of the fabric.
 
@@ -81,6 +89,8 @@ class Topology:
     last_device_id: int = 0
     ended_s: float = 0.0
     move: NodeMove | None = None
+    wait: DatedWait | None = None
+    """The wait of the change or of the move."""
 
     @property
     def wanted(self) -> Fabric:
@@ -136,6 +146,8 @@ class Machine:
     """The machine may restart its control plane, while the machine with the turn waits for its switches."""
     layout: str = "1"
     """Names the machines that its cluster file has, and where the control plane runs."""
+    wait: DatedWait | None = None
+    """The wait of its restarts, while it has the turn."""
 
 
 def pack(fabric: Fabric) -> bytes:

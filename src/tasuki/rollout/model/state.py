@@ -56,6 +56,8 @@ class Node:
     hindered: tuple[Reason, ...] = ()
     hindered_s: float = 0.0
     """Why a switch under maintenance cannot be drained before the fabric is at rest, and since when."""
+    missed_s: float | None = None
+    """When any leader first found a switch out of reach, if it has not answered since."""
 
     @property
     def is_restarting(self) -> bool:

@@ -18,6 +18,7 @@ from tasuki.rollout.draining.necessities import needs_by_switch
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import State
+from tasuki.rollout.operations.deadlines import STOPPED
 from tasuki.rollout.routing import early_routes, rest
 from tasuki.rollout.routing.phases import phases_of
 from tasuki.rollout.view.jobs import Compiled, Procedure
@@ -120,6 +121,10 @@ def forecast_drain(
     present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool
 ) -> Procedure[DrainForecast]:
     """Move the copies and claim the switches, with the real placer, rehearsal and planner."""
+    if present.state.stop:
+        asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
+        granted = tuple(s for s in names if asked.node(s).admin_state is AdminState.DRAINED)
+        return DrainForecast(granted, {s: (STOPPED,) for s in names if s not in granted}, (), (), {}, {})
     draft, moved, stuck = yield from suppose_vacated(present, name, names, allow_drops=allow_drops)
     state = (yield from claim(draft)).state
     drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)

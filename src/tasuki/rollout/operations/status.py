@@ -9,11 +9,12 @@ from tasuki.place import SINGLE_FAILURE
 from tasuki.rollout.draining import patience
 from tasuki.rollout.draining.switches import held_by_failing_writes
 from tasuki.rollout.hardware import changes, departures
-from tasuki.rollout.hardware.departures import Departure
+from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import Maintenance, Node
+from tasuki.rollout.operations import deadlines
 from tasuki.rollout.routing.generations import kept_open_unheard
 from tasuki.rollout.view.situation import Situation
 
@@ -32,28 +33,43 @@ def maintenance_progress(situation: Situation, request: Maintenance) -> Maintena
     progress = _progress_of_switches(situation, request)
     if not request.links:
         return progress
-    if not situation.fabric.drained_links.issuperset(map(frozenset, request.links)):
-        return replace(progress, state="draining")
-    wait = changes.waiting_for_traffic(situation)
+    has_begun = situation.fabric.drained_links.issuperset(map(frozenset, request.links))
+    wait = changes.waiting_for_traffic(situation) if has_begun else Wait("the leader's next term")
     if wait is None:
         return replace(progress, drained_links=request.links)
+    wait = deadlines.decided(situation, wait, patience.deadline_s(situation, request))
     is_blocked = wait.reasons and progress.state != "draining"
     return replace(progress, state="blocked" if is_blocked else "draining", links_blocked=wait.reasons)
 
 
 def _progress_of_switches(situation: Situation, request: Maintenance) -> MaintenanceProgress:
     """Sort a request's switches. It is `blocked` once all that can be granted has been."""
-    drained, blocked = [], {}
+    drained, blocked, deadline_s = [], {}, patience.deadline_s(situation, request)
     for switch in request.switches:
         node = situation.state.node(switch)
         if node.admin_state is AdminState.DRAINED and not node.recalled:
             drained.append(switch)
-        elif reasons := _why_blocked(situation, switch, request):
+            continue
+        wait = Wait(_awaited_by(situation, switch), _why_blocked(situation, switch, request))
+        if reasons := deadlines.decided(situation, wait, deadline_s).reasons:
             blocked[switch] = reasons
     if len(drained) == len(request.switches):
         return MaintenanceProgress("ready", tuple(drained), {})
     is_decided = len(drained) + len(blocked) == len(request.switches)
     return MaintenanceProgress("blocked" if is_decided else "draining", tuple(drained), blocked)
+
+
+def _awaited_by(situation: Situation, switch: str) -> str:
+    """Say what must happen next for a switch under maintenance to be drained."""
+    admin_state = situation.admin_state(switch)
+    if admin_state is AdminState.REPROGRAMMING or situation.state.node(switch).recalled:
+        what = f"{switch} to be loaded with copies that are needed first"
+    elif admin_state is AdminState.IN_SERVICE:
+        what = f"copies and routes to leave {switch}"
+    else:
+        wait = departures.waiting_for(situation, switch, Departure.POWER_OFF)
+        what = wait.what if wait else f"flows that may need {switch} to get a path"
+    return what if situation.up(switch) else f"{what}, and {switch} does not answer"
 
 
 def _why_blocked(situation: Situation, switch: str, request: Maintenance) -> tuple[Reason, ...]:
@@ -154,8 +170,9 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
     if deployment.is_interrupted:
         return "its routes to be installed again"
     if deployment.serving != deployment.target:
-        closing = len(situation.state.generations_of(deployment.id)) > 1
-        return "earlier routes to close" if closing else "a path with room for all its flows"
+        if len(situation.state.generations_of(deployment.id)) > 1:
+            return "earlier routes to close"
+        return "a path with room for all its flows" if deployment.stuck else "routes for all its flows"
     if deployment.live_version == deployment.version:
         return None
     if deployment.reachable_version == deployment.version:

@@ -12,6 +12,7 @@ from tasuki.place import (
 from tasuki.rollout.counts.losses import is_hit
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import charge_for
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import buffering
@@ -69,6 +70,17 @@ def unrouted_hand_overs(routing: Routing) -> tuple[Reason, ...]:
     return tuple(warning for warning in routing.warnings if warning.code == "no_path")
 
 
+def are_hand_overs_moot(situation: Situation, current: Generation | None, new: Routing) -> bool:
+    """Say whether dead links leave no flow a path, on the present routes or on the new ones.
+
+    A register that cannot be handed over then needs no owner. Its holders become its keepers, and hand the
+    cells over once the links are back.
+    """
+    if current is None or current.routing.routes or current.waits or new.routes:
+        return False
+    return bool(situation.dead_links())
+
+
 def needless_harm(situation: Situation, current: Generation, proposal: Generation) -> tuple[Reason, ...]:
     """List what a proposal would cost although the present routes are working.
 
@@ -99,7 +111,8 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         overloads = _worsened_beyond_reservation(situation, current, proposal)
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
         # But stranded flows do not wait for a failed node to open that way, unless drops are allowed.
-        if situation.reprogramming() or situation.state.may_drop() or not newly_stranded(new, old):
+        may_wait = situation.reprogramming() or situation.state.may_drop() or not newly_stranded(new, old)
+        if may_wait and not are_hand_overs_moot(situation, current, new):
             # A hand-over that the present routes lack as well is no reason to drop packets that could be
             # buffered.
             excused = unrouted_hand_overs(old) if proposal.waits and not current.waits else ()
@@ -123,11 +136,11 @@ def new_pairs_at_lost_racks(
 ) -> set[tuple[str, ...]]:
     """Return the pairs of ports that a flip adds at racks which are down. They take no flow's path.
 
-    If the flip also removes a port number, a new pair may be an old flow. Silence is then not enough, since
-    only the control plane may miss the rack.
+    If the flip may renumber a port, a new pair may be an old flow. Silence is then not enough, since only the
+    control plane may miss the rack.
     """
-    kept = {port.port for port in coming.chain.service.ports}
-    only_adds = serving is None or all(port.port in kept for port in serving.chain.service.ports)
+    only_adds = serving is None or not _may_renumber_a_port(serving, coming)
+    granted = situation.state.under_maintenance().intersection(situation.switches_in(AdminState.DRAINED))
     long_ago_s = situation.now_s - situation.policy.short_absence_s
 
     def is_lost(node: str) -> bool:
@@ -138,9 +151,19 @@ def new_pairs_at_lost_racks(
     lost = (
         rack
         for rack in _racks_of(coming) & neighbours.keys()
-        if is_lost(rack) or all(map(is_lost, neighbours[rack]))
+        if is_lost(rack) or all(map(is_lost, set(neighbours[rack]) - granted or (rack,)))
     )
     return pairs_at(coming, frozenset(lost)) - (pairs_at(serving, _racks_of(serving)) if serving else set())
+
+
+def _may_renumber_a_port(serving: Release, coming: Release) -> bool:
+    """Say whether a port with a new number has the rack or the VNI of a port whose number is removed."""
+    old, new = ({port.port: port for port in each.chain.service.ports} for each in (serving, coming))
+    return any(
+        old[removed].endpoint == new[added].endpoint or old[removed].vni == new[added].vni
+        for removed in old.keys() - new.keys()
+        for added in new.keys() - old.keys()
+    )
 
 
 def _racks_of(release: Release) -> frozenset[str]:

@@ -17,6 +17,7 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.room import wanted_by, wanted_segments
 from tasuki.rollout.model.state import link_ends
+from tasuki.rollout.routing.schedule import holds_unscheduled_room
 from tasuki.rollout.view.jobs import Outcome, Procedure, until
 from tasuki.rollout.view.situation import Situation
 
@@ -65,6 +66,36 @@ def flips_awaiting_rest(situation: Situation) -> set[str]:
             if is_in_time and all(situation.up(port.endpoint) for port in coming.chain.service.ports):
                 waiting.add(name)
     return waiting
+
+
+def is_off_its_reservation(situation: Situation, generation: Generation) -> bool:
+    """Say whether routes that go round nothing hold room on links beyond what their release has reserved.
+
+    They were laid while another's repair had their own room. They go back once the room is wanted.
+    """
+    release = situation.state.release(generation.release)
+    if release is None or generation.missing or generation.hosts != release.hosts:
+        return False
+    return holds_unscheduled_room(situation.state, generation.deployment, release, generation.routing)
+
+
+def may_links_come_free(situation: Situation) -> bool:
+    """Say whether some routes are off their reservation, and have yet to try to go back."""
+    newest, failed = situation.state.newest_generations(), situation.memory.routes
+    return any(
+        name not in failed and is_off_its_reservation(situation, each) for name, each in newest.items()
+    )
+
+
+def is_link_room_wanted(situation: Situation, *, besides: str) -> bool:
+    """Say whether anything has the right of way, or has failed for want of room on a link."""
+    state, memory = situation.state, situation.memory
+    failures = (
+        *(node.blocked for node in state.nodes.blocked.values()),
+        *(state.deployments[name].stuck for name in memory.moves.keys() & state.deployments.keys()),
+        *(setback.reasons for name, setback in memory.routes.items() if name != besides),
+    )
+    return bool(memory.awaiting_rest) or any(r.code == "link_capacity" for each in failures for r in each)
 
 
 def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:

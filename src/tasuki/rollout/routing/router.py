@@ -25,6 +25,7 @@ from tasuki.rollout.routing import buffering, custody, drain_plan, early_routes,
 from tasuki.rollout.routing.flips import counted_on, is_a_repair, release_to_run
 from tasuki.rollout.routing.harms import (
     NO_ROUTES,
+    are_hand_overs_moot,
     harm,
     new_pairs_at_lost_racks,
     pairs_at,
@@ -53,6 +54,8 @@ def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generati
     awaited = {port.endpoint for port in coming.chain.service.ports if port.port in known}
     awaited = {rack for rack in awaited if not is_given_up(situation, rack)}
     routing = excusing(flip.routing, coming, severed_racks(situation, coming) - awaited)
+    if are_hand_overs_moot(situation, situation.state.current(deployment.id), routing):
+        routing = replace(routing, warnings=())
     return _excusing_pairs(routing, new_pairs_at_lost_racks(situation, serving, coming))
 
 

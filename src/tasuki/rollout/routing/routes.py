@@ -36,7 +36,9 @@ class Need(enum.Enum):
     CHANGE = "its routes are not those that it would get now"
     FLIP = "its routes are fine, and another release is ready to take over"
     DRAIN = "its routes are fine, and cross switches that will leave once their copies have moved"
-    SCHEDULE = "its routes are fine, and may be in the way of a rollout that the schedule's are not"
+    SCHEDULE = (
+        "its routes are fine, and may be in the way of a rollout that its reserved or scheduled ones are not"
+    )
 
 
 def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None:
@@ -74,7 +76,9 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return Need.DRAIN
     if _must_give_entries_back(situation, current):
         return Need.CHANGE
-    return Need.SCHEDULE if _is_off_schedule(situation, deployment, current) else None
+    is_room_wanted = rest.is_link_room_wanted(situation, besides=deployment.id)
+    must_give_links_back = is_room_wanted and rest.is_off_its_reservation(situation, current)
+    return Need.SCHEDULE if must_give_links_back or _is_off_schedule(situation, deployment, current) else None
 
 
 def _must_give_entries_back(situation: Situation, current: Generation) -> bool:
@@ -196,11 +200,13 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
 
 
 def is_worth_trying(situation: Situation, deployment: Deployment) -> bool:
-    """Say whether anything has changed since the search for a deployment's routes last failed."""
+    """Say whether the search for a deployment's routes is due again, if it has failed before."""
     earlier = situation.memory.routes.get(deployment.id)
     if earlier and deployment.lacks_routes and situation.now_s > earlier.last_s + 1:
         return True  # The deployment waits for a timer, which expires with no change of the facts.
-    return earlier is None or earlier.facts != _facts(situation, deployment)
+    return earlier is None or situation.may_retry(
+        earlier, _facts(situation, deployment), after_s=0, back_off_s=situation.policy.routes_back_off_s
+    )
 
 
 def _facts(situation: Situation, deployment: Deployment) -> tuple[object, int | None]:

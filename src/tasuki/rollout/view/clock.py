@@ -41,5 +41,15 @@ def restart_future_timers(draft: Situation) -> None:
     for name, node in state.nodes.blocked.items():
         if node.blocked_s > now_s:
             draft.update_node(name, blocked_s=now_s)
+    for name, node in state.nodes.hindered.items():
+        if node.hindered_s > now_s:
+            draft.update_node(name, hindered_s=now_s)
+    for name, request in list(state.maintenance.items()):
+        if max(request.created_s, request.said_off_s) > now_s:
+            created_s, said_off_s = min(request.created_s, now_s), min(request.said_off_s, now_s)
+            state.maintenance[name] = replace(request, created_s=created_s, said_off_s=said_off_s)
+    for name, machine in list(state.machines.items()):
+        if machine.changed_s > now_s:
+            state.machines[name] = replace(machine, changed_s=now_s)
     for link, failed_s in state.hold_downs.items():
         state.hold_downs[link] = min(failed_s, now_s)

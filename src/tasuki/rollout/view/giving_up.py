@@ -14,6 +14,7 @@ from collections.abc import Iterable
 from dataclasses import replace
 from fnmatch import fnmatchcase
 
+from tasuki.rollout.model.records import Machine
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.view.situation import Situation, in_words
 
@@ -87,11 +88,13 @@ def missed_since_s(situation: Situation, node: str) -> float:
 
 
 def is_given_up(situation: Situation, node: str) -> bool:
-    """Say whether a node is a given-up switch, or a silent rack with only such switches."""
+    """Say whether the operator has given up a silent node: itself, its machine, or all a rack's switches."""
     if situation.up(node):
         return False
     rack = situation.fabric.endpoints.get(node)
-    return situation.state.given_up().issuperset(rack.switches if rack else (node,))
+    if situation.state.given_up().issuperset(rack.switches if rack else (node,)):
+        return True
+    return is_off(situation, situation.fabric.machines.get(node, ""))
 
 
 def nodes_on(situation: Situation, machine: str) -> list[str]:
@@ -105,10 +108,11 @@ def seconds_until_off(situation: Situation, machine: str) -> float | None:
     None if it was not declared off, or a node has answered.
     """
     request = situation.state.maintenance.get(maintenance_of(machine))
-    if request is None or request.said_off != request.switches:
+    if request is None:
         return None
     nodes = nodes_on(situation, machine)
-    if not situation.observed.down.keys() >= set(nodes):
+    answered = set(request.switches).difference(request.said_off)  # Some may have moved to other machines.
+    if not (situation.observed.down.keys() >= set(nodes) and answered.isdisjoint(nodes)):
         return None
     until_stored_s = 0.0 if request.given_up == request.said_off else situation.policy.tick_s
     return max(until_stored_s, seconds_to_go(situation, nodes)) if nodes else 0.0
@@ -118,8 +122,11 @@ def is_off(situation: Situation, machine: str) -> bool:
     return seconds_until_off(situation, machine) == 0
 
 
+def awaited_machines(situation: Situation) -> dict[str, Machine]:
+    """Return the machines that an operation may wait for: all that are not off."""
+    return {name: each for name, each in situation.state.machines.items() if not is_off(situation, name)}
+
+
 def is_gone(situation: Situation, node: str) -> bool:
     """Say whether a node runs no more, by the word of its supervisor or of the operator."""
-    if node in situation.observed.dead or is_given_up(situation, node):
-        return True
-    return is_off(situation, situation.fabric.machines.get(node, ""))
+    return node in situation.observed.dead or is_given_up(situation, node)

@@ -60,7 +60,7 @@ class DrainPlan:
 
 @dataclass(slots=True)
 class Memory:
-    """What one leader has tried, so that nothing is tried twice against the same facts.
+    """What one leader has tried, so that it is not repeated at once against the same facts.
 
     Forgetting any of it costs only another attempt.
     """

@@ -106,8 +106,9 @@ class Situation:
     def switches_to_avoid(self) -> frozenset[str]:
         """Return the switches that no copy should be on: those under maintenance, long dead or isolated."""
         avoid = self.isolated_switches().union(self.state.requested())
-        for name, since_s in self.observed.down.items():
-            if name in self.fabric.switches and self.now_s >= since_s + self.policy.rebuild_after_s:
+        for name in self.observed.down.keys() & self.fabric.switches.keys():
+            since_s = min(self.observed.down[name], self.state.node(name).missed_s or math.inf)
+            if self.now_s >= since_s + self.policy.rebuild_after_s:
                 avoid.add(name)
         return frozenset(avoid)
 
@@ -253,11 +254,19 @@ class Situation:
     def setback(self, earlier: Setback | None, facts: Hashable, reasons: tuple[Reason, ...]) -> Setback:
         return Setback(facts, reasons, earlier.first_s if earlier else self.now_s, self.now_s)
 
-    def may_retry(self, earlier: Setback | None, facts: Hashable, *, after_s: float) -> bool:
+    def may_retry(
+        self, earlier: Setback | None, facts: Hashable, *, after_s: float, back_off_s: float = math.inf
+    ) -> bool:
+        """Say whether the facts have changed since a failure, or else its back-off has ended.
+
+        An attempt also depends on timers, and on whatever `facts` omits, so no failure is final. The first
+        `back_off_s` doubles with each failure, up to the policy's longest.
+        """
         if earlier is None:
             return True
-        is_too_soon = earlier.last_s <= self.now_s < earlier.last_s + max(after_s, earlier.rest_s)
-        return facts != earlier.facts and not is_too_soon
+        if facts == earlier.facts:
+            after_s = min(max(back_off_s, earlier.last_s - earlier.first_s), self.policy.longest_back_off_s)
+        return not earlier.last_s <= self.now_s < earlier.last_s + max(after_s, earlier.rest_s)
 
     @contextlib.contextmanager
     def containing_faults(self, deployment: str | None) -> Iterator[None]:

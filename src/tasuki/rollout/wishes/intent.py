@@ -467,8 +467,14 @@ def request_maintenance(
         if b not in situation.fabric.neighbours.get(a, ()):
             raise InputError(f"The fabric has no link between {a} and {b}.")
     before = state.maintenance.get(name)
-    created_s = before.created_s if before else situation.now_s
     ends = tuple(dict.fromkeys((min(link), max(link)) for link in links))
+    # A request that asks for anything new gets its full time. A repeat cannot put its deadline off.
+    is_a_repeat = (
+        before
+        and before.allow_drops == allow_drops
+        and {*before.switches, *before.links} >= {*switches, *ends}
+    )
+    created_s = before.created_s if before and is_a_repeat else situation.now_s
     claimed = tuple(sorted(_claimed_with_no_leave(state).intersection(switches))) if allow_drops else ()
     request = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s, ends, claimed)
     state.maintenance[name] = with_the_word(given, request)

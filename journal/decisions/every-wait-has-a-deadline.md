@@ -1,0 +1,29 @@
+# Every wait has a deadline
+
+**Problem.** A drain, a change of the fabric, a move or an upgrade was `blocked` only if some code had foreseen its obstacle and stored a reason. Testers kept finding obstacles that none had:
+a stopped cluster, a silent keeper, short terms, a silent machine.
+
+| option | outcome |
+|---|---|
+| A reason for each obstacle | That was the design, and each new obstacle hung. |
+| The planner stores a verdict at the deadline | Not built. It needs a step to end, and with short terms or a stalled worker none does. |
+| The operation is cancelled at its deadline | Not built. Most such waits do end, and a half-made change cannot always be undone. |
+| The status derives the verdict from a stored start | Chosen: `operations/deadlines.py`. It needs no step, and changes nothing that the planner does. |
+
+A drain counts from its request. A change, a move and an upgrade may rightly take an hour, so they count from when the words of their wait last changed. Those words name or count what is left.
+A wait that alternates between two wordings for ever would get no verdict. None is known.
+
+The simulator does not accept `overdue` as an answer once its faults have ended. Otherwise the deadline would hide every hang from it.
+
+## Rollouts that hold each other's room
+
+The plan was a victim: the youngest rollout gives up its room and is placed again. It was not built, since none of the stuck seeds had two unfinished rollouts. In two, the room was held by
+[routes that had no reservation](../bugs/planner/an-edit-waits-for-a-detour-that-never-fits.md), and those now give way. General 8211422 is [the spare that never loads](../bugs/planner/a-spare-copy-never-loads-on-tight-links.md):
+its version is live, and no switch has room for that copy. `--interruptions` 8100078 comes to rest at 25fefe84.
+
+## What only gets an answer
+
+| wait | why it stays |
+|---|---|
+| A deep queue for a link | The queue must be served or dropped. A drain behind it is `overdue`, and then `ready`. |
+| An edit under leaders that each last for less than its work | To store splits would help only until a term is shorter than one split. The client gets 503, and nothing is applied in part. |
