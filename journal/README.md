@@ -232,6 +232,7 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
+- [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A replaced row loses counts at a change of leader](bugs/counts/a-replaced-row-loses-counts-at-a-change-of-leader.md)
 - [Two string types that an edit merges can disagree](bugs/controllers/merged-string-types-can-disagree.md)
 - [Strings from before 0.6.0 can miss the renaming of their type](bugs/controllers/upgraded-strings-do-not-follow-a-renamed-type.md)

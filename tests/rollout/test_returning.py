@@ -107,9 +107,6 @@ def test_a_rack_whose_switches_wake_carries_traffic_with_no_leader():
     assert all(packet.delivered for packet in wake_with_no_leader(cluster, nodes, sending_s=2))
 
 
-@pytest.mark.xfail(
-    reason="It still has the routes of a time when its flows had no path.", raises=AssertionError, strict=True
-)
 def test_a_rack_that_missed_a_rebuild_loses_no_packet_when_it_wakes_with_no_leader():
     cluster = Scenario(small_clos(pods=3, racks=3))
     rack = min(cluster.fabric.endpoints)

@@ -5,11 +5,14 @@ from msgspec import structs
 
 from tasuki.forwarding import NodeReport
 from tasuki.rollout.counts.accounts import inside, with_unsent_packet_outs
+from tasuki.rollout.model.count_records import Totals
+from tasuki.rollout.operations import stopping
 from tasuki.rollout.view.observed import Observer
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, whole_rack
 from tests.rollout.test_shown_counts import shown
+from tests.rollout.test_stops import stop
 
 
 def deployed() -> Scenario:
@@ -122,3 +125,35 @@ def test_a_report_that_was_slow_to_come_is_dated_by_when_it_was_made():
     observer.hear("rack", first, 1000.01)
     observer.hear("rack", structs.replace(first, sequence=2, clock_s=7.0), 1004.5)
     assert 1001.5 < observer.observed().heard_s["rack"] <= 1002
+
+
+def test_a_rack_with_no_path_drops_at_once_again_when_its_controller_is_back():
+    cluster = deployed()
+    for switch in the_senders_switches(cluster):
+        cluster.kill(switch)
+    idle(cluster, 3)
+    cluster.out_of_reach.add(RACKS[0])
+    idle(cluster, 3)
+    send_across(cluster, 20)
+    idle(cluster, 1)
+    cluster.out_of_reach.clear()
+    idle(cluster, 3)
+    send_across(cluster, 20)
+    idle(cluster, 3)
+    assert (shown(cluster)["no_path"], shown(cluster)["waiting"]) == (40, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The leader does not know when it restarted.")
+def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap():
+    cluster = deployed()
+    stop(cluster)
+    cluster.out_of_reach.add(RACKS[0])
+    for node in list(cluster.wiring.processes):
+        cluster.wiring.kill(node)
+        cluster.wiring.start(node)
+    idle(cluster, 3)
+    cluster.change(stopping.resume, "operator")
+    idle(cluster, 6)
+    cluster.out_of_reach.clear()
+    idle(cluster, 6)
+    assert not cluster.leader.state.totals.get("a", Totals()).count_gaps

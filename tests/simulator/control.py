@@ -412,6 +412,8 @@ class Driver:
         now_s = self._world.now_s
         self._silent_since_s = self._silent_since_s or now_s
         if (is_dead or now_s > self._silent_since_s + UNREACHABLE_AFTER_S) and is_dead != self._said_dead:
+            if self._process and self._process.arbiter.primary is self._client:
+                self._process.machine.lose_controller()
             self._process, self._said_dead = None, is_dead
             self._reports.clear()
             self._report(None, is_dead=is_dead)

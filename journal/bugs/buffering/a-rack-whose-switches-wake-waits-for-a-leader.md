@@ -8,9 +8,9 @@ while there was no leader. Packets waited for up to 19 s, and then arrived. A pa
 In seed 9 of the simulator's `--paths`, they were dropped instead. That rack had been cut off while its deployment had no copy,
 and its routes of that time buffer nothing.
 
-**Fix.** None tried. The routes would have to keep a path through a silent switch, as an invitation does for an endpoint.
+**Fix.** Since 0.6.0 a rack that has lost its controller buffers where it was told to drop, so nothing is lost. None was tried for the wait. The routes would have to keep a path through a silent switch, as an invitation does for an endpoint.
 
-**Test.** `test_a_rack_whose_switches_wake_carries_traffic_with_no_leader` in `tests/rollout/test_returning.py` is expected to fail,
-and so is the next. That seed passes now, with another history.
+**Test.** `test_a_rack_whose_switches_wake_carries_traffic_with_no_leader` in `tests/rollout/test_returning.py` is expected to fail.
+The next one shows that the loss is mended.
 
 **Cost.** None.

@@ -127,6 +127,8 @@ class P4RuntimeServer:
                     self._hear(client, request, tasks)
                 speaking.cancel()
         finally:
+            if client is self._arbiter.primary:
+                self._device.node.lose_controller()
             self._arbiter.leave(client)
             if client.has_last_report:
                 self._device.reporter.last_was_read.set()

@@ -241,6 +241,11 @@ class Node:
             self._machine.confirm_invitations(revision, invited)
             self._follow_ports()
 
+    def lose_controller(self) -> None:
+        if not self._is_closed:
+            with self.exclusive():
+                self._machine.lose_controller()
+
     def sweep(self, deployment: str, number: int) -> None:
         with self.exclusive():
             self._machine.sweep(deployment, number)

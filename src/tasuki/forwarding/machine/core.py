@@ -216,6 +216,10 @@ class NodeMachine(Inspection):
         for number in self._invitations.confirm(revision, standing):
             self.remove(number)
 
+    def lose_controller(self) -> None:
+        """Stops trusting the leader's word that a port has no path, since word of a new path may not come."""
+        self._traffic.ports.await_new_routes()
+
     def sweep(self, deployment: str, number: int) -> None:
         """Drops, as `no_path`, a deployment's buffered packets that are stale."""
         self._traffic.sweep(deployment, number)

@@ -257,6 +257,9 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver | None:
     if wait := _wait_at(generation, group):
         return wait.goal
     entries = generation.routing.entries
+    own = entries[group.node][group.entry]
+    if isinstance(own.action, Ingress) and own.groups.get(group.number) == ():  # Its rack was out of reach.
+        return Run(0, own.action.port)
     ahead = [Hop(group.node, group.entry)]
     if group.number != UNRUN:
         ahead = list(reversed(entries[group.node][group.entry].groups[group.number]))

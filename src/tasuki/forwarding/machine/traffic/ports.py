@@ -9,6 +9,7 @@ may be numbered anew.
 
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import replace
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
@@ -57,6 +58,15 @@ class Ports:
             each for each in self._awake.pop((deployment, entrance.vni), ()) if each is not entrance
         ]:
             self._awake[deployment, entrance.vni] = others
+
+    def await_new_routes(self) -> None:
+        """Has the ports that were told to drop their packets, for lack of a path, buffer them instead."""
+        for entrance in list(self._rules.entrances.values()):
+            routes, groups = entrance.generation.routes, entrance.entry.groups
+            dropping = [(entrance.index, group) for group in groups if entrance.drops(group)]
+            if dropping and entrance.has_input:
+                entrance.generation.routes = replace(routes, waits=(*routes.waits, *dropping))
+                self._rules.open(entrance)
 
     # Backlogs
 
