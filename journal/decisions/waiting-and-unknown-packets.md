@@ -14,7 +14,8 @@ added estimates to exact losses. Eight timers and three kinds of probe decided w
 
 Nodes report what they buffer and hold as `waiting`. That replaced the backlogs, the guess of which silent switches are awake, and the reads that waited for drops.
 
-Two things went wrong on the way. A deleted deployment kept its VNIs for 14 s, so its waiting packets now go at once. And the simulator aged buffers
+Three things went wrong on the way. Beside a silent rack, repairs followed each other without end, since each generation began to buffer just after the next was laid.
+Such groups are now resumed even while they are empty. A deleted deployment kept its VNIs for 14 s, so its waiting packets now go at once. And the simulator aged buffers
 twice as fast as real nodes do, since age was counted in retries. It is now in seconds.
 
 ## Packets of unknown fate

@@ -288,7 +288,8 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
     packet = world.promises.packets[-1]
     was_inside_at_a_restore = packet.trail and interruption is restore and not after_s
     fate = "delivered" if packet.delivered else "switch_failure" if was_inside_at_a_restore else "no_path"
-    assert packet_counts(world.leader.state)["a"] - before == {"entered": 1, fate: 1}
+    doubt = {"unknown_fate": 1} if fate == "switch_failure" else {}
+    assert packet_counts(world.leader.state)["a"] - before == {"entered": 1, fate: 1, **doubt}
 
 
 @pytest.mark.parametrize("interruption", [stop, restore])

@@ -11,6 +11,7 @@ from tasuki.rollout.view.observed import Observer
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, whole_rack
+from tests.rollout.test_returning_machines import send_busily
 from tests.rollout.test_shown_counts import shown
 from tests.rollout.test_stops import stop
 
@@ -73,6 +74,21 @@ def test_packets_that_wait_in_vain_are_dropped_within_20_s_whatever_edits_come(s
         assert inside(counts) == counts["waiting"]
     assert counts["waiting"] == 0
     assert counts["no_path"] + counts["switch_failure"] == 20
+
+
+@pytest.mark.parametrize("silent", silent_racks)
+def test_routes_come_to_rest_after_edits_while_more_packets_come_to_wait(silent):
+    cluster = deployed()
+    cut_off(cluster, silent(cluster))
+    cluster.wait(6)
+    for edit in range(3):
+        cluster.send_version("a", cluster.build("a", "x", entries=f"edit {edit}"))
+        send_busily(cluster, 0.3)
+    send_busily(cluster, 4)
+    current = cluster.leader.state.current("a")
+    send_busily(cluster, 2)
+    assert cluster.leader.state.current("a").number == current.number
+    assert current.release == cluster.deployment("a").target
 
 
 def test_nothing_waits_for_a_rack_that_is_known_to_be_dead():

@@ -183,9 +183,27 @@ def _still_filling(situation: Situation, current: Generation) -> Iterator[_Group
     """Yield the `Resume` entries that wait, and to which an older generation may yet pass packets."""
     for wait in (*current.waits, *current.silent_waits):
         action = current.routing.entries[wait.node][wait.entry].action
-        older = situation.state.generations.get(action.generation) if isinstance(action, Resume) else None
-        if older and not situation.reached(wait.node, older, Phase.CLOSED):
+        if isinstance(action, Resume) and _may_get_more(situation, wait.node, action):
             yield _Group(wait.node, wait.entry, wait.group)
+
+
+def _may_get_more(situation: Situation, node: str, resume: Resume) -> bool:
+    older = situation.state.generations.get(resume.generation)
+    return older is not None and not situation.reached(node, older, Phase.CLOSED)
+
+
+def _before_unjoined_racks(situation: Situation, current: Generation) -> Iterator[_Group]:
+    """Yield the groups that may yet get packets, and whose only hop is a rack that has yet to join."""
+    for rack in sorted(situation.yet_to_join(current) - current.gone_endpoints):
+        for switch in situation.fabric.neighbours.get(rack, ()):
+            if (progress := situation.progress(switch, current)) is None or rack in progress.admitted:
+                continue
+            for index, entry in enumerate(current.routing.entries[switch]):
+                if isinstance(entry.action, Resume) and not _may_get_more(situation, switch, entry.action):
+                    continue
+                for number, hops in entry.groups.items():
+                    if {hop.node for hop in hops} == {rack} and number != TO_STANDBY and not entry.watched:
+                        yield _Group(switch, index, number)
 
 
 def _not_resumed(situation: Situation, generation: Generation, groups: Iterable[_Group]) -> list[_Group]:
@@ -226,6 +244,7 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
             if release.chain.stateful_segments:  # A later generation would resume their packets too late.
                 groups += _groups_without_route(situation, generation, situation.observed.down)
             groups += _still_filling(situation, generation)
+            groups += _before_unjoined_racks(situation, generation)
         begun = state.release(generation.release)
         if is_troubled and begun and begun.build == release.build:
             groups += _owners_without_cells(situation, generation, begun)
