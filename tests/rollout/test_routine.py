@@ -48,7 +48,7 @@ def test_a_generation_takes_fewer_writes_and_reports_and_still_leaves_nothing_be
 @pytest.mark.parametrize(
     "test",
     [
-        test_dead_links.test_the_first_drop_at_a_cut_is_counted_within_5_s,
+        test_dead_links.test_the_first_packets_at_a_cut_are_shown_within_5_s,
         test_ages_of_counts.test_counts_of_a_healthy_cluster_have_an_age_within_the_promise,
         test_ages_of_counts.test_drops_that_are_swept_on_time_are_not_called_stale,
     ],

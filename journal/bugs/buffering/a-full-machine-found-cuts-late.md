@@ -10,6 +10,6 @@ those links were taken to be sure of a path.
 deployment's counts, as those that wait for routes do.
 
 **Test.** `test_a_dial_that_no_kernel_answers…` in `tests/emulator/node/test_traffic.py`, and
-`test_drops_that_wait_for_the_probes_of_a_cut_are_never_missing_from_fresh_counts` in `tests/rollout/test_shown_counts.py`.
+`test_packets_that_wait_for_the_probes_of_a_cut…` in `tests/rollout/test_shown_counts.py`.
 
 **Cost.** Reads of a deployment's counts can wait, for up to 4 s, in more cuts.

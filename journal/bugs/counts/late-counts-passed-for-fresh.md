@@ -14,7 +14,7 @@ dropped some and that is stored. After 3.25 s reads wait for that, for 4 s at mo
 To drop the packets after 5 s, whatever the routes, lost: a slow repair would then lose packets that have a path. So did carrying their wait from node to node: a rack that is heard
 before its switches would then have only 0.5 s to show that they are back. The drops themselves are thus as late as before.
 
-**Test.** `test_drops_that_wait_for_slow_routes…` and `test_they_say_so_until…` in `tests/rollout/test_shown_counts.py`.
+**Test.** `test_packets_that_wait_for_slow_routes…` and `test_they_say_so_until…` in `tests/rollout/test_shown_counts.py`.
 
 **Cost.** While a repair is that slow, any request for counts may wait or get 503, for up to 4 s for each deployment that is hit.
 

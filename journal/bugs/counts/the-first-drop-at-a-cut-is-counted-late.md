@@ -12,7 +12,7 @@ The simulator's case now takes 4.6 s.
 **What is left.** A buffered packet is not yet a drop, and becomes one only once new routes show that it has no path. A planner that is slow to lay those
 delays the drop, and its count with it. To drop sooner would lose packets that the repair delivers.
 
-**Test.** `test_the_first_drop_at_a_cut_is_counted_within_5_s` in `tests/rollout/test_dead_links.py`.
+**Test.** `test_the_first_packets_at_a_cut_are_shown_within_5_s` in `tests/rollout/test_dead_links.py`.
 
 **Cost.** One more save and one more config when packets begin to wait. Where the routes were slow, packets wait up to 1 s less for a silent switch.
 
