@@ -14,13 +14,16 @@ from typing import Any
 import msgspec
 
 from tasuki.errors import InputError
-from tasuki.p4.bmv2.annotations import annotated
+from tasuki.p4.bmv2.annotations import annotated, with_register_signs
 from tasuki.p4.bmv2.architectures import refuse_other_source
 
 P4C = "p4c-bm2-ss"
 _DEFINE = re.compile(r"[A-Za-z_]\w*(\([\w,. ]*\))?(=[^\n\0]*)?", re.ASCII)
 _WRITABLE_ENTRIES = re.compile(rb"(?<!const )\bentries = \{$", re.MULTILINE)
 """As p4c prints a program that it has parsed: with no comments or macros, and one property on a line."""
+_LAST_PASS = "MidEndLast"
+_REGISTER = re.compile(r'^(?:.*@name\("\.?([^"]+)"\))?.*\bregister<(int|bit)<.* (\w+);$', re.MULTILINE)
+"""As p4c prints a program after its last pass: with whole names, and no `typedef` in use."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,7 +90,7 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
         no_p4info = errors_of("--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries))
         if no_p4info is None:
             program = annotated(_written(compiled), _written(p4info), _written(entries))
-        elif (errors := errors_of("--pp", str(parsed))) is not None:
+        elif (errors := errors_of("--pp", str(parsed), "--dump", folder, "--top4", _LAST_PASS)) is not None:
             refuse_other_source(text, errors, str(source))
             raise InputError(f"{P4C} rejects {source}:\n{errors}")
         elif _WRITABLE_ENTRIES.search(parsed.read_bytes()):
@@ -96,7 +99,11 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
                 f"none:\n{no_p4info}\nMend that, or move those entries to the deployment's `entries`."
             )
         else:
-            program = _written(compiled)  # All its `entries` are const, as JSON alone has them.
+            # All its `entries` are const, as JSON alone has them.
+            (resolved,) = Path(folder).glob(f"*{_LAST_PASS}*")
+            registers = _REGISTER.findall(_written(resolved).decode())
+            signs = {name or own_name: kind == "int" for name, kind, own_name in registers}
+            program = with_register_signs(_written(compiled), signs)
     return msgspec.json.decode(program, type=dict[str, Any]) | {"program": f"./{source.name}"}
 
 

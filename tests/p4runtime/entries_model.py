@@ -53,7 +53,9 @@ class Version:
     returned: dict[str, set] = field(default_factory=dict)
     """For an undo, the rows that had been set aside and are written rows again."""
     strands: bool = False
-    """Whether it, or a version before it that never served, removed a table with writes."""
+    """Whether it, or a version before it that never served, may lack a write that serves."""
+    number: int = 0
+    passes_over: int = 0
 
     def capacity(self, table: str) -> int:
         sizes = {ROUTES: 8 * (not self.shape.has_const_routes), SESSIONS: 1}
@@ -148,6 +150,7 @@ class Change:
     discarded: int = 0
     restored: int = 0
     serving: Version | None = None
+    is_held: bool = False
 
     @property
     def stranded(self) -> Writes:
@@ -166,7 +169,7 @@ class Change:
             version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
         removes = bool(latest.writes(RULES)) and not version.capacity(RULES)
         version.strands = self.keeps is not False and (
-            removes or (latest.strands and latest is not self.serving)
+            removes or (self.is_held if latest is self.serving else latest.strands)
         )
         self.version.set_aside = self.latest.shape, aside
 
@@ -206,11 +209,13 @@ class Change:
             elif row and not (gives_way or is_undo or is_gone):
                 raise RefusedError
         rows = {key: row for key, row in rows.items() if row}
+        returned = self._keep_what_serves(table, rows)
         while len(rows) > version.capacity(table):
             if not is_undo:
                 raise RefusedError
             del rows[max(rows.keys() - file.keys(), key=lambda key: rows[key].order)]
         self._bring_back(table, rows, set(followed))
+        version.returned[table] |= returned
         version.tables[table] = rows if self.keeps else self._ranked(table, rows)
 
         aside, still_written = {}, version.writes(table)
@@ -220,6 +225,25 @@ class Change:
             if not stays or key not in followed or key not in still_written:
                 aside[key] = row
         return aside
+
+    def _keep_what_serves(self, table: str, rows: Table) -> set:
+        """A file that never served has discarded no write, and has made none its own."""
+        serving, version, returned = self.serving, self.version, set()
+        is_default = self.keeps is None and self.undone is None
+        if not (is_default and serving and serving is not self.latest and self.latest.strands):
+            return returned
+        direct, file, is_ranked = Change(serving, version), version.file[table], version.is_ranked(table)
+        for key, row in (
+            serving.writes(table).items() if table != RULES or self.latest.capacity(table) else ()
+        ):
+            new = row and direct._converted(table, key, row)
+            can_follow = new if row else version.has_the_key(serving.shape, table, key)
+            is_free = not _is_written(rows.get(key), file.get(key), is_ranked)
+            if can_follow and is_free and not direct._file_has_changed(table, key):
+                rows.pop(key, None)
+                rows.update({key: new} if new else {})
+                returned.update([key] if _is_written(new, file.get(key), is_ranked) else [])
+        return returned
 
     def _bring_back(self, table: str, rows: Table, decided: set) -> None:
         version, met = self.version, set()
@@ -271,10 +295,22 @@ class Model:
     def change_to(
         self, version: Version, keeps: bool | None = None, undone: list[Version] | None = None
     ) -> Change:
-        return Change(self.latest, version, keeps, undone, serving=self.serving)
+        """An undo of all the versions that are held starts from the one that serves."""
+        latest = self.latest
+        if undone is not None and self.is_paused and len(undone) >= self.held > 0:
+            latest, undone = self.serving, undone[: -self.held]
+            version.passes_over = self.held
+        return Change(latest, version, keeps, undone, serving=self.serving, is_held=self.is_paused)
+
+    @property
+    def held(self) -> int:
+        return self.latest.number - self.serving.number
 
     def acknowledge(self, version: Version) -> None:
-        self.latest = version
+        for passed_over in self.versions[len(self.versions) - version.passes_over :]:
+            passed_over.set_aside = passed_over.shape, {table: {} for table in KEYS}
+            passed_over.returned = {table: set() for table in KEYS}
+        self.latest, version.number = version, len(self.versions) + 1
         self.versions.append(copy.deepcopy(version))
         if not self.is_paused:
             self.serving = version

@@ -265,7 +265,7 @@ def test_a_controller_sets_a_value_set_and_keeps_its_entries(new_switch):
         row(1),
     ]
     faulty = (MODIFY, value_set(*range(5))), (MODIFY, value_set(1, 1)), (INSERT, value_set(1))
-    assert controller.write(*faulty) == ["RESOURCE_EXHAUSTED", "INVALID_ARGUMENT", "INVALID_ARGUMENT"]
+    assert controller.write(*faulty) == ["RESOURCE_EXHAUSTED", "ALREADY_EXISTS", "INVALID_ARGUMENT"]
 
     switch.rig.client.pause(switch.name)
     assert controller.write((MODIFY, value_set(4)), (INSERT, row(2))) == ["FAILED_PRECONDITION", "OK"]

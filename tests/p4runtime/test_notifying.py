@@ -190,3 +190,19 @@ def test_a_short_time_out_is_read_at_every_turn_beside_many_long_ones():
     assert set().union(*turns) == contents.spaces[space].keys()
     contents.put(space, short, None)
     assert short not in read_at(10)
+
+
+def test_a_row_keeps_its_time_when_only_its_member_changes():
+    schema, space = Schema.of(large_program(10)), Space(Kind.ROW, "big")
+    key, member = items.row_key((p4.Masked(1, 1),), 0), items.Source(Space(Kind.MEMBER, "profile"), b"1", 1)
+
+    def watched(argument: int, now_s: float) -> WatchedRow:
+        body = items.Body((member,), items.pack_calls([p4.Call("show", (argument,))]), b"", SECOND_NS)
+        view = View(schema, Contents({space: {key: items.value_of(1, items.encode_body(body))}}))
+        watch.find_rows(view, now_s)
+        (row,) = watch.next_rows(view, cohort_number=watch.due_cohorts(now_s)[0], most=1, now_s=now_s)
+        assert row.written == view.timed_row("big", key)
+        return row
+
+    watch = IdleWatch(schema.tables["big"])
+    assert watched(1, 0) is watched(2, 1)

@@ -1,12 +1,13 @@
 """A read whose caller stops taking its answer."""
 
 import asyncio
+from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 from finsy.proto import p4r
 from grpclib.const import Status
 
-from tasuki.control.p4runtime import batches
+from tasuki.control.p4runtime import reads
 from tasuki.control.pacing import Pace
 from tasuki.wire.p4runtime import calls
 
@@ -26,10 +27,10 @@ async def test_a_read_whose_caller_takes_nothing_ends_and_so_gives_up_its_turn(m
             yield p4r.Entity(table_entry={"metadata": bytes(1 << 20)})
 
     monkeypatch.setattr(calls, "ANSWER_TIMEOUT_S", 0, raising=False)
-    monkeypatch.setattr(batches, "kind_of", lambda _: (Mock(read=many_rows), None))
+    monkeypatch.setattr(reads, "kind_of", lambda _: (Mock(read=many_rows), None))
     call = Mock(send_message=AsyncMock(side_effect=forever))
     reader = Mock(pace=Pace(), pipeline=Mock(strings=None))
-    reading = asyncio.create_task(batches._send_entities(reader, [None, None], call))
+    reading = asyncio.create_task(reads._read_each(reader, [None, None], partial(calls.send_answer, call)))
     await take_turns()
     assert not reading.cancel()
     assert (reading.exception().status, call.send_message.call_count) == (Status.DEADLINE_EXCEEDED, 1)

@@ -6,7 +6,7 @@ import pytest
 from finsy.proto import p4r
 
 from tests.p4runtime.test_keeping import met, submit, undo, write
-from tests.p4runtime.test_unserved_versions import PLAIN, WITH_OFFSET, offset_route, resume
+from tests.p4runtime.test_unserved_versions import PLAIN, WITH_OFFSET, offset_route, resume, save
 from tests.support import externs
 from tests.support.p4runtime import INSERT
 from tests.support.programs.lab import Shape, rule
@@ -35,7 +35,7 @@ def test_an_undo_gives_rates_back_once_and_only_to_the_rows_that_had_them(new_sw
     write(switch, insert=[externs.host(3)])
     answer = client.restore(switch.name, 1)
     resume(switch)
-    assert (rated(switch), answer.restored_rows, answer.discarded_rows) == ([True, False], 1, 0)
+    assert (rated(switch), answer.restored_rows, answer.discarded_rows) == ([True, False], not held_edits, 0)
     if held_edits < 10:
         write(switch, modify=[externs.host(1, meter_config=None)])
         undo(switch, 1)
@@ -91,3 +91,34 @@ def test_a_held_version_turns_no_digest_off(new_switch):
     submit(switch, **externs.KEYS)
     resume(switch)
     assert controller.read(p4r.DigestEntry()) == [wanted]
+
+
+def test_an_undo_of_a_held_narrowing_leaves_the_masks_as_they_were_written(new_switch):
+    switch = new_switch(**Shape(key_bits=16).keys())
+    write(switch, insert=[rule(1, 11, mask=0x00FF)])
+    client, before = switch.rig.client, switch.rig.client.entries(switch.name).table_entries
+    client.pause(switch.name)
+    submit(switch, **PLAIN.keys())
+    client.restore(switch.name, 1)
+    assert client.entries(switch.name).table_entries == before
+
+
+def test_an_undo_keeps_the_writes_that_a_held_file_has_too(new_switch):
+    switch = new_switch(**PLAIN.keys(rule(1, 10)))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **PLAIN.keys(rule(1, 50)))
+    write(switch, modify=[rule(1, 50)])
+    switch.rig.client.restore(switch.name, 1)
+    resume(switch)
+    assert met(switch, 1).rule == 50
+
+
+def test_an_undo_keeps_the_rows_that_serve_however_many_configs_were_saved(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[rule(1, 11)])
+    controller = switch.primary()
+    for _ in range(12):
+        save(controller, PLAIN)
+    switch.rig.client.restore(switch.name, 1)
+    resume(switch)
+    assert met(switch, 1).rule == 11

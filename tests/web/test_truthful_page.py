@@ -7,12 +7,17 @@ import pytest
 from playwright.sync_api import expect
 
 from tasuki import api
+from tests.cluster.test_up import tasuki
 from tests.support.cluster import FABRIC, RACKS, body
 from tests.support.programs import samples
 from tests.support.waiting import eventually
 from tests.web.test_page import SPINE, fact, open_tab
 
 LEAVES = FABRIC.endpoints[RACKS[0]].switches
+
+
+def command(rig, *words):
+    return " ".join(tasuki(*words, "--state", rig.cluster.state.path).stdout.split())
 
 
 def test_only_the_version_that_serves_is_called_live(page, visit, rig):
@@ -120,3 +125,57 @@ def test_a_deployment_that_is_gone_is_not_replaced_by_another(page, visit, rig, 
     rig.deploy("other", rig.vni())
     visit(view=view, deployment="gone")
     expect(page.get_by_text("No such deployment")).to_be_visible()
+
+
+def test_a_timeline_has_every_switch_that_the_events_name(page, visit, rig):
+    rig.deploy("app", vni := rig.vni())
+    rig.deploy("app", vni, size=2048)
+    rig.client.wait_until_live("app", rig.client.restore("app", 1).version)
+    events = [each for each in rig.client.events(deployment="app") if not each.is_of_deleted]
+    loadings = [each for each in events if each.kind == "reprogramming"]
+    for version in (1, 2, 3):
+        visit(view="rollouts", rollout=f"app/{version}")
+        expect(page.locator("main h1")).to_contain_text(f"v{version}")
+        named = {switch for each in loadings if each.version == version for switch in each.switches}
+        assert set(page.locator(".wave .chip").all_inner_texts()) >= named
+
+
+def test_a_blocked_switch_that_is_down_is_not_said_to_carry_traffic(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    rig.client.drain("rack", api.MaintenanceRequest(switches=list(LEAVES)))
+    eventually(lambda: rig.client.all_maintenance()[0].state == "blocked")
+    blocked = rig.client.all_maintenance()[0].blocked[0].switch
+    visit(view="maintenance")
+    rig.cluster.stop(blocked)
+    try:
+        expect(page.locator(".group").filter(has_text=blocked)).to_contain_text("Blocked, and down")
+        assert f"{blocked} is down" in command(rig, "drain", *LEAVES, "--name", "rack")
+    finally:
+        rig.cluster.start(blocked)
+    eventually(lambda: not rig.client.cluster().failures)
+
+
+def test_a_deployment_has_none_of_its_namesakes_events(page, visit, rig):
+    rig.deploy("twice", rig.vni())
+    rig.clear()
+    rig.deploy("twice", rig.vni())
+    both = [each for each in rig.client.events(deployment="twice") if each.kind == "acknowledged"]
+    assert [each.is_of_deleted for each in both] == [True, False]
+    visit(view="rollouts")
+    expect(page.locator(".events li").filter(has_text=both[1].message)).to_have_count(1)
+
+
+def test_a_tenant_sees_that_the_cluster_is_stopped(page, visit, rig):
+    token = rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("acme.app", vni)
+    rig.client.stop_cluster()
+    try:
+        visit(token=token)
+        expect(page.locator(".notice")).to_contain_text("has stopped the cluster")
+        for title in ("Fabric", "Programs", "Rollouts"):
+            open_tab(page, title)
+            expect(page.locator("main .badge").first).to_have_text("stopped")
+            expect(page.locator("main")).not_to_contain_text("rolling out")
+        assert "acme.app stopped" in command(rig, "status", "--token", token)
+    finally:
+        rig.client.start_cluster()

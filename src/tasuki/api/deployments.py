@@ -109,6 +109,8 @@ class Deployment(Document):
 
     It has none before its first version, nor from a stop or a restore until it is back.
     """
+    stopped: bool = False
+    """Whether the operator has stopped the cluster. `state` is then not `live`."""
     waiting_for: str | None
     acknowledged_s: float
     metadata_bytes: int
@@ -174,6 +176,8 @@ class Version(Document):
     live_s: float | None
     has_served: bool = True
     """Whether it was given the traffic, even if only at some ports before it was overtaken."""
+    is_a_write: bool = False
+    """Whether a controller's Write made it. An edit that overtakes such a version keeps its change."""
     phases_s: dict[str, float]
     """Seconds in each phase that has ended: read, split, place, drain, reprogram, install and flip."""
     others_detoured: int

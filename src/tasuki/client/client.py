@@ -243,9 +243,9 @@ class Client:
         return self._get(list[api.Version], "deployments", name, "versions")
 
     def version_before(self, name: str, number: int) -> int:
-        """Return what an undo of a version restores: the last before it that served, if any has."""
+        """Return what an undo of a version restores: the last before it that served, or was a Write."""
         earlier = [each for each in self.versions(name) if each.number < number]
-        if served := [each.number for each in earlier if each.has_served]:
+        if served := [each.number for each in earlier if each.has_served or each.is_a_write]:
             return served[-1]
         if not earlier:
             raise NotFoundError(f"{name} has no earlier version.")

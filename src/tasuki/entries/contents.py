@@ -360,6 +360,8 @@ class Transaction:
         """Each step has a space, a key, the value before and the value after."""
         self.stale: list[_Address] = []
         """Groups and rows whose sources have changed. An update is done once `refresh_next` has taken all."""
+        self.is_only_refreshed: dict[_Address, bool] = {}
+        """Whether each item with sources that has changed did so only because they did."""
         self._last_steps: dict[_Address, int] = {}
 
     def put(self, space: Space, key: bytes, value: bytes | None) -> None:
@@ -461,12 +463,17 @@ class Transaction:
                 return Rejection(Code.FAILED_PRECONDITION, f"that {_NOUNS[space.kind]} of {space} is in use")
             self.put(space, key, None)
             return None
+        if items.sources_in(body):
+            self.is_only_refreshed[space, key] = False
+        else:
+            self.is_only_refreshed.pop((space, key), None)
         return self.set(space, key, order if old is None else items.order_in(old), body)
 
     def refresh_next(self) -> Rejection | None:
         """Give one of the `stale` items the calls that its sources have now."""
         space, key = self.stale.pop()
         value = self.contents.spaces[space][key]
+        self.is_only_refreshed.setdefault((space, key), True)
         return self.set(space, key, items.order_in(value), items.body_in(value))
 
     def set(self, space: Space, key: bytes, order: int, body: bytes) -> Rejection | None:

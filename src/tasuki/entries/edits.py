@@ -64,7 +64,7 @@ class SetAside(msgspec.Struct, omit_defaults=True):
 class Serving:
     """The entries and the file of the version that serves, while the latest one waits.
 
-    What was written to it, and has no place in the latest version, is *stranded*: whole rows, rates or
+    What was written to it, and is no write in the latest version, is *stranded*: whole rows, rates or
     arguments. That is not lost until a version without it serves, so an edit merges it too.
     """
 

@@ -91,7 +91,7 @@ class _Merge:
         self._result = self._merged.result
         self._const_rows: dict[Space, Rows] = {}
         """The program's const rows, in tables whose other rows can be written. They win over any write."""
-        self._stranded_rates: dict[Space, Rows] = {}
+        self._stranded: dict[Space, Differences] = {}
         self._originals: dict[Space, dict[bytes, Original]] = {}
         self._undoing = self._completing = Undoing(edit.undone, self._merged)
         """The writes that come back, and those that only give rows their lost arguments."""
@@ -109,8 +109,7 @@ class _Merge:
         for space in self._new_spaces | self._old_spaces | (stranded._old_spaces if stranded else {}):
             yield
             if stranded and space in self._old_spaces:
-                if not rates_table(self._origin, space):
-                    self._stranded_rates[space] = yield from stranded.rates(space)
+                self._stranded[space] = yield from stranded.staying_writes(space)
             elif stranded and ((yield from stranded.merge(space)) or space not in self._new_spaces):
                 continue
             yield from self._find_originals(space)
@@ -132,6 +131,8 @@ class _Merge:
     def _find_originals(self, space: Space) -> Steps[None]:
         saved = [(each.schema, each.writes[space]) for each in self._edit.saved if space in each.writes]
         trimmed = (yield from self._completing.trimmed_rows(space)) if space in self._new_spaces else []
+        if self._edit.mode is Mode.UNDO:
+            saved, trimmed = [], saved + trimmed
         if (saved or trimmed) and space in self._old_spaces:
             present = yield from rows_in(self._contents.spaces, self._origin, space)
             self._originals[space] = yield from originals_of(present, saved, trimmed, self._follower, space)
@@ -146,7 +147,7 @@ class _Merge:
         old, new = item_spaces(origin, space), item_spaces(schema, space)
         if old != new[: len(old)] or (space == SESSIONS and old != new):
             return False
-        if self._originals.get(space) or self._stranded_rates.get(space):
+        if self._originals.get(space) or self._stranded.get(space):
             return False
         if not schema.is_writable(space) and not rates_table(schema, space):
             return False
@@ -270,8 +271,8 @@ class _Merge:
         if self._undoing.touches(space):
             written = {key for key, _ in followed.values()}
             yield from self._undoing.bring_back(space, rows, file, written, self._converted)
+        yield from self._add_stranded(space, rows, file)
         yield from self._set_aside(space, writes, followed, rows, file)
-        yield from self._add_stranded_rates(space, rows, file)
         successors, is_rekeyed = Successors(), self._follower.is_rekeyed(space)
         if is_rekeyed or rates_table(self._schema, space):
             successors = yield from self._successors(space, present, before, followed, rows)
@@ -284,13 +285,24 @@ class _Merge:
                 )
             yield from self._lay_out(space, rows, present, successors)
 
-    def _add_stranded_rates(self, space: Space, rows: Rows, file: Rows) -> Steps[None]:
-        for key, rated in (stranded := self._stranded_rates.get(space, {})).items():
+    def _add_stranded(self, space: Space, rows: Rows, file: Rows) -> Steps[None]:
+        """Put the serving version's writes on the rows that have none on top. Others get only their rates."""
+        returned, is_ranked = [], has_ranks(self._schema, space)
+        for key, row in self._stranded.get(space, {}).items():
             if self._step.is_full_after(None):
                 yield
-            if key in rows:
-                rows[key] = replace(rows[key], rates=rated.rates)
-        yield from self._undoing.note_returned(space, stranded, rows, file)
+            is_written = differs_from_file(rows.get(key), file.get(key), is_ranked=is_ranked)
+            if self._edit.mode is Mode.MERGE and not is_written:
+                rows.pop(key, None)
+                rows.update({key: row} if row else {})
+            elif row and row.rates and key in rows and not rates_table(self._origin, space):
+                rows[key] = replace(rows[key], rates=row.rates)
+            else:
+                continue
+            returned.append(key)
+        if returned and len(rows) > (capacity := self._schema.capacity(item_spaces(self._schema, space)[0])):
+            self._note_misfit(f"the {len(rows)} entries of {space}: it would have room for {capacity}")
+        yield from self._undoing.note_returned(space, returned, rows, file)
 
     def _has_const_rows(self, space: Space) -> bool:
         table = self._schema.tables.get(space.name)
@@ -459,7 +471,7 @@ class _Merge:
                 const = self._const_rows.get(space, {}).get(new_key)
                 is_whole &= const is None or (written is not None and written.body == const.body)
                 kept = rows.get(new_key)
-                if self._edit.mode is Mode.UNDO and row and kept and not row.rates:
+                if row and kept and not row.rates and kept is not file.get(new_key):
                     kept = replace(kept, rates=None)  # Any that it has have just come back.
                 is_there = are_alike(row, kept)
                 stays = is_whole and is_there
@@ -601,24 +613,26 @@ class _MergeOfStranded(_Merge):
             yield from undoing.note_returned(space, keys.values(), rows, file)
         return bool(writes)
 
-    def rates(self, space: Space) -> Steps[Rows]:
-        """Return, by their new keys, the rows that keep written rates of a stranded direct meter."""
-        kept = Rows()
-        if not rates_table(self._origin, space):
+    def staying_writes(self, space: Space) -> Steps[Differences]:
+        """Return, by their new keys, the writes to a space of the latest version that would stay."""
+        kept = Differences()
+        if space not in self._new_spaces:
             return kept
         writes, before = yield from self._writes_and_file(space)
-        if not rates_table(self._schema, space):
-            if space in self._new_spaces:
-                self._merged.set_aside.writes[space] = writes
-            return kept
-        file = yield from self._file_rows(space)
+        has_rates = [bool(rates_table(s, space)) for s in (self._origin, self._main._origin, self._schema)]
+        if has_rates == [True, False, False]:
+            self._merged.set_aside.writes[space] = writes
+        file = (yield from self._file_rows(space)) if writes else {}
         for key, row in writes.items():
-            if self._step.is_full_after(None):
+            if self._step.is_full_after(row.body if row else None):
                 yield
-            stays = self._edit.mode is Mode.KEEP or not self._file_has_changed(space, key, before, file)
-            if row and row.rates and stays:
+            if self._edit.mode is Mode.KEEP or not self._file_has_changed(space, key, before, file):
                 with contextlib.suppress(CannotFollowError):
-                    kept[self._follower.key(space, key, file)] = row
+                    new_key, new_row = self._converted(self._follower, space, key, row, file)
+                    if not (self._has_const_rows(space) and self._is_const(space, new_key)):
+                        kept[new_key] = new_row
+                    elif new_row and new_key in file:
+                        kept[new_key] = replace(file[new_key], rates=new_row.rates)
         return kept
 
     def _writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:

@@ -120,13 +120,14 @@ class IdleWatch:
         for _ in range(min(most, len(cohort.left_in_sweep))):
             key = cohort.left_in_sweep.pop()
             written, row = view.timed_row(self.table.name, key), self._rows.get(key)
-            if row and row.written != written:
+            if row and row.written != written and not _differs_only_by_its_source(row.written, written):
                 del self._rows[key]
                 row = None
             if written and (timeout_ns := _timeout_ns(written.value)).bit_length() == cohort_number:
                 if row is None:
                     row = self._rows[key] = WatchedRow(key, written, 0, timeout_ns * _NANOSECOND_S)
                     new.append(row)
+                row.written = written
                 rows.append(row)
             else:
                 del cohort.keys[key]
@@ -209,6 +210,14 @@ class IdleWatch:
         if (row := self._rows.get(key)) is None or row.packets is None:
             return 0
         return round((now_s - max(row.hit_s, self._all_hit_s)) / _NANOSECOND_S)
+
+
+def _differs_only_by_its_source(old: TimedRow, new: TimedRow | None) -> bool:
+    """A row's value has a copy of its member's or group's calls. To write those is not to write the row."""
+    if new is None or (old.revision, items.order_in(old.value)) != (new.revision, items.order_in(new.value)):
+        return False
+    before, after = (items.decode_shallow(items.body_in(each.value)) for each in (old, new))
+    return bool(before.sources) and msgspec.structs.replace(before, calls=after.calls) == after
 
 
 def _timeout_ns(value: bytes) -> int:

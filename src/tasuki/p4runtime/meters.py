@@ -7,7 +7,10 @@ from tasuki import p4
 from tasuki.p4runtime.values import invalid
 
 
-def read_config(message: p4r.MeterConfig) -> p4.MeterConfig:
+def read_config(message: p4r.MeterConfig) -> p4.MeterConfig | None:
+    """Older controllers say "always green" with -1 throughout, which simple_switch_grpc still takes."""
+    if message.cir == message.cburst == message.pir == message.pburst == -1:
+        return None
     if message.eburst:
         raise invalid("A two-rate meter has no excess burst.")
     given = {name: getattr(message, name) for name in p4.MeterConfig.__struct_fields__}

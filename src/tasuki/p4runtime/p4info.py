@@ -55,11 +55,13 @@ def _parsed(text: str) -> p4i.P4Info:
 
 def as_described(program: bytes, p4info: str | None) -> bytes:
     """Return a program in which only those `entries` are const that its P4Info calls so."""
-    initial = {}
-    for table in read_p4info(p4info).tables if p4info is not None else ():
-        if table.has_initial_entries and not table.is_const_table:
-            initial[table.preamble.name] = p4.InitialEntries(table.size)
-    return p4.with_initial_entries(program, initial)
+    sizes = tables_with_writable_entries(read_p4info(p4info)) if p4info is not None else {}
+    return p4.with_initial_entries(program, {name: p4.InitialEntries(size) for name, size in sizes.items()})
+
+
+def tables_with_writable_entries(info: p4i.P4Info) -> dict[str, int]:
+    """Return the size of each table that has `entries` which are not const."""
+    return {t.preamble.name: t.size for t in info.tables if t.has_initial_entries and not t.is_const_table}
 
 
 def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> dict[str, bool]:

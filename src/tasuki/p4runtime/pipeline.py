@@ -84,6 +84,8 @@ class Table:
     counter: str | None
     meter: str | None
     hits: str | None
+    is_const: bool = False
+    """Only a P4Info shows that a table has `const entries` if there are none."""
 
     @property
     def name(self) -> str:
@@ -101,7 +103,7 @@ class Table:
 
 @dataclass(frozen=True, slots=True)
 class Profile:
-    """`max_group_size` is 0 where the program sets none."""
+    """`max_group_size` and `max_weight` are 0 where the program sets none."""
 
     id: int
     name: str
@@ -109,6 +111,7 @@ class Profile:
     has_selector: bool
     max_group_size: int
     counts_weights: bool
+    max_weight: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -204,6 +207,7 @@ def _bind(
             counter=None if p4.is_added(source.direct_counter or "") else source.direct_counter,
             meter=source.direct_meter.name.removeprefix(p4.ROW_ID_PREFIX) if source.direct_meter else None,
             hits=source.direct_counter if source.has_idle_timeouts else None,
+            is_const=table.is_const_table,
         )
     profiles = {}
     for profile in info.action_profiles:
@@ -297,9 +301,8 @@ def _bind_profile(profile: p4i.ActionProfile, tables: tuple[Table, ...], schema:
     if source is None:
         raise InputError(f"table {tables[0].name!r} has no action profile")
     counts_weights = not profile.HasField("sum_of_members")
-    return Profile(
-        profile.preamble.id, source.name, tables, source.has_selector, profile.max_group_size, counts_weights
-    )
+    limits = profile.max_group_size, counts_weights, profile.sum_of_members.max_member_weight
+    return Profile(profile.preamble.id, source.name, tables, source.has_selector, *limits)
 
 
 def _bind_array(preamble: p4i.Preamble, program: p4.Program) -> Array:

@@ -33,6 +33,7 @@ def read_group(profile: Profile, verb: Verb, message: p4r.ActionProfileGroup) ->
     if message.max_size < 0 or 0 < profile.max_group_size < message.max_size:
         raise invalid(f"A group of {profile.name!r} cannot have a max_size of {message.max_size}.")
     require_few_members(message.members)
+    require_few_members(range(0 if profile.max_group_size else message.max_size))
     members = tuple((member.member_id, member.weight) for member in message.members)
     size, most = group_size(profile, [weight for _, weight in members]), message.max_size
     if len(dict(members)) < len(members):
@@ -60,4 +61,8 @@ def require_one_style(profile: Profile, view: View, *, is_one_shot: bool) -> Non
     has_rows = any(view.count(Space(Kind.ROW, table.name)) for table in profile.tables)
     has_one_shots = has_rows and not has_members
     if profile.has_selector and (has_members if is_one_shot else has_one_shots):
-        raise invalid(f"{profile.name!r} cannot have both one-shot groups, and members and groups.")
+        raise mixed_styles(profile)
+
+
+def mixed_styles(profile: Profile) -> GRPCError:
+    return invalid(f"{profile.name!r} cannot have both one-shot groups, and members and groups.")

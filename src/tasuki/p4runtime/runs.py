@@ -11,7 +11,9 @@ from tasuki.p4runtime.pipeline import Pipeline, Table
 def table_forms(pipeline: Pipeline) -> dict[str, TableForm]:
     """Describe, by name, each table to which an update does nothing but change a row."""
     tables = () if pipeline.strings else pipeline.tables.values()
-    usual = (t for t in tables if not (t.profile_id or t.counter) and has_usual_rows(t.signature))
+    usual = (
+        t for t in tables if not (t.profile_id or t.counter or t.is_const) and has_usual_rows(t.signature)
+    )
     return {table.name: _form_of(table) for table in usual if _has_the_programs_keys(table)}
 
 

@@ -31,6 +31,8 @@ def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEnt
     if message.is_default_action:
         return _read_default(table, verb, message)
     match, priority = read_match(table, message), read_priority(table, message, is_new=verb is Verb.INSERT)
+    if table.is_const and not table.signature.has_const_entries:
+        raise GRPCError(Status.PERMISSION_DENIED, f"Table {table.name!r} has const entries.")
     if verb is Verb.DELETE:
         return TableEntry(table.name, match, priority)
 
@@ -124,6 +126,8 @@ def group_size(profile: Profile, weights: list[int]) -> int:
     """Check the weights of a group's members, and say how much of its greatest size they take."""
     if min(weights, default=1) < 1:
         raise invalid("A member's weight must be above 0.")
+    if 0 < profile.max_weight < max(weights, default=1):
+        raise invalid(f"A member of {profile.name!r} has a weight of at most {profile.max_weight}.")
     if sum(weights) > MOST_CALLS:
         raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A group's weights may add up to {MOST_CALLS}.")
     return sum(weights) if profile.counts_weights else len(weights)
@@ -211,7 +215,9 @@ def _read_one_shot(
     given = action.action_profile_action_set
     if not profile.has_selector:
         raise invalid(f"Action profile {profile.name!r} has no selector, and so no groups.")
-    if not given.action_profile_actions or given.action_selection_mode or given.size_semantics:
+    own_semantics = given.SUM_OF_WEIGHTS if profile.counts_weights else given.SUM_OF_MEMBERS
+    is_own = given.action_selection_mode in (0, given.HASH) and given.size_semantics in (0, own_semantics)
+    if not (given.action_profile_actions and is_own):
         raise GRPCError(
             Status.UNIMPLEMENTED, "A one-shot group needs an action, and the selector's own mode."
         )
@@ -236,8 +242,7 @@ def write_row(table: Table, row: Row) -> p4r.TableEntry:
     message.table_id = table.id
     if isinstance(row, DefaultAction):
         message.is_default_action, message.is_const = True, table.has_const_default
-        if row.call:
-            write_call(table, row.call, message.action.action)
+        write_call(table, row.call or Call("NoAction", ()), message.action.action)
         return message
     write_key(table, row, message)
     message.is_const = table.signature.is_const(row.match, row.priority)

@@ -30,7 +30,7 @@ def read_members(value_set: ValueSet, message: p4r.ValueSetEntry) -> list[Member
         raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
     numbers = [_read_member(value_set, member) for member in message.members]
     if len(set(numbers)) < len(numbers):
-        raise invalid("The value set has a member twice.")
+        raise GRPCError(Status.ALREADY_EXISTS, "The value set has a member twice.")
     return [[hex(value) for value in _divided(number, value_set.key_bits)] for number in numbers]
 
 

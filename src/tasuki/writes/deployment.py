@@ -403,7 +403,7 @@ class DeploymentWrites:
             for lineage in changes.keys() & self._opened.keys() if transaction.unlogged_bytes else ():
                 self.logs[lineage].unlogged_bytes += transaction.unlogged_bytes
             for space, own in changes.get(latest.build.lineage, {}).items():
-                self._timed[space].note(revision, own)
+                self._timed[space].note(revision, transaction.written_among(space, own))
             self.writes[log.origin_of(latest.build.lineage)] += 1
         if write.repeatable and (changes or rejections or write.progress):
             key, request = write.repeatable.key, write.repeatable.request

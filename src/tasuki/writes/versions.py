@@ -25,6 +25,7 @@ from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import (
     SESSION_SPACES,
+    Change,
     Step,
     body_in,
     order_in,
@@ -240,6 +241,11 @@ class JointTransaction:
     def changes(self) -> dict[int, Changes]:
         """Return what has changed, by lineage."""
         return {lineage: each.changes() for lineage, each in self._transactions.items() if each.steps}
+
+    def written_among(self, space: Space, changes: list[Change]) -> list[Change]:
+        """Leave out the latest version's rows that have changed only with their member or group."""
+        marks = self._own.is_only_refreshed
+        return [each for each in changes if not marks.get((space, each.key))] if marks else changes
 
     def _log_in_both_pipelines(self, update: CheckedUpdate) -> None:
         """Write a session to the pipeline that makes no clones too, since it may in another version."""

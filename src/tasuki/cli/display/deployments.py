@@ -73,7 +73,7 @@ def overview(shown: Overview) -> Lines:
         (
             (
                 d.name,
-                state(d.state),
+                _state(d),
                 _version(d),
                 d.segments,
                 d.metadata_bytes,
@@ -135,6 +135,10 @@ def _soundness(counts: api.Deployment | api.Drops) -> str:
     return f"{age}, and inexact: crashes or restores have left {counted(counts.count_gaps, 'gap')}"
 
 
+def _state(shown: api.Deployment) -> Text:
+    return state("stopped" if shown.stopped else shown.state)
+
+
 def _version(shown: api.Deployment) -> str:
     if shown.live_version == shown.version:
         return str(shown.version)
@@ -150,7 +154,7 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
     yield facts(
         ("name", shown.name),
         ("tenant", shown.tenant),
-        ("state", state(shown.state)),
+        ("state", _state(shown)),
         ("version", _version(shown)),
         ("out of reach", plain(_reach(shown), "red") if shown.unreachable_ports else None),
         ("waiting for", shown.waiting_for),

@@ -110,7 +110,7 @@ def waves(found: Sequence[Sequence[str]], blocked: Sequence[api.BlockedSwitch], 
 
 def _blocked(found: Sequence[api.BlockedSwitch], verdict: str) -> Lines:
     for each in found:
-        yield plain(f"{each.switch} {verdict}:", "red")
+        yield plain(f"{each.switch} {'is down, and not drained' if each.is_down else verdict}:", "red")
         yield from reasons(each.reasons)
 
 

@@ -18,7 +18,7 @@ _COLOURS = {
     "green": ("live", "in_service", "ready", "up"),
     "yellow": ("rolling_out", "draining", "reprogramming", "paused", "degraded"),
     "blue": ("drained", "off"),
-    "red": ("down", "blocked", "silent"),
+    "red": ("down", "blocked", "silent", "stopped"),
 }
 
 

@@ -22,8 +22,10 @@ from tasuki.entries.edits import Mode
 from tasuki.errors import InputError
 from tasuki.inputs.bounds import require_bounded
 from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, read_settings
+from tasuki.p4.bmv2.annotations import with_entries_as_in
 from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.digests import digest_table
+from tasuki.p4runtime.p4info import tables_with_writable_entries
 from tasuki.p4runtime.pipeline import Pipeline, load_pipeline
 
 _REPLACED_KEYS = (
@@ -75,7 +77,11 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
         raise InputError("The config is not a ForwardingPipelineConfig.") from None
     present = _keys_in(body)
     keys: dict[str, object] = {key: raw for key, raw in present.items() if key not in _REPLACED_KEYS}
-    keys["program"] = program = _json_in(config.p4_device_config)
+    program = _json_in(config.p4_device_config)
+    if keep_entries:
+        sizes = tables_with_writable_entries(config.p4info)
+        program = msgspec.Raw(with_entries_as_in(bytes(program), bytes(present["program"]), sizes))
+    keys["program"] = program
     p4info = text_format.MessageToString(config.p4info, as_one_line=True) or None
     settings = _settings_in(present, program, p4info)
     if not keep_entries:

@@ -145,7 +145,7 @@ class _Edit:
         entries, mode, file = self.leader.entries, self._mode, self._file()
         if not self.dry:
             await entries.hold_writes(self.known)
-        undone = self._set_aside_since(self.submission.restores or self.known.version)
+        undone = self._set_aside_after(self.submission.restores or self._origin, through=self._origin)
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
         is_plain &= not self._stranded_in
@@ -153,7 +153,7 @@ class _Edit:
             entries.release_writes(self.known)
         document, discarded, orphans = await self._with_settings_kept()
         document, is_rekeyed = await self._with_key_changes(document)
-        change, strands_writes = EntriesChange(file), bool(self.heritage.stranded_in)
+        change, strands_writes = EntriesChange(file), bool(self.heritage.stranded_in) or self._is_first_held
         try:
             if is_rekeyed:
                 document, merging = await self._merged_with_state(document, file, undone, is_plain=is_plain)
@@ -240,6 +240,12 @@ class _Edit:
         """The version whose stranded writes the edit keeps."""
         return None if self._mode is Mode.REPLACE else self.heritage.stranded_in
 
+    @property
+    def _is_first_held(self) -> bool:
+        """Its file may hide writes that are yet to come, by having the same rows."""
+        serving = self.leader.state.release(self.known.serving)
+        return self.known.paused and serving is not None and serving.version == self._origin
+
     def _version(self, number: int) -> Version:
         version = self.leader.state.versions.get(version_key(self.known.id, number))
         if version is None:
@@ -263,10 +269,10 @@ class _Edit:
             )
         return restored.file
 
-    def _set_aside_since(self, number: int) -> list[str]:
+    def _set_aside_after(self, number: int, *, through: int) -> list[str]:
         """Name what the later versions that are still kept have set aside, the latest first."""
         versions = self.leader.state.versions
-        found = (versions.get(version_key(self.known.id, n)) for n in range(self.known.version, number, -1))
+        found = (versions.get(version_key(self.known.id, n)) for n in range(through, number, -1))
         return [version.set_aside for version in found if version and version.set_aside]
 
     async def _with_settings_kept(self) -> tuple[Document, Counter[str], tuple[Reason, ...]]:
@@ -314,7 +320,8 @@ class _Edit:
         )
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
-        saved = [SetAside.decode(await blobs.get(each)) for each in self._set_aside_since(self._origin + 1)]
+        passed_over = self._set_aside_after(self._origin + 1, through=self.known.version)
+        saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
         return Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())
 

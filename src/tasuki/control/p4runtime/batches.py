@@ -1,4 +1,4 @@
-"""P4Runtime's Write and Read calls. Each call is a batch, whose parts succeed or fail one by one.
+"""P4Runtime's Write. Each call is a batch, whose parts succeed or fail one by one.
 
 A batch's changes to entries form one write, so a packet sees all of them or none, whatever atomicity the
 batch asks for. Updates that need an edit of the program are applied before that write. Counters and registers
@@ -16,7 +16,7 @@ import asyncio
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 
@@ -27,7 +27,6 @@ from grpclib.exceptions import GRPCError
 from tasuki import api, p4
 from tasuki.control.inspection import arrays, registers
 from tasuki.control.p4runtime import configs, framing, missing, numbering
-from tasuki.control.p4runtime.kinds import Reader, kind_of
 from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
 from tasuki.control.p4runtime.switch import Switch, binding
 from tasuki.control.pacing import BulkPace, Pace
@@ -37,7 +36,6 @@ from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenErr
 from tasuki.forwarding.epochs import of_epoch
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.runs import table_forms
-from tasuki.p4runtime.strings import Translator, UnknownStringError
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 from tasuki.writes import Repeatable, Write, Written
@@ -53,7 +51,6 @@ MOST_UNUSED_CELLS = 1 << 16
 The leader keeps such cells, so no switch's memory bounds them.
 """
 _FEWEST_READ_IN_RUNS = 32
-_RESPONSE_BYTES = 256 << 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -185,6 +182,8 @@ async def _write_by_plans(planner: Planner, how: Write, earlier: Written | None)
                     if earlier is None:
                         await switch.wait_for_what_was_cut_short()
                     await turns.enter_async_context(switch.controllers.cells_turn)
+                    for array in batch.arrays:
+                        await turns.enter_async_context(switch.controllers.arrays.alone(array))
                 if any(plan.counter for plan in batch.plans.values()):
                     await turns.enter_async_context(switch.leader.checkpoints.setting.shared(switch.found.id))
                 await _carry_out(planner, batch, how, earlier)
@@ -441,54 +440,3 @@ async def _write_registers(planner: Planner, batch: Batch, request: str) -> None
                 batch.reject(position, GRPCError(Status.FAILED_PRECONDITION, str(error)))
         for position in writes:
             batch.plans.pop(position, None)
-
-
-async def read(switch: Switch, call: Call) -> None:
-    """Entities are made only as fast as the controller takes them."""
-    request, encoded = await framing.take_apart(
-        p4r.ReadRequest, await calls.receive_request(call), "entities"
-    )
-    switch.require_device(request.device_id)
-    version = switch.deployment.version
-    with contextlib.closing(Reader(switch, version, (await switch.config(version)).pipeline)) as reader:
-        await _send_entities(reader, framing.Parts(p4r.Entity, encoded), call)
-
-
-async def _send_entities(reader: Reader, entities: framing.Parts[p4r.Entity], call: Call) -> None:
-    if reader.pipeline.strings:
-        # This pins the entries that the read sees, whose strings all have numbers by now.
-        await reader.pick(lambda _: None)
-    translator = reader.switch.translator(reader.pipeline)
-    outcomes: list[GRPCError | None] = []
-    response, size_bytes = p4r.ReadResponse(), 0
-    for wanted in entities:
-        try:
-            async for entity in _read_translated(reader, translator, wanted):
-                response.entities.append(entity)
-                size_bytes += entity.ByteSize()
-                if size_bytes > _RESPONSE_BYTES:
-                    await calls.send_answer(call, response)
-                    response, size_bytes = p4r.ReadResponse(), 0
-                await reader.pace.step()
-            outcomes.append(None)
-        except calls.UnreadError:
-            raise
-        except GRPCError as error:
-            outcomes.append(error.with_traceback(None))
-        await reader.pace.step()
-    await calls.send_answer(call, response)
-    if any(outcomes):
-        raise calls.batch_error(outcomes)
-
-
-async def _read_translated(
-    reader: Reader, translator: Translator, wanted: p4r.Entity
-) -> AsyncIterator[p4r.Entity]:
-    kind, message = kind_of(wanted)
-    try:
-        translator.to_numbers(message)
-    except UnknownStringError:
-        return
-    async for entity in kind.read(reader, message):
-        translator.to_strings(entity)
-        yield entity

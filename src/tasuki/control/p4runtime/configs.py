@@ -107,7 +107,7 @@ async def _set(
                     raise invalid(calls.shortened(" ".join([_CANNOT_RECONCILE, *losses]))) from None
                 raise
         elif not has_begun:
-            if not (switch.deployment.paused and switch.leader.state.is_held(switch.deployment)):
+            if not _has_a_saved_config(switch):
                 raise GRPCError(Status.NOT_FOUND, "No config is saved.")
             await note(_BEGUN)
         if commits:
@@ -115,6 +115,13 @@ async def _set(
     if commits:
         await until_live(switch, switch.deployment.version)
     await note(_DONE)
+
+
+def _has_a_saved_config(switch: Switch) -> bool:
+    """A held edit is none. Only a controller's config starts the counters afresh."""
+    state, deployment = switch.leader.state, switch.deployment
+    starts_afresh = state.target(deployment).build.counter_epoch > deployment.counter_epoch
+    return deployment.paused and state.is_held(deployment) and starts_afresh
 
 
 async def _submit(

@@ -145,8 +145,8 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
 
 async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIterator[p4r.Entity]:
     for table in _tables_to_read(reader.pipeline, wanted):
-        if wanted.HasField("time_since_last_hit") and not table.hits:
-            raise invalid(f"Table {table.name!r} has no idle time-out.")
+        if wanted.HasField("time_since_last_hit") and (wanted.is_default_action or not table.hits):
+            raise invalid(f"Those entries of table {table.name!r} have no idle time-out.")
         async for row in _rows(reader, table, wanted):
             message = tables.write_row(table, row)
             if not tables.passes_filters(message, wanted):

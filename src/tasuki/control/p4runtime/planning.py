@@ -25,6 +25,7 @@ from tasuki.entries import TableEntry, Verb
 from tasuki.entries.schema import TOO_MANY_KEYS
 from tasuki.errors import OvertakenError
 from tasuki.p4.limits import MAX_MATCH_WORDS
+from tasuki.p4runtime import profiles
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.renumbering import ids_in, renumbered_ids
 from tasuki.p4runtime.values import invalid
@@ -79,6 +80,12 @@ class Batch:
     def has_checks_or_registers(self) -> bool:
         """Whether some are left for after its entries are written."""
         return any(plan.after or plan.register for plan in self.plans.values())
+
+    @property
+    def arrays(self) -> list[str]:
+        """The counters and registers that it sets, in the order in which they are locked."""
+        writes = (each for plan in self.plans.values() for each in (plan.counter, plan.register))
+        return sorted({write.name for write in writes if write})
 
     @property
     def gives_cells_values(self) -> bool:
@@ -240,6 +247,7 @@ class Planner:
         )
         batch, pace = Batch(len(self.updates), is_atomic=self.is_atomic), BulkPace()
         call_count = match_words = 0
+        one_shots: dict[int, bool] = {}
         for position, update in enumerate(self.updates):
             await pace.step()
             if not is_wanted(position, update):
@@ -249,13 +257,16 @@ class Planner:
                 if update.type not in _VERBS:
                     raise invalid("An update is an INSERT, a MODIFY or a DELETE.")
                 is_a_delete = update.type == p4r.Update.DELETE
-                if is_a_delete and isinstance(message, p4r.TableEntry | p4r.ActionProfileMember):
-                    message.ClearField("action")  # Only its key counts, whatever else it has.
+                if is_a_delete:
+                    _leave_only_the_key(message)
                 if renumbered and not renumbered.isdisjoint(ids_in(message)):
                     raise GRPCError(Status.ABORTED, _MEANS_SOMETHING_ELSE)
                 translator.to_numbers(message, Status.NOT_FOUND if is_a_delete else Status.RESOURCE_EXHAUSTED)
                 match_words += _match_words(pipeline, message)
-                plan = batch.plans[position] = kind.plan(pipeline, _VERBS[update.type], message)
+                plan = kind.plan(pipeline, _VERBS[update.type], message)
+                if update.type == p4r.Update.INSERT and pipeline.profiles:
+                    _note_style(pipeline, message, one_shots)
+                batch.plans[position] = plan
                 if plan.update and isinstance(plan.update.entity, TableEntry):
                     call_count += len(plan.update.entity.calls)
             except GRPCError as error:
@@ -266,6 +277,28 @@ class Planner:
             if match_words > MAX_MATCH_WORDS:
                 raise GRPCError(Status.RESOURCE_EXHAUSTED, TOO_MANY_KEYS)
         return batch
+
+
+def _leave_only_the_key(message: object) -> None:
+    """Clear what a DELETE must ignore, and would otherwise be checked."""
+    if isinstance(message, p4r.TableEntry | p4r.ActionProfileMember):
+        message.ClearField("action")
+    elif isinstance(message, p4r.PacketReplicationEngineEntry) and (kind := message.WhichOneof("type")):
+        entry = getattr(message, kind)
+        for part in entry.DESCRIPTOR.fields[1:]:
+            entry.ClearField(part.name)
+
+
+def _note_style(pipeline: Pipeline, message: object, one_shots: dict[int, bool]) -> None:
+    """A batch's first update of a selector decides how its others may program that selector."""
+    if isinstance(message, p4r.ActionProfileMember | p4r.ActionProfileGroup):
+        profile, is_one_shot = message.action_profile_id, False
+    elif isinstance(message, p4r.TableEntry) and message.action.HasField("action_profile_action_set"):
+        profile, is_one_shot = pipeline.tables[message.table_id].profile_id, True
+    else:
+        return
+    if one_shots.setdefault(profile, is_one_shot) != is_one_shot:
+        raise profiles.mixed_styles(pipeline.profiles[profile])
 
 
 def _may_set_cells(update: p4r.Update) -> bool:

@@ -17,7 +17,7 @@ from tasuki import api, errors
 from tasuki.control.http import access
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
-from tasuki.control.p4runtime import batches, configs, missing, numbering, ports, streams
+from tasuki.control.p4runtime import batches, configs, missing, numbering, ports, reads, streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
@@ -52,7 +52,7 @@ async def _capabilities(switch: Switch, call: Call) -> None:
 _HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
     service.STREAM: streams.serve,
     service.WRITE: batches.write,
-    service.READ: batches.read,
+    service.READ: reads.read,
     service.SET_PIPELINE: configs.set_pipeline,
     service.GET_PIPELINE: configs.get_pipeline,
     service.CAPABILITIES: _capabilities,

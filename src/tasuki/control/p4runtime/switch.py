@@ -20,6 +20,7 @@ from tasuki.control.compiling.pipeline_configs import Config, load_config
 from tasuki.control.http.access import RequestContext
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
+from tasuki.control.tenants.gates import Gates
 from tasuki.entries import View
 from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, DeposedError, NotFoundError, UnavailableError
@@ -80,6 +81,8 @@ class Controllers:
     arbiter: Arbiter = field(default_factory=Arbiter)
     streams: dict[str, Hashable] = field(default_factory=dict)
     cells_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    arrays: Gates = field(default_factory=Gates)
+    """By a counter's or a register's name. Reads share one, and a Write that sets cells has it alone."""
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     strings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     numbers_in_use: dict[tuple[int, int], dict[str, set[int]]] = field(default_factory=dict)

@@ -113,6 +113,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         reachable_version=shown.reachable_version or shown.live_version,
         unreachable_ports=shown.unreachable_ports,
         serving=is_serving,
+        stopped=state.stop is not None and not is_serving,
         waiting_for=waiting_for(situation, shown, naming_others=tenant is None),
         acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,
         metadata_bytes=target.chain.metadata_bytes,
@@ -196,6 +197,7 @@ def _version(version: Version) -> api.Version:
         acknowledged_s=version.acknowledged_s,
         live_s=version.live_s,
         has_served=version.flipped_s is not None or version.live_s is not None,
+        is_a_write=version.amends,
         phases_s=phases_of(version),
         others_detoured=len(version.detoured),
     )
@@ -241,6 +243,7 @@ def events(
                 version=event.version,
                 switches=event.switches,
                 author=event.author,
+                is_of_deleted=bool(subject) and event.deployment not in state.deployments,
             )
 
 

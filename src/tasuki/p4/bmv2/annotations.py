@@ -5,14 +5,14 @@ neither names for a digest's members nor signs for registers. A P4Info has these
 protobuf's JSON form, because the client does not depend on protobuf.
 """
 
-from collections import defaultdict
-from collections.abc import Mapping
+from collections import defaultdict, deque
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
 from msgspec import Struct
 
-from tasuki.p4.bmv2.schema import InitialEntries
+from tasuki.p4.bmv2.schema import Entry, InitialEntries
 from tasuki.p4.faults import Document, Place, decode
 
 
@@ -88,9 +88,15 @@ def annotated(program: bytes, p4info: bytes, entries: bytes) -> bytes:
         if struct := members.get(learn_list["name"]):
             learn_list["members"] = [member.name for member in struct.members]
     types = {each.preamble.name: each.type_spec.bitstring for each in info.registers}
+    signs = {name: "int" in bitstring for name, bitstring in types.items() if bitstring}
+    return with_register_signs(msgspec.json.encode(document), signs)
+
+
+def with_register_signs(program: bytes, signs: Mapping[str, bool]) -> bytes:
+    document = _decoded(program)
     for register in document.get("register_arrays", ()):
-        if bitstring := types.get(register["name"]):
-            register["is_signed"] = "int" in bitstring
+        if register["name"] in signs:
+            register["is_signed"] = signs[register["name"]]
     return msgspec.json.encode(document)
 
 
@@ -109,11 +115,64 @@ def with_initial_entries(program: Document, initial: Mapping[str, InitialEntries
     with Place("program"):
         decode(program, _RawProgram)
     document = _decoded(program if isinstance(program, bytes) else msgspec.json.encode(program))
-    for pipeline in document.get("pipelines", ()):
-        for table in pipeline.get("tables", ()):
-            if table.get("entries") and (given := initial.get(str(table.get("name")))):
-                table.setdefault("initial_entries", given)
+    for table in _tables(document):
+        if table.get("entries") and (given := initial.get(str(table.get("name")))):
+            table.setdefault("initial_entries", given)
     return msgspec.json.encode(document)
+
+
+def with_entries_as_in(program: bytes, earlier: bytes, sizes: Mapping[str, int]) -> bytes:
+    """Give the rows of a program's `entries` the priorities and constness that an earlier source gave them.
+
+    A controller can send only p4c's JSON, which has neither. Written rows may lie between those priorities.
+    `sizes` has the tables whose `entries` are not const.
+    """
+    known = {}
+    for table in _tables(_decoded(earlier)) if b'"initial_entries"' in earlier else ():
+        if table.get("initial_entries"):
+            given = msgspec.convert(table["initial_entries"], InitialEntries)
+            if given.const or not _counts_down(given.priorities):
+                known[table["name"]] = _matches(table), given
+    if not known:
+        return program
+    with Place("program"):
+        decode(program, _RawProgram)
+    for table in _tables(document := _decoded(program)):
+        if (name := str(table.get("name"))) in known and name in sizes and "initial_entries" not in table:
+            table["initial_entries"] = _following(*known[name], _matches(table), sizes[name])
+    return msgspec.json.encode(document)
+
+
+def _following(
+    earlier: list[bytes], given: InitialEntries, matches: list[bytes], size: int
+) -> InitialEntries:
+    """A new row comes just before the next one, as one without a priority does in P4."""
+    unpaired = defaultdict[bytes, deque[int]](deque)
+    for position, match in enumerate(earlier):
+        unpaired[match].append(position)
+    origins = [unpaired[match].popleft() if unpaired[match] else None for match in matches]
+    priorities, by_position, const = [0], dict(enumerate(given.priorities)), set(given.const)
+    for origin in () if _counts_down(given.priorities) else reversed(origins):
+        own = 0 if origin is None else by_position.get(origin, 0)
+        priorities.append(own if own >= max(1, priorities[-1]) else priorities[-1] + 1)
+    return InitialEntries(
+        size, priorities[:0:-1], [at for at, origin in enumerate(origins) if origin in const]
+    )
+
+
+def _counts_down(priorities: list[int]) -> bool:
+    return not any(priorities) or priorities == list(range(len(priorities), 0, -1))
+
+
+def _matches(table: Mapping[str, Any]) -> list[bytes]:
+    """Return the matches of a table's `entries`, the winner first."""
+    with Place("program"):
+        rows = decode(msgspec.json.encode(table.get("entries", [])), list[Entry])
+    return [msgspec.json.encode(row.match_key) for row in sorted(rows, key=lambda row: row.priority)]
+
+
+def _tables(document: Mapping[str, Any]) -> Iterator[dict[str, Any]]:
+    return (table for pipeline in document.get("pipelines", ()) for table in pipeline.get("tables", ()))
 
 
 def _decoded(program: bytes) -> dict[str, Any]:

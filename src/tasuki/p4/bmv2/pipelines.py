@@ -1,5 +1,7 @@
 """Reads actions, tables and conditionals, and puts each pipeline's nodes in program order."""
 
+import itertools
+import math
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
@@ -125,6 +127,7 @@ class PipelineReader:
         if not raw.entries:
             return table
         rows = self._own_rows(raw.entries, table, actions)
+        table = replace(table, max_size=table.max_size + sum(len(each) - 1 for each in rows))
         return (
             _with_initial_rows(table, rows, raw.initial_entries)
             if raw.initial_entries
@@ -163,9 +166,9 @@ class PipelineReader:
 
     def _own_rows(
         self, raw: Sequence[schema.Entry], table: Table, actions: Mapping[int, Action]
-    ) -> list[Entry]:
-        """Return the program's `entries`, the winner first. In the JSON the lower priority wins."""
-        self._scope.spend(len(raw) * sum(words(self._scope.type_of(key.field).bits) for key in table.keys))
+    ) -> list[list[Entry]]:
+        """Return the rows of each of the `entries`, the winner first. In the JSON the lower priority wins."""
+        row_words = sum(words(self._scope.type_of(key.field).bits) for key in table.keys)
         rows = []
         for number, entry in sorted(enumerate(raw), key=lambda pair: pair[1].priority):
             with Place("const entry", number):
@@ -173,18 +176,20 @@ class PipelineReader:
                     raise InputError(
                         f"it has {len(entry.match_key)} keys, and the table has {len(table.keys)}"
                     )
-                match = tuple(
-                    _const_match(given, key, self._scope.type_of(key.field).bits)
+                parts = tuple(
+                    _const_matches(given, key, self._scope.type_of(key.field).bits)
                     for given, key in zip(entry.match_key, table.keys, strict=True)
                 )
-                rows.append(Entry(match, (_call(entry.action_entry, actions),)))
+                self._scope.spend(row_words * math.prod(map(len, parts)))
+                calls = (_call(entry.action_entry, actions),)
+                rows.append([Entry(match, calls) for match in itertools.product(*parts)])
         return rows
 
 
-def _with_const_rows(table: Table, rows: Sequence[Entry]) -> Table:
+def _with_const_rows(table: Table, rows: Sequence[Sequence[Entry]]) -> Table:
     """In the model the higher priority wins, as in P4Runtime."""
     distinct: dict[tuple[Match, ...], Entry] = {}
-    for row in rows:
+    for row in itertools.chain.from_iterable(rows):
         distinct.setdefault(row.match, row)
     has_priorities = table.has_priorities
     ranked = (
@@ -194,7 +199,7 @@ def _with_const_rows(table: Table, rows: Sequence[Entry]) -> Table:
     return replace(table, const_entries=by_precedence(ranked, priorities=has_priorities))
 
 
-def _with_initial_rows(table: Table, rows: Sequence[Entry], given: schema.InitialEntries) -> Table:
+def _with_initial_rows(table: Table, rows: Sequence[Sequence[Entry]], given: schema.InitialEntries) -> Table:
     """Give a table its initial rows. Rows without priorities count down to 1, as in the P4 language.
 
     Rows whose priorities rise are renumbered likewise, since p4c writes such priorities where the smallest
@@ -207,10 +212,11 @@ def _with_initial_rows(table: Table, rows: Sequence[Entry], given: schema.Initia
         priorities = list(range(len(rows), 0, -1))
     distinct: dict[int, Entry] = {}
     const_positions, const_rows = set(given.const), []
-    for position, (row, priority) in enumerate(zip(rows, priorities, strict=True)):
-        number = row_id(row.match, priority)
-        distinct.setdefault(number, Entry(row.match, (table.as_shown(row.calls[0]),), priority))
-        const_rows += [number] * (position in const_positions)
+    for position, (own, priority) in enumerate(zip(rows, priorities, strict=True)):
+        for row in own:
+            number = row_id(row.match, priority)
+            distinct.setdefault(number, Entry(row.match, (table.as_shown(row.calls[0]),), priority))
+            const_rows += [number] * (position in const_positions)
     return replace(table, initial_entries=tuple(distinct.values()), const_rows=frozenset(const_rows))
 
 
@@ -237,14 +243,18 @@ def _call(raw: schema.Call, actions: Mapping[int, Action]) -> Call:
     return Call(action.name, arguments)
 
 
-def _const_match(raw: schema.Match, key: Key, bits: int) -> Match:
+def _const_matches(raw: schema.Match, key: Key, bits: int) -> list[Match]:
+    """Keys are compared without a sign, so a range from a negative number to a positive one takes two."""
     is_a_masked_prefix = (raw.match_type, key.kind) == ("ternary", "lpm")
     if _KINDS.get(raw.match_type) != key.kind and not is_a_masked_prefix:
         raise InputError(f"key {key.name!r} is {key.kind}, and not {shown(raw.match_type)}")
     ones = (1 << bits) - 1
     visible = ones if key.mask is None else key.mask
     if key.kind == "range":
-        return Range(hexadecimal(raw.start) & visible, max(0, min(hexadecimal(raw.end), ones)))
+        low, high = hexadecimal(raw.start), min(hexadecimal(raw.end), ones)
+        if low < 0 <= high:
+            return [Range(low & visible, ones), Range(0, high)]
+        return [Range(1, 0) if high < 0 <= low else Range(low & visible, high & ones)]
     mask = ones
     if raw.match_type == "lpm":  # simple_switch wrongly counts it from the top of the key's first byte.
         mask &= -1 << max(0, bits - raw.prefix_length)
@@ -253,7 +263,7 @@ def _const_match(raw: schema.Match, key: Key, bits: int) -> Match:
     if is_a_masked_prefix and mask != ones & -1 << bits - mask.bit_count():
         raise InputError(f"key {key.name!r} is lpm, and {mask:#x} is no prefix")
     value = int(raw.key) if isinstance(raw.key, bool) else hexadecimal(raw.key)
-    return Masked(value & mask & visible, mask)
+    return [Masked(value & mask & visible, mask)]
 
 
 def _next(raw: schema.Table, actions: Sequence[str], *, has_default: bool) -> str | ByHit | ByAction | None:

@@ -5,7 +5,7 @@ switch reports them, and they are in the switch's *tally*. While it is `counting
 and then into a *checkpoint*. When the pipeline goes, the higher of the two moves to the deployment's totals.
 """
 
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -109,10 +109,14 @@ def set_counters(
     return state
 
 
-def carry_set_counts_over(given: Situation, deployment: str, *, from_epoch: int, to_epoch: int) -> State:
-    """Set in one epoch the cells that a controller has set in another, in which no packet was counted."""
-    were_set = of_epoch(given.state.totals.get(deployment, Totals()).counters, from_epoch)
-    wanted = {in_epoch(counter, to_epoch): cells for counter, cells in were_set.items()}
+def carry_set_counts_over(
+    given: Situation, deployment: str, epochs: Iterable[int], *, to_epoch: int
+) -> State:
+    """Set in one epoch the cells that a controller has set in others, in which no packet was counted."""
+    wanted: dict[str, dict[int, tuple[int, int]]] = {}
+    for epoch in epochs:
+        for counter, cells in of_epoch(given.state.totals.get(deployment, Totals()).counters, epoch).items():
+            wanted.setdefault(in_epoch(counter, to_epoch), {}).update(cells)
     return set_counters(given, deployment, wanted, {}, ()) if wanted else given.state
 
 

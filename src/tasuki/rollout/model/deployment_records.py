@@ -63,7 +63,9 @@ class Version:
     given_presets: str | None = None
     """As in its `Build`, for an undo to go back to."""
     strands_writes: bool = False
-    """Whether it may lack a table, profile, meter or value set that has writes in the version that served."""
+    """Whether it may lack, or take for its own file's, some writes to the version that served."""
+    amends: bool = False
+    """Whether it only adds a controller's settings to the version before it."""
 
     @property
     def submitted(self) -> str:

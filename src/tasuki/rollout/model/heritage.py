@@ -68,7 +68,8 @@ def heritage_of_next(
 
     Rows are read and written in the latest version, so they come from there. The exception is a controller's
     config that is saved and not committed: an edit replaces it, and starts from the rows that serve. So does
-    it for a table, profile, meter or value set that was removed by a version which has not served.
+    an undo of all the versions that a pause holds back. Any other edit takes from the version that serves
+    what the latest one has no place for.
 
     A clearing that a controller has committed is owed through any pause or save, and only an undo calls it
     off.
@@ -82,6 +83,8 @@ def heritage_of_next(
     if restored:
         is_saved_again = deployment.paused and (serving is None or restored.number > serving.version)
         epoch = restored.counter_epoch if is_saved_again else heritage.counter_epoch
+        if serving and deployment.paused and not is_saved_again:
+            entries_of = serving.version
     elif serving and deployment.paused and epoch > heritage.counter_epoch >= deployment.committed_epoch:
         entries_of, epoch = serving.version, heritage.counter_epoch
     if epoch > heritage.counter_epoch:

@@ -180,7 +180,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         situation.update_deployment(deployment, committed_epoch=0)
     _remember(situation, edit, build)
     if edit.heritage and edit.heritage.entries_of < deployment.version and not edit.pauses:
-        return _without_the_saved_config(situation, edit, edit.heritage, given.state.target(deployment).build)
+        return _without_the_saved_config(situation, edit, edit.heritage)
     return (
         pause(situation, edit.name, edit.author, paused=True)
         if edit.pauses and not deployment.paused
@@ -188,20 +188,20 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     )
 
 
-def _without_the_saved_config(situation: Situation, edit: Edit, heritage: Heritage, saved: Build) -> State:
-    """Finish an edit that replaces a saved config. The counts that were set since the save stay set.
+def _without_the_saved_config(situation: Situation, edit: Edit, heritage: Heritage) -> State:
+    """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts.
 
     The versions that it passes over have discarded no row after all, so an undo must bring none back.
     """
-    versions = situation.state.versions
+    versions, epochs = situation.state.versions, set()
     for key, passed_over in versions.of(edit.deployment).items():
         if heritage.entries_of < passed_over.number < edit.version:
             versions[key] = replace(passed_over, set_aside="")
-    if edit.clears_arrays:
+            epochs.add(passed_over.counter_epoch)
+    if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
-    return carry_set_counts_over(
-        situation, edit.deployment, from_epoch=saved.counter_epoch, to_epoch=heritage.counter_epoch
-    )
+    saved = sorted(epoch for epoch in epochs if epoch > heritage.counter_epoch)
+    return carry_set_counts_over(situation, edit.deployment, saved, to_epoch=heritage.counter_epoch)
 
 
 def _retarget(
@@ -297,6 +297,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         as_submitted=edit.as_submitted,
         counter_epoch=build.counter_epoch,
         given_presets=build.given_presets,
+        amends=bool(edit.heritage and edit.heritage.amends),
         strands_writes=edit.entries.strands_writes,
     )
     _forget_versions(state, state.deployments[edit.deployment])

@@ -246,8 +246,9 @@ async def trace_document(
 
 
 async def verify(context: RequestContext, name: str, body: bytes) -> None:
-    """Raise what submitting this body would raise, and change nothing."""
-    await _unless_refused(context, *await _read(context, name, body, is_sent=False))
+    """Raise what committing this body with cleared arrays would raise, and change nothing."""
+    wanted, document = await _read(context, name, body, is_sent=False)
+    await _unless_refused(context, replace(wanted, clears_arrays=True), document)
 
 
 async def _unless_refused(context: RequestContext, wanted: Submission, document: Document) -> Any:
