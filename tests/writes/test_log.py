@@ -146,7 +146,7 @@ def test_every_log_of_every_deployment_is_compacted_while_all_are_busy_and_compa
     assert len(compacted) == 4
 
 
-def test_no_one_request_gets_the_next_turned_down():
+def test_no_one_listing_gets_the_next_turned_down():
     limits = Rates()
-    assert limits.wait_s("large", 10_000_000, 100.0) == 0
+    assert limits.wait_s("large", rates.MOST_CHARGED_FOR_A_LISTING, 100.0) == 0
     assert 0 < limits.wait_s("large", 1, 100.0) <= rates.LONGEST_WAIT_S

@@ -11,6 +11,8 @@ ROWS_OF_A_RUN_FOR_AN_UPDATE = 8
 """This many rows of a run cost the leader no more than one update that is decided by itself."""
 BURST_S = 2.0
 LONGEST_WAIT_S = 20.0
+MOST_CHARGED_FOR_A_LISTING = int(LONGEST_WAIT_S * UPDATES_PER_S)
+"""A listing of the largest table must not by itself get the next read turned down."""
 BYTES_PER_S = 16 << 20
 BURST_BYTES = 64 << 20
 
@@ -22,14 +24,13 @@ class Rates:
         self._spent_until_s: dict[str, float] = {}
 
     def wait_s(self, tenant: str, updates: int, now_s: float) -> float:
-        """Charge a request, and say how long it must wait first. No one request gets the next turned down."""
+        """Charge a request, and say how long it must wait first."""
         start_s = max(self._spent_until_s.get(tenant, -BURST_S), now_s - BURST_S)
         if start_s > now_s + LONGEST_WAIT_S:
             raise TooFastError(
                 f"A tenant may make {WRITES_PER_S} requests, for {UPDATES_PER_S} rows, a second."
             )
-        cost_s = max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
-        self._spent_until_s[tenant] = start_s + min(cost_s, LONGEST_WAIT_S)
+        self._spent_until_s[tenant] = start_s + max(1 / WRITES_PER_S, updates / UPDATES_PER_S)
         return max(0.0, start_s - now_s)
 
 
