@@ -8,6 +8,7 @@
 dropped at once by its switches.
 
 **Fix.** [A node drops only what it has buffered for 14 s](../../decisions/waiting-and-unknown-packets.md), and reports what waits. Packets wait for a silent rack too.
+The new check found a sibling in seed 79: a group for which the router found no route, though one seemed to exist, dropped at once. Amid silence it now waits.
 
 **Test.** `tests/rollout/test_waiting_packets.py`. `--paths` checks in every tick that no younger packet has been dropped, until a node is killed.
 

@@ -27,6 +27,8 @@ class Wait:
     entry: int
     group: int
     goal: Run | Deliver
+    is_unexplained: bool = False
+    """All that it needs seemed in reach, and yet no route was found. Only a return can change that."""
 
 
 @dataclass(frozen=True, eq=False)

@@ -12,6 +12,7 @@ be slow or gone when they do. But the switches and links may also never return. 
 else back, and the leader *sweeps* the packets that have waited for 14 s: see `sweeps.py`.
 """
 
+import dataclasses
 from collections.abc import Container, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -334,15 +335,19 @@ def find_waits(
     candidates = list(_groups_without_hops(release, routing, resumed))
     dead_links = situation.dead_links()
     is_any_returning = bool(situation.reprogramming()) or len(situation.state.hold_downs) > len(dead_links)
-    if not candidates or not (is_any_returning or dead_links or _silent_switches(situation)):
+    is_any_silent = bool(dead_links or _silent_switches(situation))
+    if not candidates or not (is_any_returning or is_any_silent):
         return (), ()
     outlook, waits, silent_waits = _Outlook(situation, release, routing), [], []
     for wait in candidates:
         if outlook.has_route_now(wait):
             # A backup may have no route only because it avoids a failure. If that failure happens, the backup
             # needs a route.
-            if is_any_returning and isinstance(routing.entries[wait.node][wait.entry].action, Run):
+            is_a_run = isinstance(routing.entries[wait.node][wait.entry].action, Run)
+            if is_any_returning and is_a_run:
                 waits.append(wait)
+            elif is_any_silent and not is_a_run:
+                silent_waits.append(dataclasses.replace(wait, is_unexplained=True))
         elif outlook.has_route_soon(wait):
             waits.append(wait)
         elif outlook.has_route_if_silent_wake(wait):
@@ -391,9 +396,9 @@ def _must_all_wait(situation: Situation, generation: Generation, groups: Iterabl
         return False
     outlook = _Outlook(situation, release, generation.routing)
     for group in groups:
-        if _awaits_a_silent_rack(situation, generation, group):
-            continue
         wait = _wait_at(generation, group)
+        if _awaits_a_silent_rack(situation, generation, group) or (wait and wait.is_unexplained):
+            continue
         if wait is None or outlook.has_route_now(wait):
             return False
         is_for_silent = wait in generation.silent_waits
@@ -409,7 +414,7 @@ def may_wait_in_vain(situation: Situation, generation: Generation, group: _Group
     wait, release = _wait_at(generation, group), situation.state.release(generation.release)
     if wait is None or release is None or wait not in generation.silent_waits:
         return False
-    return not _Outlook(situation, release, generation.routing).has_route_soon(wait)
+    return wait.is_unexplained or not _Outlook(situation, release, generation.routing).has_route_soon(wait)
 
 
 def _awaits_a_silent_rack(situation: Situation, generation: Generation, group: _Group) -> bool:
