@@ -20,6 +20,7 @@ from tasuki.forwarding import (
     Run,
 )
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, TURN_BYTES
+from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.packets import PIECE_BYTES, record
 from tasuki.forwarding.terms import ReplicaSet
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, alone, square, stateful, stateless
@@ -206,19 +207,18 @@ def test_packets_held_for_a_silent_neighbour_take_the_backup_even_after_a_flip()
     assert len(scene.delivered) == 10
 
 
-@pytest.mark.parametrize("is_fenced", [True, False])
-def test_a_new_generation_waits_for_a_stuck_one_until_it_is_fenced_or_briefly_if_a_rack_is_silent(is_fenced):
+@pytest.mark.parametrize("invited", [(), ("north",)])
+def test_a_new_generation_waits_for_a_stuck_one_until_it_is_fenced(invited):
     scene, second = Scene(stateless(1)), stateless(2)
     scene.prepare(second)
     scene.paused.add("d")
-    scene.nodes["west"].commit("tenant", (1, 2), frozenset() if is_fenced else frozenset(["north"]))
+    scene.nodes["west"].commit("tenant", (1, 2), frozenset(invited))
     scene.traffic(3)
     scene.run()
-    assert not scene.delivered
-    if is_fenced:
-        scene.cut("d", "east")
-    while scene.nodes["east"].needs_tick:
+    for _ in range(2 * PATIENCE_TICKS):
         scene.tick("east")
+    assert not scene.delivered
+    scene.cut("d", "east")
     assert len(scene.delivered) == 3
 
 

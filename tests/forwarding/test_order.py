@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Phase, Resume, Run
 from tasuki.forwarding.entries import Purpose
 from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
 from tasuki.forwarding.packets import record
@@ -131,6 +131,29 @@ def stalled_in_a_flip(*, has_left_its_rack: bool) -> Scene:
     scene.run()
     scene.send("west", VNI, frame(0, 1))
     return scene
+
+
+def test_a_rack_that_keeps_old_routes_open_neither_reorders_nor_stops_another_racks_flow():
+    """West lacks generation 2. East sends to itself, at first by way of b, which is short of a core."""
+    first, second = Graph(1), Graph(2)
+    delivery = first.add("east", Deliver(2))
+    first.add("east", Ingress(2, (1.0,)), {0: (first.add("b", Run(0, 2), {2: (delivery,)}),)})
+    out = first.add("d", Forward(), {0: (delivery,)})
+    first.add("west", Ingress(1, (1.0,)), {0: (first.add("a", Run(0, 1), {2: (out,)}),)})
+    run = second.add("d", Run(0, 2), {2: (second.add("east", Deliver(2)),)})
+    second.add("east", Ingress(2, (1.0,)), {0: (run,)})
+    scene = Scene(first.routes())
+    scene.prepare(second.routes())
+    scene.paused.add("b")
+    scene.send("east", VNI + 1, frame(0, 0))
+    scene.nodes["east"].commit("tenant", (1, 2), frozenset(["west"]))
+    scene.send("east", VNI + 1, frame(0, 1))
+    for _ in range(2):
+        for _ in range(round(5 / TICK_S)):
+            scene.tick_all()
+        scene.paused.clear()
+    assert scene.progress(1)["west"].phase is Phase.AWAKE
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
 
 
 def test_a_rack_that_leaves_delivers_what_it_held_back_for_order():

@@ -98,7 +98,6 @@ def test_two_machines_that_are_cut_from_each_other_lose_at_most_a_second():
         expect_once_mended(max(lost_after_s(cluster, failed_s), default=0) <= 1)
 
 
-@known_issue("Packets that switches have kept for a rack are resumed as after a failure, in no order.")
 def test_a_rack_that_an_upgrade_restarts_gets_each_flow_in_order():
     def order_the_restart(given: Situation) -> State:
         situation = given.draft()

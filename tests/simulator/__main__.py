@@ -15,7 +15,8 @@ from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
 from tests.simulator.moves import MovingWorld
 from tests.simulator.paths import ReturningWorld
-from tests.simulator.promises import LOSS, PROGRESS, BrokenPromiseError
+from tests.simulator.ports import PortMovingWorld
+from tests.simulator.promises import LOSS, ORDER, PROGRESS, BrokenPromiseError
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.registers import RegisterWorld
 from tests.simulator.silence import SilentWorld
@@ -36,13 +37,21 @@ WORLDS = {
     "refits": (RefittingWorld, "the fabric changes, and machines are upgraded"),
     "moves": (MovingWorld, "switches also move between machines"),
     "departures": (DepartingWorld, "racks move too, and digests and packet-ins wait for a controller"),
+    "ports": (PortMovingWorld, "ports move, swap and are renumbered, and upgrades restart racks"),
     "stops": (StoppingWorld, "the cluster is stopped, started and restored"),
     "liveness": (PatientWorld, "one operation at a time, with rest between"),
     "interruptions": (InterruptedWorld, "a few at a time, with rest between"),
     "unheard": (UnheardWorld, "only the control plane is cut off, and no packet may be lost"),
     "registers": (RegisterWorld, "pauses, kills and partitions are aimed at registers"),
 }
-CLASSES = {FORK: "fork", UNDONE: "undone write", REORDER: "reorder", PROGRESS: "stuck", LOSS: "loss"}
+CLASSES = {
+    FORK: "fork",
+    UNDONE: "undone write",
+    REORDER: "reorder",
+    PROGRESS: "stuck",
+    LOSS: "loss",
+    ORDER: "port order",
+}
 OTHER = "other"
 
 

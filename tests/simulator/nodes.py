@@ -89,6 +89,8 @@ class Process:
         self.silent_since_s: dict[str, float] = {}
         self.datagrams: list[bytes] = []
         self.paused = self.was_paused = False
+        self.has_left = False
+        """It is about to restart, and takes neither datagrams nor sessions."""
         self.stirred = True
         self.pipeline, self.stages = Pipeline(), ()
         self.arbiter = Arbiter(device_id=1)
@@ -113,7 +115,7 @@ class Process:
         return True
 
     def read_datagrams(self) -> None:
-        while self.datagrams:
+        while self.datagrams and not self.has_left:
             self.promises.entered(self.datagrams[0], self.sighting(), self.loop.vnis)
             self.machine.enter(self.datagrams.pop(0))
             self.stirred = True
@@ -150,6 +152,7 @@ class Process:
         machine = self.machine
         content = self.revision, bool(self.loading), machine.progress(), machine.counts(), machine.probed()
         content += machine.strays(), machine.last_transfer(), machine.holdings(), machine.waiting_packets()
+        content += (self.has_left,)
         if content == self._last_report and not even_if_unchanged:
             return None
         self._last_report, self._sequence = content, self._sequence + 1
@@ -167,6 +170,7 @@ class Process:
             last_transfer=content[6],
             registers=content[7],
             waiting=content[8],
+            has_left=self.has_left,
             once_admitted=self.machine.once_admitted(),
             inherited_notes=self.inherited_notes,
         )
@@ -253,7 +257,7 @@ class Wiring:
                 if not self._runs(process):
                     continue
             while not process.machine.settled or process.stirred or process.machine.waiting:
-                self._act(process)
+                self.act(process)
                 self._send(process, now_s)
                 if process.machine.settled:
                     break
@@ -300,7 +304,7 @@ class Wiring:
             if session.ended_by and (unread_is_lost or not queue):
                 self._end(process, neighbour)
 
-    def _act(self, process: Process) -> None:
+    def act(self, process: Process) -> None:
         for notice in process.machine.advance():
             process.stirred = True
             if isinstance(notice, HangUp):
@@ -327,9 +331,9 @@ class Wiring:
 
     def _dial(self, process: Process, neighbour: str) -> bool:
         peer = self.processes.get(neighbour)
-        if peer is None or peer.loading:
+        if peer is None or peer.loading or peer.has_left or process.has_left:
             return False
-        self._act(peer)
+        self.act(peer)
         if process.name in peer.sessions:
             self._end(peer, process.name)
         session = Session({process.name: deque(), neighbour: deque()})

@@ -25,6 +25,7 @@ DURABLE, ONE_VERSION, WITHIN_LIMITS, ALL_OR_NOTHING, NO_DROPS = PROMISES = (
 )
 PROGRESS = "it settles once the faults end"
 LOSS = "edits and drains lose no packet"
+ORDER = "planned operations reorder no flow"
 
 
 class BrokenPromiseError(Exception):
@@ -99,6 +100,9 @@ class Promises:
         self.histories = Histories()
         self.packets: list[Packet] = []
         self.arrivals: list[Packet] = []
+        self.passed: list[Packet] = []
+        """The packets that reached their host after a later packet of their flow."""
+        self._newest_arrivals: dict[tuple, int] = {}
         self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
         self.acknowledged: dict[str, int] = {}
         self.live: dict[str, int] = {}
@@ -171,6 +175,10 @@ class Promises:
         expect(not packet.delivered, ONE_VERSION, f"{packet} was delivered twice")
         packet.delivered, packet.delivered_s = True, self.histories.now_s
         self.arrivals.append(packet)
+        stream = packet.flow, packet.passes, port.vni  # A host keeps its VNI wherever its port goes.
+        self._newest_arrivals[stream] = max(packet.serial, self._newest_arrivals.get(stream, 0))
+        if packet.serial < self._newest_arrivals[stream]:
+            self.passed.append(packet)
         for write in packet.writes:
             self.histories.show(write)
         oldest = 0 if port.endpoint in packet.given_up_with else packet.oldest_allowed
@@ -289,6 +297,7 @@ class Promises:
         """Called at the end, when nothing is in flight."""
         if self.is_strict:
             self.check_histories(state)
+        expect(nodes_failed or not self.passed, ORDER, f"{len(self.passed)} were passed: {self.passed[:1]}")
         self._check_exactness(state)
         self.packets = list(self._countable_packets())
         lost = Counter(packet.deployment for packet in self.packets if not packet.delivered)

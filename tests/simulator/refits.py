@@ -207,7 +207,7 @@ class RefittingWorld(World):
     def _upgrade(self) -> None:
         machine = self.rng.choice(MACHINES)
         self.note(f"! {machine} is upgraded")
-        self.inherited.update(each.boot for each in self._switches_of(machine))
+        self.inherited.update(each.boot for each in self._nodes_of(machine))
 
     def _return(self) -> None:
         if self.leader is None or "m" in self.leader.state.maintenance:
@@ -238,7 +238,8 @@ class RefittingWorld(World):
 
     # The machines
 
-    def _switches_of(self, machine: str) -> list[Process]:
+    def _nodes_of(self, machine: str) -> list[Process]:
+        """Lists the processes that a machine restarts when told to."""
         processes = self.wiring.processes.values()
         return [p for p in processes if p.name in p.fabric.switches and self.homes[p.name].machine == machine]
 
@@ -264,16 +265,19 @@ class RefittingWorld(World):
             self.homes |= topology.homes
             self._install(topology.installed())
         for name, boot in machines.orders(situation, machine).items():
-            if any(each.boot == boot for each in self._switches_of(machine)):
-                self.note(f"! {name} is restarted")
-                self.wiring.kill(name)
-                self.wiring.start(name)
-        outdated = {each.name: each.boot for each in self._switches_of(machine) if self._is_outdated(each)}
+            if any(each.boot == boot for each in self._nodes_of(machine)):
+                self._restart(name)
+        outdated = {each.name: each.boot for each in self._nodes_of(machine) if self._is_outdated(each)}
         addresses = {home.device_id: {"link": "here"} for home in homeless if home.machine == machine}
         is_upgrading = not self.inherited.isdisjoint(outdated.values())
         report = machines.Report(THIS_SOFTWARE, self.editions[machine], outdated, is_upgrading, addresses)
         if machines.is_news(situation.state, machine, report):
             self.change(machines.hear, machine, report)
+
+    def _restart(self, name: str) -> None:
+        self.note(f"! {name} is restarted")
+        self.wiring.kill(name)
+        self.wiring.start(name)
 
     def _is_outdated(self, process: Process) -> bool:
         has, wanted = (fabric.switches[process.name].model for fabric in (process.fabric, self.wiring.fabric))

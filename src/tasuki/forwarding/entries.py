@@ -79,9 +79,14 @@ class Run(_Action, frozen=True):
 
 
 class Deliver(_Action, frozen=True):
-    """On an endpoint: hands the packet to a port's host."""
+    """On an endpoint: hands the packet to a port's host.
+
+    An entry that `resumes` an older generation is for the packets that the endpoint's switches have buffered
+    there, which go ahead of the port's other packets.
+    """
 
     port: int
+    resumes: int = 0
 
 
 class Resume(_Action, frozen=True):

@@ -1,5 +1,6 @@
 """What neighbours tell each other, in order with their packets. `entry` is an index on the receiver."""
 
+import enum
 import math
 from collections.abc import Mapping
 
@@ -98,6 +99,33 @@ class Close(_Message, frozen=True):
 
     generation: int
     entry: int
+
+
+class Flush(_Message, frozen=True):
+    """All that follows on one edge has entered at racks which lack the committed generation `missed`."""
+
+    generation: int
+    entry: int
+    senders_entry: int
+    missed: int
+
+
+class Ending(enum.IntEnum):
+    """What is known of the end of some deliveries. It only rises."""
+
+    AWAITED = 0
+    IN_DOUBT = 1
+    """They may never end, or word of their end may never come."""
+    OVER = 2
+
+
+class LastDelivery(_Message, frozen=True):
+    """How far a rack has come in delivering a deployment's packets of this generation and all older ones."""
+
+    deployment: str
+    rack: str
+    generation: int
+    ending: Ending
 
 
 class Confirm(_Message, frozen=True):
@@ -227,5 +255,5 @@ class Goodbye(_Message, frozen=True):
 
 
 StreamMessage = Writes | Receipt | Status | Grant | Broken
-EdgeMessage = Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Close | Confirm
-Message = EdgeMessage | StreamMessage | Commit | Ping | Pong
+EdgeMessage = Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Close | Flush | Confirm
+Message = EdgeMessage | StreamMessage | Commit | LastDelivery | Ping | Pong

@@ -162,6 +162,8 @@ class NodeRoutes:
     """The switches that may still be in the outage of a reprogramming. Their silence is no failure."""
     drops_stale_packets: bool = False
     """Whether the node has missed the leader's sweeps, and is to make up for them as these routes wake."""
+    earlier_ports: Mapping[int, tuple[tuple[str, int], ...]] = field(default_factory=dict)
+    """By port that an edit has changed, the racks and generations that may have its flows' older packets."""
 
     @property
     def only_forwards(self) -> bool:
@@ -212,6 +214,8 @@ class NodeConfig:
     """The deployment of each VNI that is served at this endpoint, whether or not it has the routes yet."""
     transfers: Mapping[int, int] = field(default_factory=dict)
     """By VNI, the number of each change of owner that the endpoint has not confirmed."""
+    closed: frozenset[int] = frozenset()
+    """For an endpoint, those of the committed generations that have closed on every node in reach."""
 
 
 class Phase(enum.IntEnum):

@@ -222,6 +222,7 @@ class Assignments:
             kept_registers=config.kept_registers,
             ports=config.ports,
             transfers=config.transfers,
+            closed=config.closed,
             is_urgent=is_urgent,
             can_wait=not (is_urgent or added) and _is_routine(sent, config, [earlier[n] for n in removed]),
         )

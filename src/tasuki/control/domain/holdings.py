@@ -86,6 +86,7 @@ class Holdings:
             kept_registers=config.kept_registers,
             ports=config.ports,
             transfers=config.transfers,
+            closed=config.closed,
             is_urgent=config.is_urgent,
         )
 

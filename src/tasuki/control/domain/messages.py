@@ -89,6 +89,7 @@ class Configure(_Message, frozen=True):
     kept_registers: frozenset[str] = frozenset()
     ports: Mapping[int, str] = {}
     transfers: Mapping[int, int] = {}
+    closed: frozenset[int] = frozenset()
     can_wait: bool = False
     is_urgent: bool = True
 

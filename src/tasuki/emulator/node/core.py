@@ -246,6 +246,10 @@ class Node:
             with self.exclusive():
                 self._machine.lose_controller()
 
+    def note_closed(self, generations: frozenset[int]) -> None:
+        with self.exclusive():
+            self._machine.note_closed(generations)
+
     def sweep(self, deployment: str, number: int) -> None:
         with self.exclusive():
             self._machine.sweep(deployment, number)

@@ -1,13 +1,15 @@
 """The life of an awake entry: holding its packets, letting them go, and closing."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
-from tasuki.forwarding.entries import TO_STANDBY, Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding.entries import TO_STANDBY, Deliver, Forward, Hop, Ingress, Resume, Run
 from tasuki.forwarding.machine.custody import Custody
+from tasuki.forwarding.machine.deliveries import Deliveries
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
 from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
-from tasuki.forwarding.messages import Close, Confirm
+from tasuki.forwarding.messages import Close, Confirm, Flush
 
 # How many ticks an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
 FIRM_REFUSAL_TICKS = 40
@@ -27,6 +29,7 @@ class Closing:
         self.releasing: dict[Vertex, None] = {}
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.waits = Waits()
+        self.deliveries = Deliveries(traffic)
         self.account = custody.account
         self._traffic = traffic
         self._custody = custody
@@ -36,6 +39,7 @@ class Closing:
         """`held` are all the node's generations."""
         generation.awake = True
         self.waits.wake(generation)
+        self.deliveries.wake(generation)
         for vertex in generation.vertices:
             action = vertex.entry.action
             if isinstance(action, Resume) and (end := _resumed_group(generation, action, held)):
@@ -57,7 +61,8 @@ class Closing:
     @property
     def settled(self) -> bool:
         traffic = self._traffic
-        return self._custody.settled and not (self.to_examine or traffic.buffer.news or traffic.newly_holding)
+        has_news = traffic.buffer.news or traffic.newly_holding or self.deliveries.has_news
+        return self._custody.settled and not (self.to_examine or has_news)
 
     def settle(self) -> None:
         traffic, custody = self._traffic, self._custody
@@ -65,6 +70,8 @@ class Closing:
             if traffic.buffer.news:
                 traffic.buffer.news, self.changed = False, True
                 self.examine([*self._resuming, *self.behind_packets])
+            if self.deliveries.has_news:
+                self.examine(self.deliveries.settle())
             while traffic.newly_holding:
                 custody.review(traffic.newly_holding.pop().generation)
             stirred, has_news = custody.settle()
@@ -76,6 +83,7 @@ class Closing:
 
     def tick(self) -> None:
         self.examine(self.waits.tick())
+        self.deliveries.tick()
         for vertex in self.waits.leave_backups():
             self._traffic.open(vertex)
             self.examine([vertex])
@@ -83,11 +91,6 @@ class Closing:
             self.firm_refusal_ticks[vertex] = max(left - 1, 0)
             if left == 1:
                 self.examine([vertex])
-
-    def give_up_order(self) -> bool:
-        """Has deliveries wait for older ones no longer. Says whether they have all been made."""
-        self.examine(deliveries := self.waits.give_up_deliveries())
-        return not any(vertex.held for vertex in deliveries)
 
     def next_turn(self) -> None:
         self._traffic.sort_output()
@@ -119,6 +122,29 @@ class Closing:
             self._traffic.send(neighbour, Confirm(generation.number))
         self.to_examine[vertex] = None
 
+    def receive_flush(self, neighbour: str, vertex: Vertex, flush: Flush) -> None:
+        vertex.flushes = {**vertex.flushes, Hop(neighbour, flush.senders_entry): flush.missed}
+        self.to_examine[vertex] = None
+
+    def flush(self, vertex: Vertex, missed: int) -> None:
+        """Says that only racks which lack the generation `missed` keep an entry open."""
+        if missed > vertex.flushed_for:
+            vertex.flushed_for, self.deliveries.has_news = missed, True
+            self._traffic.sort_output()
+            self._send_flush(vertex, vertex.live_hops())
+            self.examine(self._resuming)
+
+    def repeat_flushes(self, generation: Generation, neighbour: str) -> None:
+        """Tells a neighbour that has returned what it may have missed."""
+        for vertex in generation.vertices:
+            if vertex.flushed_for and vertex.is_open:
+                self._send_flush(vertex, [hop for hop in vertex.hops() if hop.node == neighbour])
+
+    def _send_flush(self, vertex: Vertex, hops: list[Hop]) -> None:
+        for hop in hops:
+            flush = Flush(vertex.generation.number, hop.entry, vertex.index, vertex.flushed_for)
+            self._traffic.send(hop.node, flush)
+
     def retire(self, vertex: Vertex) -> None:
         """Marks an entry closed, and wakes the entries that waited for it."""
         vertex.closed = True
@@ -126,11 +152,14 @@ class Closing:
         self.behind_packets.pop(vertex, None)
         self.firm_refusal_ticks.pop(vertex, None)
         self._resuming.pop(vertex, None)
+        self.deliveries.retire(vertex)
         self.examine([*self._resuming, *self.waits.retire(vertex)])
         if vertex.registers:
             self._custody.review(vertex.generation)
 
     def _must_wait(self, vertex: Vertex) -> bool:
+        if isinstance(vertex.entry.action, Deliver):
+            return self.deliveries.must_wait(vertex)
         if vertex.duty is not Duty.RUN:
             return vertex.duty is Duty.HOLD
         return self._is_overdue(vertex) or self.waits.must_wait(vertex)
@@ -146,10 +175,15 @@ class Closing:
         if may_go and vertex not in self.releasing:
             self._traffic.holds.release(vertex)
             self.examine(self.waits.behind(vertex))
+            self.deliveries.has_news |= isinstance(vertex.entry.action, Deliver)
             if vertex.holding:
                 self.releasing[vertex] = None
         self._refuse_while_stuck(vertex)
         self.waits.review_backups(vertex)
+        if vertex.flushes:
+            self.flush(vertex, _flushed_by_all_sources(vertex))
+        elif end := self._resuming.get(vertex):
+            self.flush(vertex, 0 if end in self._traffic.buffer else end.vertex.flushed_for)
         if self._is_behind_a_backlog(vertex):
             return
         if vertex.generation.buffered:
@@ -174,13 +208,16 @@ class Closing:
 
         So packets wait as near their ingress as they can. There they have the most ways left, any version can
         take them, and they do not die with this switch.
+
+        A relay whose only hop is a rack never refuses. Each flow's packets for a lost rack then wait in one
+        place, and so keep their order through the rack's restart.
         """
         generation = vertex.generation
         may_be_stuck = generation.dead or generation.refused or vertex.duty is Duty.BUFFER
         if generation.superseded or not (may_be_stuck or vertex.has_refused or self._traffic.links.suspects):
             return
         carries_packets = isinstance(vertex.entry.action, Forward | Run) and not vertex.entry.watched
-        if not carries_packets:
+        if not carries_packets or self._is_last_way_to_a_rack(vertex):
             return
         is_stuck, is_soft = vertex.has_no_way_on or self._is_about_to_be_stuck(vertex), False
         if not is_stuck and self._strands_some(vertex):
@@ -191,6 +228,10 @@ class Closing:
             vertex.has_refused, vertex.has_softened = is_stuck, is_soft
             for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
                 self._traffic.send(source, vertex.refusal)
+
+    def _is_last_way_to_a_rack(self, vertex: Vertex) -> bool:
+        is_relay, endpoints = isinstance(vertex.entry.action, Forward), self._traffic.links.endpoints
+        return is_relay and all(hop.node in endpoints for hop in vertex.hops())
 
     def _is_about_to_be_stuck(self, vertex: Vertex) -> bool:
         """Whether its only ways to a register are by silent neighbours. Packets here may be overtaken."""
@@ -269,6 +310,15 @@ class Closing:
             generation.outbound[hop.node] -= 1
         generation.open_vertices -= 1
         self.changed |= not generation.open_vertices
+
+
+def _flushed_by_all_sources(vertex: Vertex) -> int:
+    """Returns the newest generation for which a `Flush` has come on each of an entry's open edges, or 0."""
+    missed = []
+    for source, open_edges in Counter(vertex.sources).items():
+        heard = sorted((each for edge, each in vertex.flushes.items() if edge.node == source), reverse=True)
+        missed.append(heard[open_edges - 1] if len(heard) >= open_edges else 0)
+    return min(missed, default=0)
 
 
 def _resumed_group(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> NoRoute | None:

@@ -36,7 +36,9 @@ from tasuki.forwarding.messages import (
     DeadEnd,
     Doubt,
     EdgeMessage,
+    Flush,
     Invite,
+    LastDelivery,
     Message,
     Ping,
     Pong,
@@ -178,14 +180,28 @@ class NodeMachine(Inspection):
         self, deployment: str, generations: tuple[int, ...], invited: frozenset[str] = frozenset()
     ) -> None:
         """An endpoint that is `invited` flips only as far as it has routes, so that its ports stay open."""
-        lacks_newest = self._name in invited and max(generations, default=0) not in self._generations
-        if lacks_newest:
-            newest_held = max(self._generations.keys() & generations, default=0)
-            generations, invited = tuple(each for each in generations if each <= newest_held), frozenset()
+        self._closing.deliveries.note_commit(deployment, generations)
+        newest = max(generations, default=0)
+        if self._name not in invited or newest in self._generations:
+            self._flip(Commit(deployment, generations, invited), lacks_newest=False)
+            return
+        newest_held = max(self._generations.keys() & generations, default=0)
+        held = tuple(each for each in generations if each <= newest_held)
+        self._flip(Commit(deployment, held), lacks_newest=True)
+        for vertex in self._generations[newest_held].vertices if newest_held else ():
+            if isinstance(vertex.entry.action, Ingress) and vertex.is_open:
+                self._closing.flush(vertex, newest)
+
+    def note_closed(self, generations: frozenset[int]) -> None:
+        """Takes the generations that have closed on every node in the leader's reach."""
+        self._closing.deliveries.note_closed(generations)
+
+    def _flip(self, commit: Commit, *, lacks_newest: bool) -> None:
+        deployment, generations = commit.deployment, commit.generations
         newest, known = max(generations, default=0), self._committed.get(deployment)
         if newest <= (max(known.generations) if known else 0):
             return
-        commit = self._committed[deployment] = Commit(deployment, generations, invited)
+        self._committed[deployment] = commit
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
         for neighbour in sorted(
@@ -270,6 +286,7 @@ class NodeMachine(Inspection):
         self._traffic.books.counts.pop(deployment, None)
         self._traffic.buffer.forget(deployment)
         self._committed.pop(deployment, None)
+        self._closing.deliveries.forget(deployment)
 
     def reset(self) -> None:
         """Ends every session, and forgets all but the counts."""
@@ -279,7 +296,8 @@ class NodeMachine(Inspection):
             self.remove(number)
         for neighbour in self._traffic.links.numbers:
             self._hang_up(neighbour)
-        self._committed.clear()
+        while self._committed:
+            self._closing.deliveries.forget(self._committed.popitem()[0])
 
     # From neighbours and hosts
 
@@ -315,6 +333,8 @@ class NodeMachine(Inspection):
         """A message that fits no open edge is ignored: its generation may just have been removed."""
         if isinstance(message, Commit):
             self.commit(message.deployment, message.generations, message.invited)
+        elif isinstance(message, LastDelivery):
+            self._closing.deliveries.hear(message, neighbour)
         elif isinstance(message, Ping):
             self._traffic.send(neighbour, Pong())
         elif isinstance(message, Pong):
@@ -345,7 +365,7 @@ class NodeMachine(Inspection):
     def _receive_from_live(self, neighbour: str, generation: Generation, message: EdgeMessage) -> None:
         if isinstance(message, DeadEnd):
             self._dead_ends.hear(neighbour, generation, message)
-        elif isinstance(message, Close):
+        elif isinstance(message, Close | Flush):
             self._receive_close(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
@@ -413,7 +433,7 @@ class NodeMachine(Inspection):
         Call it until it says that nothing is held.
         """
         self._closing.account()
-        return self._closing.give_up_order()
+        return self._closing.deliveries.give_up_order()
 
     def next_turn(self) -> None:
         """Goes on with long work. To be called while `needs_turn`, with a look at the links between."""
@@ -496,6 +516,7 @@ class NodeMachine(Inspection):
     def needs_tick(self) -> bool:
         return bool(
             self._closing.waits.needs_tick
+            or self._closing.deliveries.needs_tick
             or self._custody.gates.needs_tick
             or self._dead_ends.needs_tick
             or any(self._closing.firm_refusal_ticks.values())
@@ -506,7 +527,9 @@ class NodeMachine(Inspection):
     def awaited(self) -> frozenset[str]:
         """The neighbours to probe even while idle."""
         if self._awaited is None:
-            self._awaited = self._probes.neighbours.union(*[g.awaited() for g in self._generations.values()])
+            self._awaited = self._probes.neighbours.union(
+                self._closing.deliveries.awaited(), *[g.awaited() for g in self._generations.values()]
+            )
         return self._awaited
 
     def probed(self) -> dict[str, bool]:
@@ -555,7 +578,6 @@ class NodeMachine(Inspection):
         for neighbour in sorted(generation.unbound - generation.dead):
             self._traffic.send(neighbour, Unbind(generation.number))
             generation.give_up(neighbour)
-        generation.has_invited = bool(self._committed[generation.routes.deployment].invited)
         if generation.routes.drops_stale_packets:
             self._traffic.drop_stale(generation.routes.deployment)
         self._closing.wake(generation, self._generations)
@@ -652,9 +674,13 @@ class NodeMachine(Inspection):
             for message in waiting:
                 self._traffic.send(neighbour, message)
 
-    def _receive_close(self, neighbour: str, generation: Generation, close: Close) -> None:
+    def _receive_close(self, neighbour: str, generation: Generation, close: Close | Flush) -> None:
         vertex = generation.vertices[close.entry] if 0 <= close.entry < len(generation.vertices) else None
-        if vertex and vertex.is_open and neighbour in vertex.sources:
+        if not (vertex and vertex.is_open and neighbour in vertex.sources):
+            return
+        if isinstance(close, Flush):
+            self._closing.receive_flush(neighbour, vertex, close)
+        else:
             self._closing.receive_close(neighbour, vertex)
 
     def _hang_up(self, neighbour: str) -> None:

@@ -3,7 +3,7 @@
 import enum
 import math
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Protocol, cast
 
@@ -30,6 +30,7 @@ from tasuki.forwarding.packets import NO_TAG, Allowance, Runner
 from tasuki.forwarding.terms import Stamp
 
 _NONE: frozenset[Any] = frozenset()
+_NO_FLUSHES: Mapping[Hop, int] = {}
 
 
 class Recovery(enum.Enum):
@@ -104,6 +105,9 @@ class Vertex:
     `sent_to` and `received_from` have the neighbours with which it has exchanged packets, and `hops_in_use`
     the hop that each ordered group has last chosen. An `Ingress` at a dead end `is_held_back`.
     A `Run` that `is_handed_on` leaves its packets to a later generation. See `waits.py`.
+
+    `flushes` has the last `Flush.missed` of each edge that leads here, and `flushed_for` the last that has
+    come by all of them.
     """
 
     __slots__ = (
@@ -111,6 +115,8 @@ class Vertex:
         "deferred_from_s",
         "duty",
         "entry",
+        "flushed_for",
+        "flushes",
         "gate",
         "gated_packets",
         "generation",
@@ -158,6 +164,8 @@ class Vertex:
         self.is_a_dead_end = self.is_held_back = self.is_handed_on = False
         self.sent_to: frozenset[str] = _NONE
         self.received_from: frozenset[str] = _NONE
+        self.flushes: Mapping[Hop, int] = _NO_FLUSHES
+        self.flushed_for = 0
         self.closed = False
         self.has_refused = self.has_softened = False
         self.vni = self.port.vni if isinstance(action, Ingress) and not self.port.is_cpu else None
@@ -313,8 +321,7 @@ class Generation:
     `restored` has each neighbour that has ever come back, with the packets that its link had lost by then.
     `unjoined` has the far end of each link of an invited endpoint, until that link first comes up. `refused`
     has the hops that want no packets for now, with their `Refuse` messages. `loading` has each neighbour that
-    is yet to bind after its outage, with the messages that wait for that. It `has_invited` if it was
-    committed without some endpoint.
+    is yet to bind after its outage, with the messages that wait for that.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -337,7 +344,7 @@ class Generation:
         self.loading: dict[str, list[StreamMessage]] = {n: [] for n in self.neighbours if n in routes.loading}
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
-        self.awake = self.superseded = self.is_doubted = self.has_invited = self.is_by_invitation = False
+        self.awake = self.superseded = self.is_doubted = self.is_by_invitation = False
         self.balance = self.copier_exits = 0
         self.run_s = self.recent_work_s = 0.0
         self.admitted: Counter[str] = Counter()

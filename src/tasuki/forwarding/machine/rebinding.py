@@ -132,6 +132,8 @@ class Rebinding:
         self._stop_awaiting(generation, neighbour)
         for hop in generation.restore(neighbour, lost_packets):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
+        self._closing.repeat_flushes(generation, neighbour)
+        self._closing.deliveries.repeat(generation.routes.deployment, neighbour)
         self._refresh(generation)
 
     def _stop_awaiting(self, generation: Generation, neighbour: str) -> None:
@@ -147,4 +149,5 @@ class Rebinding:
             if vertex.is_open:
                 self._traffic.open(vertex)
         self._closing.examine(generation.vertices)
+        self._closing.deliveries.review()
         self._closing.changed = True

@@ -1,6 +1,4 @@
-"""When an entry holds its packets so that earlier ones of their flows can go first.
-
-**A flip reorders nothing.** A `Deliver` waits until its port's older `Deliver` entries have closed.
+"""When an entry holds its packets so that earlier ones of their flows can meet a register first.
 
 **Resumed packets meet a register before later ones.** Packets that a failure has left on switches have
 entries of their own as far as their last register. Such a `Run` gathers them until its sources have closed,
@@ -15,13 +13,12 @@ hands them on, to be sorted with the others.
 better hop has returned, since what has failed together usually returns together.
 
 No wait needs a clock while nothing fails. After a failure a wait might never end, so it has a time-out. The
-time-out decides only how many packets are lost or reach their port late: `marks.py` keeps late packets from
-registers.
+time-out decides only how many packets are lost: `marks.py` keeps late packets from registers.
 """
 
 from typing import cast
 
-from tasuki.forwarding.entries import UNRUN, Deliver, Run
+from tasuki.forwarding.entries import UNRUN, Run
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import NoRoute
 
@@ -33,7 +30,6 @@ BACKUP_PATIENCE_TICKS = 20
 
 class Waits:
     def __init__(self) -> None:
-        self._deliveries: dict[Vertex, None] = {}
         self._resumed: dict[Vertex, None] = {}
         self._ticks_left: dict[Vertex, int] = {}
         self._held_pieces: dict[Vertex, int] = {}
@@ -42,18 +38,13 @@ class Waits:
     def wake(self, generation: Generation) -> None:
         for vertex in generation.vertices:
             action = vertex.entry.action
-            if isinstance(action, Deliver):
-                self._deliveries[vertex] = None
-                if generation.has_invited:  # A rack that has not heard of the flip keeps the old routes open.
-                    self._ticks_left[vertex] = PATIENCE_TICKS
-            elif isinstance(action, Run) and action.is_resumed:
+            if isinstance(action, Run) and action.is_resumed:
                 self._resumed[vertex], self._ticks_left[vertex] = None, PATIENCE_TICKS
 
     def retire(self, vertex: Vertex) -> list[Vertex]:
         """Forgets an entry that has closed. Returns the entries that may have waited for it."""
         behind = self.behind(vertex)
         for entries in (
-            self._deliveries,
             self._resumed,
             self._ticks_left,
             self._held_pieces,
@@ -64,15 +55,10 @@ class Waits:
 
     def behind(self, vertex: Vertex) -> list[Vertex]:
         """Lists the entries that may be waiting for this one."""
-        if vertex in self._deliveries:
-            return [other for other in self._deliveries if other.holding and _delivers_before(vertex, other)]
         others = vertex.generation.vertices if vertex in self._resumed else ()
         return [other for other in others if other.holding and _runs_before(vertex, other)]
 
     def must_wait(self, vertex: Vertex) -> bool:
-        if vertex in self._deliveries:
-            older = [other for other in self._deliveries if _delivers_before(other, vertex)]
-            return any(other.held or self._is_patient(vertex) for other in older)
         if vertex in self._resumed:
             return self._is_gathering(vertex)
         return any(
@@ -92,7 +78,7 @@ class Waits:
         for vertex, left in self._ticks_left.items():
             if not (left and self._delays_packets(vertex)):
                 continue
-            if vertex in self._resumed and len(vertex.held) > self._held_pieces.get(vertex, 0):
+            if len(vertex.held) > self._held_pieces.get(vertex, 0):
                 self._held_pieces[vertex], left = len(vertex.held), PATIENCE_TICKS
             self._ticks_left[vertex] = left - 1
             if left == 1:
@@ -116,11 +102,6 @@ class Waits:
                 del vertex.hops_in_use[group]
         return impatient
 
-    def give_up_deliveries(self) -> list[Vertex]:
-        """Has deliveries wait for older ones no longer, and returns them all."""
-        self._ticks_left.update(dict.fromkeys(self._deliveries, 0))
-        return list(self._deliveries)
-
     def _is_patient(self, vertex: Vertex) -> bool:
         return self._ticks_left.get(vertex) != 0
 
@@ -128,8 +109,6 @@ class Waits:
         return resumed.has_input and self._is_patient(resumed)
 
     def _delays_packets(self, vertex: Vertex) -> bool:
-        if vertex in self._deliveries:
-            return vertex.holding
         # A resumed `Run` keeps its patience while it lacks its cells, or an earlier step still waits.
         earlier = (
             other
@@ -154,13 +133,6 @@ def _step(run: Vertex) -> tuple[int, int]:
 
 def _groups_on_refusing_backups(vertex: Vertex) -> list[int]:
     return [group for group in vertex.hops_in_use if vertex.kept_backup(group) in vertex.generation.refused]
-
-
-def _delivers_before(first: Vertex, second: Vertex) -> bool:
-    """Whether two entries deliver to the same port, and the first is of an older generation."""
-    ours, theirs = first.generation, second.generation
-    is_same_port = ours.routes.deployment == theirs.routes.deployment and first.port.port == second.port.port
-    return is_same_port and ours.number < theirs.number
 
 
 def _runs_before(resumed: Vertex, other: Vertex) -> bool:

@@ -3,6 +3,8 @@
 Buffered packets are older than other packets of their flow that may be in flight, and would be dropped at a
 register that the newer packets had reached first. So they get entries of their own as far as their last
 register. Those entries close behind them, and the register's other entries wait for that.
+
+Packets that a rack's own switch has kept for it get a `Deliver` of their own, for which its port waits.
 """
 
 from collections import Counter
@@ -36,7 +38,9 @@ def pick_up(
         if isinstance(pickup.goal, Deliver):
             endpoint = endpoints[pickup.goal.port]
             is_absent = endpoint in finder.view.absent
-            goals = [] if is_absent else [graph.add(endpoint, Deliver(pickup.goal.port))]
+            is_beside = not is_absent and pickup.node in finder.view.beside(endpoint)
+            delivery = Deliver(pickup.goal.port, pickup.resume.generation if is_beside else 0)
+            goals = [] if is_absent else [graph.add(endpoint, delivery)]
         else:
             goals = [number for number in carrying if graph.vertices[number].action == pickup.goal]
         next_hops: NextHops = ()

@@ -14,7 +14,7 @@ from collections import defaultdict
 from dataclasses import replace
 
 from tasuki.rollout.hardware.departures import Departure, may_go
-from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.records import RESTART, Machine, Step
 from tasuki.rollout.model.state import Maintenance, State
@@ -113,30 +113,45 @@ def restart_racks(situation: Situation, machine: Machine) -> None:
         name for name in state.nodes.restarting if situation.observed.down.get(name, math.inf) > recently_s
     ]
     busy = set[str]().union(*(users[name] for name in away))
-    if situation.now_s < machine.changed_s + policy.settle_after_restarts_s:
-        for deployment in state.deployments.values():
-            if sum(each.stage is not Stage.CLOSED for each in state.generations_of(deployment.id)) > 1:
-                busy.add(deployment.name)
+    is_patient = situation.now_s < machine.changed_s + policy.settle_after_restarts_s
+    for deployment in state.deployments.values():
+        in_use = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.CLOSED]
+        if len(in_use) > 1 and (is_patient or _is_flipping(situation, in_use)):
+            busy.add(deployment.name)
     room = policy.racks_at_once - sum(bool(users[name]) for name in away)
     for name, boot in sorted(machine.outdated.items()):
         is_due = state.node(name).boot == boot and not state.node(name).is_restarting
         has_turn = not users[name] or (room > 0 and busy.isdisjoint(users[name]))
         if is_due and has_turn and may_go(situation, name, Departure.RESTART):
-            situation.update_node(name, ended_boot=boot)
+            situation.update_node(name, ended_boot=boot, ended_s=situation.now_s)
+            for generation in state.generations.on(name):
+                if generation.stage is Stage.PENDING:
+                    del state.generations[generation.number]
             busy |= users[name]
             room -= bool(users[name])
+
+
+def _is_flipping(situation: Situation, in_use: list[Generation]) -> bool:
+    """Say whether old routes are closing with every node in reach, and so are sure to end."""
+    older = [each for each in in_use if each.stage is Stage.COMMITTED][:-1]
+    return bool(older) and all(situation.up(node) for each in older for node in each.routing.entries)
 
 
 def awaiting_a_rack(situation: Situation) -> set[str]:
     """Return the deployments with a port at a rack that is restarting by order, and is due back.
 
-    Its switches buffer the packets for it. New routes would give it up as silent, and drop them.
+    Its switches buffer the packets for it. New routes would give it up as silent, and drop them. A flip
+    just before it leaves would have it deliver new packets while old ones are still on their way.
     """
     state, recently_s = situation.state, situation.now_s - situation.policy.rack_restarts_within_s
-    racks = {name for name in state.nodes.restarting if situation.observed.down.get(name, 0) > recently_s}
+    racks = {
+        name
+        for name, node in state.nodes.restarting.items()
+        if recently_s < node.ended_s <= situation.now_s or situation.observed.down.get(name, 0) > recently_s
+    }
     waiting = set()
     for deployment in state.deployments.values() if racks else ():
-        serving = state.release(deployment.serving)
-        if serving and any(port.endpoint in racks for port in serving.chain.service.ports):
+        ports = (port for release in state.releases_of(deployment) for port in release.chain.service.ports)
+        if any(port.endpoint in racks for port in ports):
             waiting.add(deployment.id)
     return waiting

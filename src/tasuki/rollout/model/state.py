@@ -49,6 +49,8 @@ class Node:
     recalled: tuple[Reason, ...] = ()
     sweeps: Mapping[str, int] = field(default_factory=dict)
     ended_boot: str | None = None
+    ended_s: float = 0.0
+    """When a rack was ordered to restart."""
     probes: frozenset[str] = frozenset()
     """The neighbours that it is to probe: see `links.py`."""
     ordered_s: float = 0.0

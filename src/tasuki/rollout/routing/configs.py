@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
-from tasuki.fabric import Fabric
+from tasuki.fabric import Fabric, Port
 from tasuki.forwarding import Binding, NodeConfig, NodeRoutes, Run, SenderRule
 from tasuki.forwarding.entries import Hop, ordered_groups
 from tasuki.place import Chain, Route, Routing
@@ -33,6 +33,7 @@ class NodeConfigs:
         all_commits, inviting = _commits(state.generations.by_deployment), _inviting(state.generations)
         configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
         starting = _awaiting_routes(state)
+        closed = [each for each in state.generations.unusual if each.stage is Stage.CLOSED]
         for name in nodes:
             if not (node := state.node(name)).boot:
                 continue
@@ -54,6 +55,9 @@ class NodeConfigs:
                 kept_registers=frozenset(kept.get(name, ())),
                 ports=_served_ports(state, name, starting[name] + deployments) if is_endpoint else {},
                 transfers=unheard_transfers(state, name),
+                closed=frozenset(
+                    each.number for each in closed if is_endpoint and each.deployment in commits
+                ),
             )
         return configs
 
@@ -176,6 +180,9 @@ def changed_nodes(before: State, after: State) -> set[str]:
             affected += after.generations_of(now.deployment)  # The older ones must hear of the flip too.
         for generation in filter(None, affected):
             changed.update(generation.routing.entries)
+        if was and was.stage is not Stage.PENDING:  # A port that has moved may be waiting for its end.
+            for later in after.generations_of(was.deployment):
+                changed.update(later.routing.entries.keys() & {p.endpoint for p in _ports_of(after, later)})
     if before.deployments.stamp is not after.deployments.stamp:
         ports = _starting_ports(before) ^ _starting_ports(after)
         changed.update(endpoint for endpoint, _ in ports if endpoint in after.nodes)
@@ -286,7 +293,31 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         loading=generation.loading,
         drops_stale_packets=node in generation.unswept,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
+        earlier_ports={
+            number: earlier
+            for number, port in ports.items()
+            if (earlier := _earlier_ports(state, generation, port))
+        },
     )
+
+
+def _earlier_ports(state: State, generation: Generation, port: Port) -> tuple[tuple[str, int], ...]:
+    """List the racks and open generations that may deliver a port's flows by another port, or elsewhere.
+
+    An edit may move, renumber or swap ports, so any port that is new may stand for any that has gone.
+    """
+    present, found = _ports_of(state, generation), set[tuple[str, int]]()
+    for older in state.generations_of(generation.deployment):
+        is_open = older.stage is Stage.COMMITTED and older.number < generation.number
+        if is_open and port not in (former := _ports_of(state, older)):
+            racks = {each.endpoint for each in former if each not in present}
+            found.update((rack, older.number) for rack in racks if rack in older.routing.entries)
+    return tuple(sorted(found))
+
+
+def _ports_of(state: State, generation: Generation) -> tuple[Port, ...]:
+    release = state.release(generation.release)
+    return release.chain.service.ports if release else ()
 
 
 @cached_while_alive

@@ -42,6 +42,7 @@ class Extern(enum.IntEnum):
     KEPT_REGISTER = 0x89
     PORT = 0x8B
     TRANSFER = 0x8F
+    CLOSED = 0x93
 
     @property
     def instance_id(self) -> int:
@@ -98,6 +99,7 @@ class Change:
     kept_registers: frozenset[str] = frozenset()
     ports: Mapping[int, str] = field(default_factory=dict)
     transfers: Mapping[int, int] = field(default_factory=dict)
+    closed: frozenset[int] = frozenset()
     is_urgent: bool = True
 
 
@@ -359,6 +361,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((modify, Extern.KEPT_REGISTER, pack(register)) for register in change.kept_registers),
         *((modify, Extern.PORT, pack(port)) for port in change.ports.items()),
         *((modify, Extern.TRANSFER, pack(transfer)) for transfer in change.transfers.items()),
+        *((modify, Extern.CLOSED, pack(generation)) for generation in change.closed),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -392,6 +395,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         kept_registers=frozenset(take(p4r.Update.MODIFY, Extern.KEPT_REGISTER, str)),
         ports=dict(take(p4r.Update.MODIFY, Extern.PORT, tuple[int, str])),
         transfers=dict(take(p4r.Update.MODIFY, Extern.TRANSFER, tuple[int, int])),
+        closed=frozenset(take(p4r.Update.MODIFY, Extern.CLOSED, int)),
     )
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")

@@ -6,7 +6,7 @@ from collections.abc import Container, Mapping
 
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
-from tasuki.forwarding.messages import Commit, Message, Ping, Pong, StreamMessage
+from tasuki.forwarding.messages import Commit, LastDelivery, Message, Ping, Pong, StreamMessage
 from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, PIECE_BYTES, PIECE_S, RELEASED, Loop
 
 
@@ -47,7 +47,7 @@ class Links:
             held.loading[neighbour].append(item)
             return
         outbox = self.waiting[neighbour] = self.outboxes[neighbour]
-        if isinstance(item, Commit):
+        if isinstance(item, Commit | LastDelivery):
             outbox.put(item.deployment, item)
             return
         if isinstance(item, Batch):
