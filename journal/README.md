@@ -81,6 +81,7 @@ One that is *superseded in part* says at its top by what.
 - [A recovery asks the holders of abandoned routes](decisions/learners-in-a-recovery.md), *superseded*
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
+- [Order at a port that moves, or whose rack restarts](decisions/order-at-a-port.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
 - [Packets that are late beside one failure](decisions/late-beside-one-failure.md)
 - [A standby that keeps only the cells](decisions/a-standby-that-keeps-only-the-cells.md)
@@ -254,7 +255,6 @@ One that is *superseded in part* says at its top by what.
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bugs/overload/a-deep-link-queue-slows-drains-and-edits.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bugs/overload/demand-was-lost-at-full-size.md)
 - [Headers that only some packets gain have no room reserved](bugs/overload/some-added-headers-have-no-room.md)
-- [An upgrade reorders the packets for a rack that it restarts](bugs/packet-order/an-upgrade-reorders-a-racks-packets.md)
 - [A write that a switch cannot apply pins its deployment to its hosts](bugs/planner/a-failing-write-pins-its-deployment.md)
 - [Flows wait if the arbiter dies as a holder is cut off](bugs/planner/no-edit-went-live-beside-a-cut-off-holder.md)
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
