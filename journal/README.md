@@ -83,6 +83,7 @@ One that is *superseded in part* says at its top by what.
 - [Marks: order at a register, with no clock](decisions/marks.md)
 - [Order at a port that moves, or whose rack restarts](decisions/order-at-a-port.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
+- [Order by flow, and where order and no loss cannot both hold](decisions/order-by-flow.md)
 - [Packets that are late beside one failure](decisions/late-beside-one-failure.md)
 - [A standby that keeps only the cells](decisions/a-standby-that-keeps-only-the-cells.md)
 - [A register's cells carry their shape and their presets](decisions/cells-carry-their-shape.md)

@@ -5,11 +5,15 @@ from dataclasses import replace
 import pytest
 
 from tasuki import p4
-from tasuki.rollout import Build
+from tasuki.rollout import Build, Stage
+from tasuki.rollout.routing.configs import NodeConfigs
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_dead_links import cut_links
 from tests.rollout.test_order import on_spines
-from tests.rollout.test_partitions import cut_off, heal, idle, whole_rack
+from tests.rollout.test_partitions import cut_off, first_switch, heal, idle, whole_rack
+from tests.simulator.histories import includes
 from tests.simulator.promises import Promises
+from tests.support.known_issues import expect_once_mended, known_issue
 
 RACKS = (0, 2, 4)
 
@@ -78,11 +82,13 @@ def lost_after_s(cluster: Scenario, failed_s: float) -> list[float]:
     """Lets all come to rest, and says how long after a failure each lost packet was sent."""
     send(cluster, 5)
     idle(cluster, 6)
-    for met in cluster.promises.met.values():
-        for flow in {packet.flow for packet in met}:
-            # A recirculated packet meets a register twice, and its first time counts here.
-            serials = [packet.serial for packet in met if packet.flow == flow]
-            assert list(dict.fromkeys(serials)) == sorted(set(serials))
+    for write in cluster.promises.histories.writes:
+        # A replaced owner may wake and run packets on cells that nobody will see. They must be in order too.
+        earlier = write
+        while earlier := earlier.parent:
+            assert earlier.flow != write.flow or earlier.serial < write.serial
+    shown = cluster.promises.histories.last_shown
+    assert all(includes(shown[w.register], w) for packet in cluster.promises.arrivals for w in packet.writes)
     lost = (packet for packet in cluster.promises.packets if not packet.delivered)
     return [round(packet.sent_s - failed_s, 1) for packet in lost]
 
@@ -107,9 +113,6 @@ def test_a_rack_that_has_missed_two_commits_keeps_its_backlog_for_the_newest_rou
     assert max(lost_after_s(cluster, failed_s), default=0) <= 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A switch finds its hop and then its backup silent, in turn."
-)
 def test_a_pod_that_is_cut_off_for_a_moment_loses_at_most_a_second():
     for timing in range(24):
         cluster = begin_a_move("xR")
@@ -123,6 +126,31 @@ def test_a_pod_that_is_cut_off_for_a_moment_loses_at_most_a_second():
         send(cluster, 1)
         heal(cluster)
         assert max(lost_after_s(cluster, failed_s), default=0) <= 1
+
+
+@pytest.mark.parametrize(
+    "segments", ["R", pytest.param("xR", marks=known_issue("Only a first segment can tell flows apart."))]
+)
+def test_a_stuck_packet_is_not_dropped_because_other_flows_have_passed_it(segments):
+    """Each packet is a flow of its own. A switch wakes with some that a backup has gone round."""
+    cluster = Scenario(small_clos(spines=4))
+    on_spines(cluster, segments)
+    cluster.settle()
+    port = cluster.leader.state.target(cluster.deployment("a")).chain.service.ports[0]
+    leaf = first_switch(cluster.leader.state.current("a"), port.endpoint)
+    cluster.wiring.long_silent.update(cluster.fabric.switches)
+    cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) & cluster.fabric.switches.keys())
+    with cluster.stalled():
+        for flow in range(40):
+            cluster.wiring.processes[leaf].paused = 3 <= flow < 25
+            if flow == 20:
+                cluster.wiring.cut.clear()
+            cluster.wiring.processes[port.endpoint].datagrams.append(
+                cluster.promises.datagram("a", port, 2, flow)
+            )
+            cluster.tick(lambda: None)
+    idle(cluster, 6)
+    expect_once_mended(all(packet.delivered for packet in cluster.promises.packets))
 
 
 @pytest.mark.parametrize("rack_wakes_first", [False, True])
@@ -162,3 +190,16 @@ def test_flows_go_on_after_a_new_owner_and_its_arbiter_were_paused_until_their_r
     for node in sorted(paused):  # Each finds that it has been fenced before any neighbour dials it.
         cluster.wiring.fence_itself(cluster.wiring.processes[node])
     assert not [sent_s for sent_s in lost_after_s(cluster, failed_s) if sent_s > 5]
+
+
+def test_a_switch_keeps_the_routes_that_its_rack_still_uses_when_a_flip_follows_their_return():
+    """The leader closed those routes while both were cut off. The switch hears of the flip first."""
+    cluster = Scenario()
+    cluster.deploy("a", "x", copies=1)
+    old = cluster.leader.state.current("a")
+    cluster.submit("a", "x", copies=1, entries="new")
+    await_the_commit(cluster)
+    [host], state = old.hosts[0], cluster.leader.state.draft()
+    state.generations[old.number] = replace(old, stage=Stage.CLOSED, unheard=frozenset([host]))
+    held = NodeConfigs(cluster.fabric).of(state, [host])[host].routes
+    assert [each.generation for each in held] == [old.number, state.current("a").number]

@@ -81,21 +81,28 @@ def test_packets_that_are_lost_in_the_known_open_failures_are_counted(case):
     assert counts["no_path"] + counts["switch_failure"] >= lost
 
 
-@known_issue("New routes leave out the switches that the leader does not hear, with the packets on them.")
-def test_two_machines_that_are_cut_from_each_other_lose_at_most_a_second():
+def last_loss_s_in_a_cut_between_two_machines(timing: int, *, after_the_flip_s: float) -> float:
     """One has a pod and the leader, and the other a plane of spines. Every flow keeps a path."""
+    cluster = begin_a_move("xR")
+    cluster.rng.seed(timing)
+    await_the_commit(cluster)
+    send(cluster, after_the_flip_s)
+    failed_s = cluster.now_s
+    plane = nodes_of(cluster, cluster.fabric.switches[last_owner(cluster)].domain)
+    for spine in plane:
+        cut_links(cluster, spine, nodes_of(cluster, "pod1"))
+    cluster.out_of_reach |= plane
+    send(cluster, 3)
+    heal(cluster)
+    return max(lost_after_s(cluster, failed_s), default=0)
+
+
+@known_issue("An owner's way to its standby has no backup, and no route resumes what an unheard switch has.")
+def test_two_machines_that_are_cut_from_each_other_lose_at_most_a_second():
     for timing in range(12):
-        cluster = begin_a_move("xR")
-        cluster.rng.seed(timing)
-        await_the_commit(cluster)
-        failed_s = cluster.now_s
-        plane = nodes_of(cluster, cluster.fabric.switches[last_owner(cluster)].domain)
-        for spine in plane:
-            cut_links(cluster, spine, nodes_of(cluster, "pod1"))
-        cluster.out_of_reach |= plane
-        send(cluster, 3)
-        heal(cluster)
-        expect_once_mended(max(lost_after_s(cluster, failed_s), default=0) <= 1)
+        expect_once_mended(last_loss_s_in_a_cut_between_two_machines(timing, after_the_flip_s=0) <= 1)
+    for timing in range(101, 112, 2):
+        expect_once_mended(last_loss_s_in_a_cut_between_two_machines(timing, after_the_flip_s=1.5) <= 1)
 
 
 def test_a_rack_that_an_upgrade_restarts_gets_each_flow_in_order():
@@ -117,7 +124,7 @@ def test_a_rack_that_an_upgrade_restarts_gets_each_flow_in_order():
         cluster.settle()
         serials = [packet.serial for packet in cluster.promises.arrivals[first:]]
         assert len(serials) == 30
-        expect_once_mended(serials == sorted(serials))
+        assert serials == sorted(serials)
 
 
 def test_an_edit_is_not_called_live_beside_a_rack_and_a_switch_that_may_only_be_cut_off():

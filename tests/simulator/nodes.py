@@ -351,6 +351,8 @@ class Wiring:
                 self._end(process, neighbour)
             elif now_s > process.silent_since_s[neighbour] + FENCE_S / 3 and neighbour in process.sessions:
                 process.machine.suspect(neighbour, is_suspect=True)
+            elif now_s > process.silent_since_s[neighbour] + FENCE_S / 6:
+                process.machine.doubt(neighbour)
 
     @staticmethod
     def _end(process: Process, neighbour: str) -> None:

@@ -7,8 +7,9 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from tasuki.fabric import TAG_BYTES
+from tasuki.forwarding.flow_order import RegisterMarks
 from tasuki.forwarding.flows import flow_hash
-from tasuki.forwarding.marks import NO_MARK, Mark, MarkTable, Renumbering
+from tasuki.forwarding.marks import NO_MARK, Mark, Renumbering
 from tasuki.forwarding.packets import (
     COPIED_BYTES,
     DEFERRED_OUTLET,
@@ -147,7 +148,7 @@ class PacketLoop:
         self._counts: Counter[tuple[int, int]] = Counter()
         self._sent_markers: defaultdict[int, _Markers] = defaultdict(_Markers)
         self._received_markers: defaultdict[int, _Markers] = defaultdict(_Markers)
-        self._mark_tables: defaultdict[int, MarkTable] = defaultdict(MarkTable)
+        self._met = RegisterMarks()
         self._renumberings: dict[int, Renumbering] = {}  # By tag.
 
     def set_budget(self, budget_bytes: int, /) -> None:
@@ -261,13 +262,13 @@ class PacketLoop:
         self._received_markers.pop(link, None)
 
     def marks(self, table: int, /) -> bytes:
-        return self._mark_tables[table].snapshot()
+        return self._met.snapshot(table)
 
     def merge_marks(self, table: int, snapshot: bytes, /) -> None:
-        self._mark_tables[table].merge(snapshot)
+        self._met.merge(table, snapshot)
 
     def forget_marks(self, table: int, /) -> None:
-        self._mark_tables.pop(table, None)
+        self._met.forget(table)
 
     def divide(self, records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]:
         """Returns a batch's pieces, in the order in which they began. Each group's packets stay in order."""
@@ -339,7 +340,7 @@ class PacketLoop:
             self._append(tag, 0, Exit(DEFERRED_OUTLET, tag), packet)
         elif (revision := rule.runner.meet(packet.revision, rule.in_port != PASS_PORT)) is None:
             self._counts[tag, Event.TOO_LATE] += 1
-        elif not self._is_in_order(rule, packet.mark):
+        elif not self._is_in_order(rule, packet):
             self._counts[tag, Event.OVERTAKEN] += 1
         else:
             started_s = self._cpu_clock()
@@ -349,9 +350,8 @@ class PacketLoop:
                 self._debt_s[key] = max(self._debt_s[key] + run_s - len(packet.frame) * RUN_S_PER_BYTE, 0)
                 self._counts[tag, Event.RUN_US] += round(run_s * 1e6)
 
-    def _is_in_order(self, rule: Rule, mark: Mark) -> bool:
-        tables = (self._mark_tables[number] for number in rule.ordering.tables)
-        return all(table.admit(mark, rule.ordering.earlier_passes) for table in tables)
+    def _is_in_order(self, rule: Rule, packet: _Packet) -> bool:
+        return self._met.admit(rule.ordering, packet.mark, packet.frame)
 
     def _is_out_of_time(self, runner: int, link: int) -> bool:
         """Whether a runner is out of time.

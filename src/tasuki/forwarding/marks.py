@@ -5,8 +5,9 @@ a register ahead has a *mark*: its generation, its port, its lane's group, and i
 
 **Why it is right.** An `Ingress` gives rising numbers, and a port's later packets enter no older generation.
 So of two packets of one flow, the later has the higher mark. Nothing on the way changes which of two marks is
-the higher. A register keeps the highest that it has met, beside its cells, and turns away any that is lower.
-None of that depends on a clock, on a route, or on the order in which packets arrive.
+the higher. A register keeps the highest that it has met, beside its cells, and turns away any that is lower,
+unless `flow_order.py` can tell that its flow has not passed it. None of that depends on a clock, on a route,
+or on the order in which packets arrive.
 
 **Why it costs no bytes.** A lane's numbers rise by a fixed step, so both ends of a link can count them, and a
 marker is sent only where the count would be wrong. A segment that drops or copies packets would make it wrong
@@ -38,6 +39,10 @@ class Mark(NamedTuple):
     @property
     def step(self) -> int:
         return 1 << (self.lane & _LOW_BITS) >> 1
+
+    @property
+    def port(self) -> int:
+        return (self.lane & _PORT_BITS) >> _PORT_SHIFT
 
     @property
     def following(self) -> "Mark":
@@ -79,13 +84,15 @@ class Ordering:
 
     It checks them against the `tables` of its registers, separately for each pass. Only packets that take
     `group` have a further register ahead, and keep a mark. A segment that makes copies uses `copy_bits` of
-    the room between two numbers for them.
+    the room between two numbers for them. A segment that `sees_flows` gets frames just as their hosts sent
+    them: see `flow_order.py`.
     """
 
     tables: tuple[int, ...] = ()
     earlier_passes: int = 0
     group: int = NO_GROUP
     copy_bits: int = 0
+    sees_flows: bool = False
 
 
 def copy_bits(copying_steps: int) -> int:
@@ -131,18 +138,25 @@ class MarkTable:
         # By pass and port, a generation and the last number of each of its groups.
         self._ports: dict[tuple[int, int], tuple[int, dict[int, int]]] = {}
 
-    def admit(self, mark: Mark, earlier_passes: int) -> bool:
-        """Says whether a packet may meet the register, which it may unless a later packet has, and notes it.
+    def is_late(self, mark: Mark, earlier_passes: int) -> bool:
+        """Says whether the register has met a later packet of this lane, or a later generation of this port.
 
         A packet with no mark was stuck in routes that had no register, and nothing is known of its place.
         """
         generation, place = mark.lane >> _GENERATION_SHIFT, mark.lane & _PLACE_BITS & ~_LOW_BITS
-        key = earlier_passes, place & _PORT_BITS
-        newest, numbers = self._ports.get(key, (0, {}))
+        newest, numbers = self._ports.get((earlier_passes, mark.port), (0, {}))
+        if generation != newest:
+            return generation < newest
+        return not generation or mark.number < numbers.get(place, 0)
+
+    def admit(self, mark: Mark, earlier_passes: int) -> bool:
+        """Notes a packet's mark, unless it is late. Says whether it was noted."""
+        if self.is_late(mark, earlier_passes):
+            return False
+        generation, place = mark.lane >> _GENERATION_SHIFT, mark.lane & _PLACE_BITS & ~_LOW_BITS
+        newest, numbers = self._ports.get(key := (earlier_passes, mark.port), (0, {}))
         if generation > newest:
             _, numbers = self._ports[key] = generation, {}
-        if not generation or generation < newest or mark.number < numbers.get(place, 0):
-            return False
         numbers[place] = mark.number
         return True
 

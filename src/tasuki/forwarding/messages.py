@@ -74,9 +74,10 @@ class Refuse(_Message, frozen=True):
 
 
 class Doubt(_Message, frozen=True):
-    """Packets wait because the receiver, a backup, does not refuse. It is to probe its links."""
+    """The receiver is on a backup that may be needed, and is to probe its links, or those of one entry."""
 
     generation: int
+    entry: int | None = None
 
 
 class DeadEnd(_Message, frozen=True):

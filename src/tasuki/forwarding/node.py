@@ -164,6 +164,8 @@ class NodeRoutes:
     """Whether the node has missed the leader's sweeps, and is to make up for them as these routes wake."""
     earlier_ports: Mapping[int, tuple[tuple[str, int], ...]] = field(default_factory=dict)
     """By port that an edit has changed, the racks and generations that may have its flows' older packets."""
+    cpu_port: int | None = None
+    """The port whose frames come from a controller, and may begin with a header of its own."""
 
     @property
     def only_forwards(self) -> bool:

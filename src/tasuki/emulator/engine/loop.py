@@ -41,7 +41,12 @@ class NativeLoop:
         if machine:
             order = rule.ordering
             self._loop.set_ordering(
-                tag, _words(order.tables), order.earlier_passes, order.group, order.copy_bits
+                tag,
+                _words(order.tables),
+                order.earlier_passes,
+                order.group,
+                order.copy_bits,
+                order.sees_flows,
             )
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:

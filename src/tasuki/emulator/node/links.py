@@ -150,6 +150,7 @@ class Links:
             self._fail(link, "the neighbour ended the session, or garbled it")
         elif kind == Upcall.SILENT:
             self._silent_checks[link] = 1
+            self._machine.doubt(link.neighbour)
             self._dead_interval(link)  # This asks the neighbour's machine, which needs time to answer.
         elif kind == Upcall.HEARD:
             self._end_silence(link)

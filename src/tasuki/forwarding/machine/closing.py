@@ -220,6 +220,7 @@ class Closing:
         if not carries_packets or self._is_last_way_to_a_rack(vertex):
             return
         is_stuck, is_soft = vertex.has_no_way_on or self._is_about_to_be_stuck(vertex), False
+        is_stuck |= self._may_never_run(vertex)
         if not is_stuck and self._strands_some(vertex):
             is_stuck, is_soft = True, not self.firm_refusal_ticks.setdefault(vertex, FIRM_REFUSAL_TICKS)
         else:
@@ -234,14 +235,18 @@ class Closing:
         return is_relay and all(hop.node in endpoints for hop in vertex.hops())
 
     def _is_about_to_be_stuck(self, vertex: Vertex) -> bool:
-        """Whether its only ways to a register are by silent neighbours. Packets here may be overtaken."""
-        hops = [
-            hop
-            for group in vertex.ordered_groups
-            for hop in vertex.entry.groups[group]
-            if vertex.is_live(hop)
-        ]
-        return bool(hops) and all(hop.node in self._traffic.links.suspects for hop in hops)
+        """Whether each of its ways to a register is lost, silent or refusing. Its packets may be passed."""
+        hops = {hop for group in vertex.ordered_groups for hop in vertex.entry.groups[group]}
+        refusing = {hop for hop, refusal in vertex.generation.refused.items() if not refusal.is_soft}
+        willing, suspects = filter(vertex.is_live, hops - refusing), self._traffic.links.suspects
+        return bool(hops) and vertex.duty is not Duty.PASS and all(hop.node in suspects for hop in willing)
+
+    def _may_never_run(self, vertex: Vertex) -> bool:
+        """Whether an owner awaits its cells or a vote beside a failure. It then refuses until it runs."""
+        action, generation = vertex.entry.action, vertex.generation
+        if not (isinstance(action, Run) and vertex.duty is Duty.HOLD) or action.standby or action.is_resumed:
+            return False
+        return vertex.has_refused or not self._traffic.links.suspects.isdisjoint(generation.neighbours)
 
     def _strands_some(self, vertex: Vertex) -> bool:
         """Whether this switch has lost all other switches, and an entry needs them for some of its ports.

@@ -21,6 +21,7 @@ from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.custody import Copies, Custody, NewCells
 from tasuki.forwarding.machine.dead_ends import DeadEnds
+from tasuki.forwarding.machine.doubts import Doubts
 from tasuki.forwarding.machine.generation import Digests, Generation
 from tasuki.forwarding.machine.inspection import Inspection
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
@@ -113,6 +114,7 @@ class NodeMachine(Inspection):
         self._offered: defaultdict[str, dict[int, list[StreamMessage]]] = defaultdict(dict)
         self._closing = Closing(self._traffic, self._custody)
         self._dead_ends = DeadEnds(self._traffic, self._closing)
+        self._doubts = Doubts(self._traffic)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._invitations = Invitations()
         self._probes = Probes(self._traffic)
@@ -356,7 +358,11 @@ class NodeMachine(Inspection):
             self._rebinding.hear_refusal(generation, neighbour, message)
             self._awaited = None
         elif isinstance(message, Doubt):
-            generation.is_doubted, self._awaited = True, None
+            if message.entry is None:
+                generation.is_doubted = True
+            elif 0 <= message.entry < len(generation.vertices):
+                self._doubts.doubt(generation.vertices[message.entry])
+            self._awaited = None
         elif neighbour in generation.dead:
             self._receive_from_lost(neighbour, generation, message)
         else:
@@ -369,6 +375,14 @@ class NodeMachine(Inspection):
             self._receive_close(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
+
+    def doubt(self, neighbour: str) -> None:
+        """A neighbour has not answered a probe."""
+        self._closing.account()
+        for generation in self._generations.values():
+            if generation.routes.ordered_groups and neighbour in generation.outbound:
+                self._doubts.note_silence(generation, neighbour)
+        self._awaited = None
 
     def suspect(self, neighbour: str, *, is_suspect: bool) -> None:
         """A neighbour has been silent for a good part of the fence time, or has been heard again."""
@@ -411,6 +425,8 @@ class NodeMachine(Inspection):
         self._traffic.books.unstamped = False
         self._closing.tick()
         self._dead_ends.tick()
+        if self._doubts.tick():
+            self._awaited = None
 
     def export(self) -> None:
         """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
@@ -519,6 +535,7 @@ class NodeMachine(Inspection):
             or self._closing.deliveries.needs_tick
             or self._custody.gates.needs_tick
             or self._dead_ends.needs_tick
+            or self._doubts.needs_tick
             or any(self._closing.firm_refusal_ticks.values())
             or (self._traffic.books.unstamped and self.holds_registers)
         )
@@ -528,7 +545,9 @@ class NodeMachine(Inspection):
         """The neighbours to probe even while idle."""
         if self._awaited is None:
             self._awaited = self._probes.neighbours.union(
-                self._closing.deliveries.awaited(), *[g.awaited() for g in self._generations.values()]
+                self._closing.deliveries.awaited(),
+                self._doubts.awaited(),
+                *[g.awaited() for g in self._generations.values()],
             )
         return self._awaited
 

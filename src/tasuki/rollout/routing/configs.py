@@ -147,8 +147,8 @@ def _stays_on(state: State, release: Release, generation: Generation, switch: st
     serving = state.release(state.deployments[generation.deployment].serving)
     if not _runs_segments(generation, switch) or (serving and serving.build.banks == release.build.banks):
         return True
-    others = (each for each in state.generations_of(generation.deployment) if each.stage is not Stage.CLOSED)
-    return not any(_runs_segments(each, switch) for each in others)
+    pending = state.pending(generation.deployment)  # Committed routes have found their room already.
+    return not (pending and _runs_segments(pending, switch))
 
 
 def _runs_segments(generation: Generation, switch: str) -> bool:
@@ -293,6 +293,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         loading=generation.loading,
         drops_stale_packets=node in generation.unswept,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
+        cpu_port=chain.service.cpu_port.port if chain.service.cpu_port else None,
         earlier_ports={
             number: earlier
             for number, port in ports.items()

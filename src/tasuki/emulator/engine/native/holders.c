@@ -149,7 +149,7 @@ static size_t pack_update(Datapath *self, Holder *holder, Copy *copy, Buffer *ou
     pack_update_head(out, holder, copy);
     pack_bytes(out, *cells);
     pack_array(out, 0); /* no orders */
-    pack_bytes(out, *mark_table(self->loop, copy->mark_table));
+    pack_bytes(out, mark_table(self->loop, copy->mark_table)->highest);
     pack_number(out, copy->recovered_in);
     return cells->used;
 }

@@ -253,9 +253,12 @@ static inline bool admit(Loop *self, Rule *rule, i64 link) {
     return false;
 }
 
-static inline bool is_in_order(Loop *self, Rule *rule, Mark mark) {
+static inline bool is_in_order(Loop *self, Rule *rule, Mark mark, Frame frame) {
+    MarkTable *tables = (MarkTable *)self->mark_tables.bytes;
+    if (rule->sees_flows && rule->table_count)
+        return admit_by_flow(tables, rule->tables, rule->table_count, mark, flow_hash(frame));
     for (size_t i = 0; i < rule->table_count; i++)
-        if (!admit_mark(mark_table(self, rule->tables[i]), mark, rule->earlier_passes))
+        if (!admit_mark(tables + rule->tables[i], mark, rule->earlier_passes))
             return false;
     return true;
 }
@@ -301,7 +304,7 @@ void loop_process(Loop *self, i64 link, Frame records) {
             count(self, rule, TOO_LATE);
             continue;
         }
-        if (rule->machine && !is_in_order(self, rule, label.mark)) {
+        if (rule->machine && !is_in_order(self, rule, label.mark, frame)) {
             count(self, rule, OVERTAKEN);
             continue;
         }

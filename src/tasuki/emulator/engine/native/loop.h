@@ -25,7 +25,7 @@ typedef struct Rule {
     i64 key, tag, holder, in_port, large_bytes, *numbers;
     Exit too_big, *exits;
     size_t number_count, exit_count;
-    bool counted, is_sampled, may_defer, sheds_excess;
+    bool counted, is_sampled, may_defer, sheds_excess, sees_flows;
     u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
     /* A segment checks marks against these tables. Only packets of `ordered_group` keep theirs. */
     i64 *tables, earlier_passes, ordered_group;
@@ -74,7 +74,7 @@ typedef struct {
     Outlet *outlets;
     size_t outlet_count, outlet_room;
     Buffer markers, marked; /* `Markers` for each link, and what `loop_with_markers` last returned */
-    Buffer mark_tables;     /* A `Buffer` for each. See marks.h. */
+    Buffer mark_tables;     /* A `MarkTable` for each. See marks.h. */
 } Loop;
 
 void loop_process(Loop *, i64 link, Frame records);
@@ -124,10 +124,10 @@ static inline void count(Loop *self, Rule *rule, int event) {
     self->has_dropped |= event >= PROGRAM && event <= OVERTAKEN;
 }
 
-static inline Buffer *mark_table(Loop *self, i64 number) {
-    while (self->mark_tables.used <= (u64)number % MOST_MARK_TABLES * sizeof(Buffer))
-        append(&self->mark_tables, &(Buffer){0}, sizeof(Buffer));
-    return (Buffer *)self->mark_tables.bytes + (u64)number % MOST_MARK_TABLES;
+static inline MarkTable *mark_table(Loop *self, i64 number) {
+    while (self->mark_tables.used <= (u64)number % MOST_MARK_TABLES * sizeof(MarkTable))
+        append(&self->mark_tables, &(MarkTable){0}, sizeof(MarkTable));
+    return (MarkTable *)self->mark_tables.bytes + (u64)number % MOST_MARK_TABLES;
 }
 
 static inline u32 vni_of(Frame datagram) {

@@ -184,10 +184,12 @@ static Rule *rule_to_change(Loop *self, i64 key) {
 
 static PyObject *set_ordering(Loop *self, PyObject *arguments) {
     i64 tag, earlier_passes, group, copy_bits;
+    int sees_flows;
     Frame tables;
     Rule *rule;
     if (!loop_is_ours(self) ||
-        !PyArg_ParseTuple(arguments, "Ly#LLL", &tag, &tables.bytes, &tables.length, &earlier_passes, &group, &copy_bits) ||
+        !PyArg_ParseTuple(arguments, "Ly#LLLp", &tag, &tables.bytes, &tables.length, &earlier_passes, &group, &copy_bits,
+                          &sees_flows) ||
         !(rule = rule_to_change(self, tag)))
         return NULL;
     i64 *numbers = PyMem_Realloc(rule->tables, tables.length);
@@ -195,6 +197,11 @@ static PyObject *set_ordering(Loop *self, PyObject *arguments) {
         return PyErr_NoMemory();
     rule->tables = memcpy(numbers, tables.bytes, tables.length);
     rule->table_count = tables.length / sizeof(i64);
+    for (size_t i = 0; i < rule->table_count; i++) {
+        MarkTable *table = mark_table(self, numbers[i]);
+        numbers[i] = table - (MarkTable *)self->mark_tables.bytes;
+    }
+    rule->sees_flows = sees_flows;
     rule->earlier_passes = earlier_passes;
     rule->ordered_group = group;
     rule->renumbering.copy_bits = copy_bits;
@@ -219,7 +226,7 @@ static PyObject *loop_marks(Loop *self, PyObject *arguments) {
     i64 number;
     if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &number))
         return NULL;
-    Buffer *table = mark_table(self, number);
+    Buffer *table = &mark_table(self, number)->highest;
     return PyBytes_FromStringAndSize((char *)table->bytes, table->used);
 }
 
@@ -236,7 +243,8 @@ static PyObject *loop_forget_marks(Loop *self, PyObject *arguments) {
     i64 number;
     if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &number))
         return NULL;
-    release(mark_table(self, number));
+    MarkTable *table = mark_table(self, number);
+    forget_marks(self->mark_tables, table);
     Py_RETURN_NONE;
 }
 
@@ -271,8 +279,8 @@ static void loop_dealloc(Loop *self) {
     }
     for (size_t link = 0; link < self->markers.used / sizeof(Markers); link++)
         forget_markers(markers_of(self, link));
-    FOR_EACH(Buffer, table, self->mark_tables)
-        release(table);
+    FOR_EACH(MarkTable, table, self->mark_tables)
+        forget_marks(self->mark_tables, table);
     release(&self->mark_tables);
     release(&self->markers);
     release(&self->marked);

@@ -1,4 +1,4 @@
-/* The twin of tasuki.forwarding.marks, which says why it is right. Nothing here needs the GIL. */
+/* The twin of tasuki.forwarding.marks and .flow_order, which say why it is right. Nothing here needs the GIL. */
 #pragma once
 #include "records.h"
 
@@ -41,6 +41,18 @@ static inline Mark give_mark(Renumbering *self) {
     return output;
 }
 
-/* A table is its own snapshot: an array of marks, sorted by pass, port and group, with the pass in the low bits. */
-bool admit_mark(Buffer *table, Mark, u64 earlier_passes);
-void merge_marks(Buffer *table, Frame snapshot);
+typedef struct RecentFlows RecentFlows;
+
+/* One register's. `highest` is its own snapshot: an array of marks, sorted by pass, port and group, with the pass in
+ * the low bits. It owns `flows`, and `covered_by` covers all its packets. Either may be NULL. */
+typedef struct {
+    Buffer highest;
+    RecentFlows *flows, *covered_by;
+} MarkTable;
+
+bool admit_mark(MarkTable *, Mark, u64 earlier_passes);
+/* `numbers` are those of a segment's tables. There is at least one. */
+bool admit_by_flow(MarkTable *tables, const i64 *numbers, size_t count, Mark, u32 flow_hash);
+void merge_marks(MarkTable *, Frame snapshot);
+/* `tables` has all the node's, which may be covered by this one's flows. */
+void forget_marks(Buffer tables, MarkTable *);

@@ -102,6 +102,7 @@ class Rules:
             run.earlier_passes,
             next(iter(vertex.ordered_groups), NO_GROUP),
             copy_bits(routes.copying_steps) if run.segment in routes.allowances else 0,
+            sees_flows=not (run.segment or run.earlier_passes or run.in_port == routes.cpu_port),
         )
         return Rule(
             sources,
