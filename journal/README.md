@@ -236,10 +236,8 @@ One that is *superseded in part* says at its top by what.
 
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A replaced row loses counts at a change of leader](bugs/counts/a-replaced-row-loses-counts-at-a-change-of-leader.md)
-- [Two string types that an edit merges can disagree](bugs/controllers/merged-string-types-can-disagree.md)
 - [Strings from before 0.6.0 can miss the renaming of their type](bugs/controllers/upgraded-strings-do-not-follow-a-renamed-type.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
-- [An edit that renumbers an enum changes what cells mean](bugs/controllers/a-reordered-enum-changes-written-cells.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
 - [Without `senders`, hosts in the cluster's networks can send on each other's VNIs](bugs/access/anyone-could-send-on-any-vni.md)

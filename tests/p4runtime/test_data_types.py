@@ -9,6 +9,7 @@ from google.protobuf import text_format
 from tasuki.errors import InputError
 from tasuki.p4runtime.data_types import DataTypes
 from tasuki.p4runtime.p4info import read_p4info
+from tests.p4runtime.test_heritage import losses
 from tests.support import language
 from tests.support.p4runtime import INSERT, MODIFY
 
@@ -53,8 +54,7 @@ def test_a_cell_may_be_an_enum_or_of_a_new_type_that_is_signed(new_switch):
         assert controller.read(p4r.RegisterEntry(**cell)) == [p4r.RegisterEntry(**cell, data=canonical)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An edit does not renumber an enum's cells.")
-def test_a_cell_keeps_its_enum_member_when_an_edit_adds_one_before_it(new_switch):
+def test_no_edit_gives_a_cell_another_member_of_its_enum_unasked(new_switch):
     info = read_p4info(P4INFO_TEXT)
     info.registers[0].type_spec.enum.name = "mood_t"
     switch = new_switch(**KEYS | {"p4info": text_format.MessageToString(info)})
@@ -63,6 +63,10 @@ def test_a_cell_keeps_its_enum_member_when_an_edit_adds_one_before_it(new_switch
         pytest.fail("The cell was not written.")
     members = [{"name": name} for name in ("GLAD", "CALM", "ANGRY")]
     info.type_info.enums["mood_t"].CopyFrom(p4t.P4EnumTypeSpec(members=members))
+    assert losses(switch, **KEYS | {"p4info": text_format.MessageToString(info)}) == [
+        ("data_loss", info.registers[0].preamble.name)
+    ]
+    info.type_info.enums["mood_t"].CopyFrom(p4t.P4EnumTypeSpec(members=[*members[1:], members[0]]))
     switch.deploy(**KEYS | {"p4info": text_format.MessageToString(info)})
     assert controller.read(p4r.RegisterEntry(**cell))[0].data.enum == "ANGRY"
 

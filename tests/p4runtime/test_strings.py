@@ -8,6 +8,7 @@ from google.protobuf import text_format
 
 from tasuki.p4runtime.p4info import read_p4info
 from tasuki.p4runtime.strings import StringType, carried_over, with_numbers_for
+from tests.p4runtime.test_heritage import losses
 from tests.p4runtime.test_language import in_vrf, marks, route, routes
 from tests.support.language import KEYS, P4INFO_TEXT
 from tests.support.p4runtime import INSERT, MODIFY
@@ -69,12 +70,11 @@ def test_two_types_that_an_edit_merges_keep_all_their_strings():
     assert [after[one.name].get(text) for _, text in wanted] == [before[of.name][text] for of, text in wanted]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rows are not renumbered when types merge.")
-def test_rows_keep_their_strings_when_two_crowded_types_merge(new_switch):
+def test_no_edit_gives_rows_other_strings_unasked(new_switch):
     switch = new_switch(**KEYS | {"p4info": split()})
     controller = switch.primary()
     controller.write((INSERT, in_vrf(8, b"a")), (INSERT, in_vrf(9, b"b")), (INSERT, route(b"red", 1)))
-    switch.deploy(**KEYS)
+    assert [code for code, _ in losses(switch, **KEYS)] == ["data_loss"]
     assert routes(controller) == [route(b"red", 1)]
 
 
@@ -84,7 +84,7 @@ def test_an_undo_of_a_merge_brings_back_the_strings_that_disagreed(new_switch, r
     controller, client = switch.primary(), switch.rig.client
     rows = in_vrf(8, b"a"), in_vrf(9, b"b"), route(b"red", 1)
     assert controller.write(*((INSERT, row) for row in rows)) == ["OK"] * 3
-    switch.deploy(**KEYS)
+    switch.deploy(**KEYS, accept_loss=True)
     assert controller.write((MODIFY, rows[0])) == ["OK"]
     if runs_out:  # Strings that no row has are then forgotten.
         assert controller.write((INSERT, in_vrf(10, b"c")), (INSERT, in_vrf(11, b"d"))) != ["OK"] * 2

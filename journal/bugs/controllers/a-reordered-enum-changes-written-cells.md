@@ -4,9 +4,9 @@
 
 **Cause.** Cells keep their numbers through an edit, and p4c numbers a plain enum's members by position.
 
-**Fix.** None was tried. The edit would have to rewrite the cells, or be refused as `data_loss`.
+**Fix.** An edit that gives a member of a register's enum another number is refused as `data_loss`. A P4Info or a `.p4` source shows the members. p4c's JSON alone does not say which enum a register has. Converting the cells was not tried.
 
-**Test.** `test_a_cell_keeps_its_enum_member_when_an_edit_adds_one_before_it` in `tests/p4runtime/test_data_types.py`, which is expected to fail.
+**Test.** `test_no_edit_gives_a_cell_another_member_of_its_enum_unasked` in `tests/p4runtime/test_data_types.py`.
 
 **Cost.** None.
 

@@ -4,8 +4,8 @@
 
 **Cause.** Both types had given out the same number, and an edit does not renumber rows.
 
-**Fix.** In part. Types of one width now agree while the upper half of their range lasts. The rest needs the edit to rewrite the rows, or to be refused as `data_loss`. Neither was tried.
+**Fix.** Types of one width agree while the upper half of their range lasts. An edit that merges types which disagree is refused as `data_loss`. That is judged once, so a string that is first written during the edit can still slip past. Rewriting the rows was not tried.
 
-**Test.** `test_rows_keep_their_strings_when_two_crowded_types_merge`, which is expected to fail.
+**Test.** `test_no_edit_gives_rows_other_strings_unasked` in `tests/p4runtime/test_strings.py`.
 
 **Cost.** None.

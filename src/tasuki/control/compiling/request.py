@@ -26,7 +26,7 @@ from tasuki.json_text import as_utf8, whole_if_possible
 from tasuki.p4.faults import Place, Value, decode
 from tasuki.p4.limits import MAX_NAME_LENGTH
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
-from tasuki.p4runtime.p4info import as_described
+from tasuki.p4runtime.p4info import Members, as_described, enum_members
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
@@ -78,6 +78,7 @@ class Request:
     row_texts: Mapping[str, bytes] = field(default_factory=dict)
     """The blob with the chunks' texts, by its digest. It is empty until the leader fills it in."""
     has_direct_arrays: bool = True
+    enum_members: Members = field(default_factory=dict)
     accepts_loss: bool = False
     """Whether it was sent with `accept_loss`. No stored document has that key."""
 
@@ -158,6 +159,7 @@ def read_request(name: str, body: bytes) -> Request:
         tuple(rows.chunks) if rows else None,
         {rows.texts: b""} if rows else {},
         has_direct_arrays=_has_direct_arrays(program),
+        enum_members=enum_members(program, text),
     )
 
 

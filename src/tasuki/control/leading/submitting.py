@@ -24,6 +24,7 @@ from tasuki.control.compiling.key_changes import (
     inherit_key_changes,
     tables_to_check,
 )
+from tasuki.control.compiling.meanings import exchanged_strings, renumbered_enums
 from tasuki.control.compiling.orphans import orphaned_rows, orphaned_value_set, strands_any
 from tasuki.control.compiling.pipeline_configs import keep_settings
 from tasuki.control.leading.leader import Document, Leader
@@ -182,7 +183,7 @@ class _Edit:
         change = replace(
             change,
             discarded_rows=discarded.total(),
-            orphaned_rows=orphans,
+            orphaned_rows=orphans + await self._changed_meanings(document),
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
         )
         return Submitted(await self._ask(document, change), discarded)
@@ -295,6 +296,24 @@ class _Edit:
             discarded.update(kept.discarded)
             orphaned += kept.orphaned
         return document, discarded, tuple(map(orphaned_value_set, orphaned))
+
+    async def _changed_meanings(self, document: Document) -> tuple[Reason, ...]:
+        """Name the cells and rows that would keep their numbers, and lose what those stand for."""
+        leader, state, known = self.leader, self.leader.state, self.known
+        reasons: tuple[Reason, ...] = ()
+        serving = state.release(state.deployments.get(known.id, known).serving)
+        members = document.request.enum_members
+        if members and serving and self.heritage.registers:
+            with contextlib.suppress(NotFoundError):  # The blob is damaged, and this very edit may repair it.
+                body = await leader.blobs.get(self._version(serving.version).document)
+                reasons += await leader.workers.run(
+                    partial(renumbered_enums, known.name, body, members), self._tenant
+                )
+        numbers, types = state.strings.get(known.id, {}), state.string_types.get(known.id, {})
+        if len(numbers) > 1 and self._mode in (Mode.MERGE, Mode.KEEP):
+            comparing = partial(exchanged_strings, known.name, document.body, numbers, types)
+            reasons += await leader.workers.run(comparing, self._tenant)
+        return reasons
 
     async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
         """Add the document's `key_changes`, and say whether they differ from the latest version's."""
