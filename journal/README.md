@@ -109,6 +109,7 @@ One that is *superseded in part* says at its top by what.
 - [Election, fencing and timeouts from one key](decisions/one-chain-of-writes.md)
 - [A store member that returns with an old or an empty disk](decisions/a-store-member-with-an-old-disk.md)
 - [Who speaks for a store member that is moving](decisions/who-speaks-for-a-moving-member.md)
+- [What a backup may give](decisions/what-a-backup-may-give.md)
 - [What fills the store](decisions/what-fills-the-store.md)
 - [The age of counts comes from the reports that they came from](decisions/the-age-of-counts.md)
 

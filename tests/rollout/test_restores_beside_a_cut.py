@@ -1,5 +1,7 @@
 """A restore does not forget that a cut-off rack may go on with the routes that the restore has ended."""
 
+from dataclasses import replace
+
 import pytest
 
 from tasuki.rollout.hardware import outages
@@ -134,3 +136,60 @@ def test_a_machine_that_is_off_during_a_restore_stays_given_up():
     restore(cluster, backup)
     idle(cluster, 12)
     assert cluster.leader.state.given_up() == given_up
+
+
+def expect_a_write_to_wait_for_port_3(cluster: Writing, name: str) -> None:
+    cluster.leader.write(name, {("repeated", 0): 1})
+    idle(cluster, 2)
+    feeding = cluster.leader.open(name).feeding
+    assert (feeding.live, feeding.reachable, feeding.unreachable_ports) == (0, 1, (3,))
+    assert (cluster.deployment(name).live_version, cluster.deployment(name).reachable_version) == (None, 1)
+    heal(cluster)
+    idle(cluster, 10)
+    assert (feeding.live, feeding.unreachable_ports, cluster.deployment(name).live_version) == (1, (), 1)
+
+
+def give_the_ports_of_a_to_b(cluster: Writing) -> None:
+    service = cluster.promises.stored["a"][1].chain.service
+    del cluster.promises.acknowledged["a"]
+    cluster.change(intent.delete, "a", "operator")
+    idle(cluster, 12)
+    build = cluster.build("b", "y")
+    build = replace(
+        build, chain=replace(build.chain, service=replace(service, copies=2 + (not cluster.out_of_reach)))
+    )
+    cluster.send_version("b", build)
+    idle(cluster, 15)
+
+
+def test_a_write_waits_for_a_cut_off_rack_that_gives_its_port_to_a_deleted_deployment():
+    cluster = restored_beside_a_cut_off_machine(restores=1)
+    give_the_ports_of_a_to_b(cluster)
+    expect_a_write_to_wait_for_port_3(cluster, "b")
+
+
+def test_a_write_waits_for_a_deleted_deployments_routes_with_no_restore():
+    cluster = restored_beside_a_cut_off_machine(restores=0)
+    give_the_ports_of_a_to_b(cluster)
+    expect_a_write_to_wait_for_port_3(cluster, "b")
+
+
+def edit_a(cluster: Writing) -> None:
+    cluster.deploy("a", "y", racks=(0, 1, 2), copies=3)
+
+
+@pytest.mark.parametrize("restores", [1, 2])
+@pytest.mark.parametrize("after_the_backup", [give_the_ports_of_a_to_b, edit_a])
+def test_nothing_is_called_live_while_a_cut_off_rack_runs_what_was_restored_away(after_the_backup, restores):
+    cluster = Writing(machines("xyz"))
+    cluster.deploy("a", "x", racks=(0, 1, 2), copies=3)
+    backup = cluster.leader.state
+    after_the_backup(cluster)
+    cut_off(cluster, nodes_of(cluster, "z"))
+    idle(cluster, 3)
+    cluster.promises.acknowledged.clear()
+    cluster.promises.reachable.clear()
+    for _ in range(restores):
+        restore(cluster, backup)
+        idle(cluster, 12)
+    expect_a_write_to_wait_for_port_3(cluster, "a")

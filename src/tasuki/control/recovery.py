@@ -111,25 +111,22 @@ def ledger_after_restore(
     store may have been all that could tell of a change, to an orchestrator or a machine that missed it. If
     the store `is_moved` from another cluster file, that file's homes and machines are dropped.
     """
-    saved, topology = state_of(copy), None if is_moved else ledger.topology_of(replaced)
-    if topology:
+    saved, latest = state_of(copy), ledger.load_state(schema.migrated(replaced))
+    if is_moved:
+        latest = _without_machines(latest)
+    if topology := latest.topology:
         fabric = replace(topology, drained_links=frozenset()).planned(fabric.machines)
     ours, theirs = lineage.of(replaced), lineage.of(copy.values)
-    is_same_store = ours and theirs and ours.identity == theirs.identity
-    latest = ledger.load_state(schema.migrated(replaced)) if is_same_store else None
     state = restoring.restored(
         saved,
-        fabric,
+        fabric.on_machines({node: home.machine for node, home in homes.items()}) if homes else fabric,
         after_serial=ledger.serial_of(replaced),
         now_s=time.time(),
         latest=latest,
+        is_same_store=bool(ours and theirs and ours.identity == theirs.identity),
         is_its_past=bool(ours and theirs and ours.has_had_the_stretch_of(theirs, commit=copy.last_commit)),
     )
-    if topology:
-        state.set_topology(topology)
-        # A change of the fabric waits for each of these machines.
-        state.machines.update(ledger.machines_of(replaced))
-    elif homes:
+    if homes and not topology:
         serial, last_device_id = state.next_serial(), max(home.device_id for home in homes.values())
         last_device_id = max(last_device_id, saved.topology.last_device_id if saved.topology else 0)
         state.set_topology(Topology(pack(fabric), serial, serial, homes=homes, last_device_id=last_device_id))
@@ -138,6 +135,15 @@ def ledger_after_restore(
     values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}
     values |= lineage.new_stretch(copy.values, after_commit=copy.last_commit)
     return {key: value for key, value in values.items() if value is not None}
+
+
+def _without_machines(state: State) -> State:
+    """Leave out the machines of another cluster file, and the orders that they were given."""
+    state = state.draft()
+    state.topologies, state.machines = {}, {}
+    for name, node in list(state.nodes.restarting.items()):
+        state.nodes[name] = replace(node, ended_boot=None)
+    return state
 
 
 def _possible_losses(state: State) -> Iterator[Loss]:

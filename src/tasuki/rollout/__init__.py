@@ -56,7 +56,13 @@ from tasuki.rollout.operations.status import (
 from tasuki.rollout.reconciler import Reconciler
 from tasuki.rollout.routing import custody
 from tasuki.rollout.routing.buffering import buffers_begun_packets
-from tasuki.rollout.routing.generations import admitting_racks, is_cut_off, ports_at, still_carrying
+from tasuki.rollout.routing.generations import (
+    admitting_racks,
+    is_cut_off,
+    others_routes_at,
+    ports_at,
+    still_carrying,
+)
 from tasuki.rollout.routing.phases import phases_of
 from tasuki.rollout.view.clock import SteadyClock
 from tasuki.rollout.view.jobs import (
@@ -132,6 +138,7 @@ __all__ = [
     "lost_copies",
     "maintenance_progress",
     "occupancy",
+    "others_routes_at",
     "owner_of",
     "packet_counts",
     "phases_of",

@@ -6,8 +6,8 @@ Three rules give each packet all the writes up to one revision, and none after:
    That includes the copies in newer generations, which may resume this generation's packets.
 2. A revision is *live* once every copy of the first segment stamps it, in each generation that packets may
    still enter, or may be about to. The writer never gives up on a silent host: the planner replaces the
-   host's generation. A cut-off rack may go on with a replaced generation. A revision that is live in all
-   other generations is *reachable*.
+   host's generation. A cut-off rack may go on with a replaced generation. That may be another deployment's,
+   which had the port before. A revision that is live in all other generations is *reachable*.
 3. A generation that is born behind the log is *lagging*, and is not committed. Writes do not wait for it
    until it has nearly caught up. It then *joins*, and stops lagging once it stamps all that was durable then.
    A generation that a log's first write overtakes lags too, unless the planner may already have seen it as
@@ -28,11 +28,13 @@ from tasuki.forwarding import Run
 from tasuki.forwarding.feeds import Fed, Feed, Record, piece_of
 from tasuki.rollout import (
     Build,
+    Deployment,
     Generation,
     Situation,
     Stage,
     admitting_racks,
     is_cut_off,
+    others_routes_at,
     ports_at,
     still_carrying,
 )
@@ -160,7 +162,7 @@ class Feeding:
         self._cut_off: dict[int, set[int]] = {}
         """The superseded generations that only cut-off racks can still enter, and those racks' ports."""
         self._ended: set[int] = set()
-        """The generations that stand for routes from before a restore, if packets may still enter those."""
+        """The generations that packets may enter and no write reaches: a restore's, or a former user's."""
         self._numbers = itertools.count()
         self.suspects = Suspects()
 
@@ -224,6 +226,8 @@ class Feeding:
             elif situation.observed.is_complete and all(is_cut_off(situation, r, committed) for r in racks):
                 self._cut_off[old.number] = ports_at(situation.state, racks, committed)
         self._ended = {each.number for each in committed if each.stands_for_ended_routes} - self._shut
+        if generations:
+            self._follow_ports(situation, situation.state.deployments[generations[0].deployment])
         known, self._audiences = self._audiences, {}
         for generation in generations:
             release = situation.state.release(generation.release)
@@ -240,6 +244,23 @@ class Feeding:
         self.suspects.keep_only({generation.release for generation in generations})
         self.is_idle &= known.keys() == self._audiences.keys()
         self._has_followed = True
+
+    def _follow_ports(self, situation: Situation, deployment: Deployment) -> None:
+        """Take in the other deployments' routes that may still serve this one's ports."""
+        state = situation.state
+        releases = filter(None, (state.release(deployment.serving), state.next_release(deployment)))
+        ports = {(p.endpoint, p.vni): p.port for each in releases for p in each.chain.service.host_ports}
+        for other, racks in others_routes_at(situation, deployment.id, set(ports)):
+            if not _can_carry_new_packets(situation, other):
+                continue
+            self._ended.add(other.number)
+            committed = [g for g in state.generations_of(other.deployment) if g.stage is not Stage.PENDING]
+            if situation.observed.is_complete and all(is_cut_off(situation, r, committed) for r in racks):
+                self._cut_off[other.number] = {port for (rack, _), port in ports.items() if rack in racks}
+
+    @property
+    def awaits_ended_routes(self) -> bool:
+        return bool(self._ended)
 
     def _audience(self, generation: Generation, build: Build) -> _Audience:
         hosts: dict[tuple[str, int], _Host] = {}

@@ -195,7 +195,7 @@ class Writer:
             self._to_delete.update(dict.fromkeys(self._deleted.popleft()[1].receipt_keys()))
         for name in self._to_look_at(situation, changed):
             writes, generations = self._deployments[name], state.generations.by_deployment.get(name, [])
-            if len(generations) > 1:  # The reports matter only while there is a superseded generation.
+            if len(generations) > 1 or writes.feeding.awaits_ended_routes:  # Only then do the reports matter.
                 writes.follow(situation, state.deployments[name], generations)
             writes.forget_old_notes(situation.now_s)
             if writes.has_garbage:

@@ -12,7 +12,7 @@ from msgspec import structs
 from tasuki.rollout import TABLES, State
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.indexed import differences
-from tasuki.rollout.model.records import Machine, Topology
+from tasuki.rollout.model.records import Topology
 
 _SERIAL = "serial"
 _IDLE_COUNTS = "idle_counts"
@@ -36,10 +36,6 @@ def serial_of(stored: Mapping[str, bytes]) -> int:
 
 def topology_of(stored: Mapping[str, bytes]) -> Topology | None:
     return load_state({key: value for key, value in stored.items() if key.startswith("topologies/")}).topology
-
-
-def machines_of(stored: Mapping[str, bytes]) -> dict[str, Machine]:
-    return load_state({key: value for key, value in stored.items() if key.startswith("machines/")}).machines
 
 
 def load_state(stored: Mapping[str, bytes]) -> State:

@@ -87,6 +87,9 @@ class Generation:
     ended_on: frozenset[str] = frozenset()
     ended_ports: frozenset[tuple[str, int]] = frozenset()
     """If it `stands_for_ended_routes`: the switches of those routes, and their ports by rack."""
+    ended_vnis: frozenset[tuple[str, int]] = frozenset()
+    ended_documents: frozenset[str] = frozenset()
+    """If it `stands_for_ended_routes`: their VNIs by rack, and the documents of their versions."""
 
     @property
     def stands_for_ended_routes(self) -> bool:

@@ -1,7 +1,7 @@
 """Fits a state from a backup to the fabric that it is restored onto, or says why it does not fit.
 
-A backup says what was acknowledged. What it says of the nodes and the fabric is out of date, so that part
-is dropped, and every deployment is loaded afresh.
+A backup says what was acknowledged. What it says of the hardware is out of date, and `restore_sources.py`
+replaces that part. Every deployment is loaded afresh.
 
 Packet counts go on from those of the store that is replaced. A closed, empty generation stands for the routes
 that ran, until each of their racks has given its final counts. What had entered those routes and not come out
@@ -22,14 +22,12 @@ from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.model.count_records import Tally, Totals
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
-from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import RETIREMENT
 from tasuki.rollout.model.run_states import RunCause, RunState
-from tasuki.rollout.model.state import Event, Node, Nodes, State
+from tasuki.rollout.model.state import Event, State, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
-from tasuki.rollout.routing.generations import empty_generation, empty_successor
-from tasuki.rollout.view.giving_up import is_about_a_machine
-from tasuki.rollout.view.misfits import conflicts_of_edit
+from tasuki.rollout.operations.restore_sources import with_hardware
+from tasuki.rollout.routing.generations import empty_generation, empty_successor, vnis_of
+from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation, in_words
@@ -43,13 +41,15 @@ def restored(
     now_s: float,
     latest: State | None = None,
     is_its_past: bool = True,
+    is_same_store: bool = True,
 ) -> State:
     """Return the state to start from. No running node has seen a serial above `after_serial`.
 
-    `latest` is the state that is replaced, if it is the same store's. It knows what became of the backup's
-    cells only if the backup `is_its_past`. Otherwise `latest` may be an old copy, or come from an earlier
-    backup.
+    `latest` is the state that is replaced. It knows of the backup's deployments only if it `is_same_store`,
+    and what became of their cells only if the backup `is_its_past`. Otherwise `latest` may be an old copy, or
+    come from an earlier backup.
     """
+    replaced, latest = latest or State(), latest if is_same_store else None
     state = saved.draft()
     state.serial = max(state.serial, after_serial)
     for generation in state.generations.values():
@@ -58,13 +58,15 @@ def restored(
     situation = Situation(Network(fabric), state, Observed(), now_s)
     if latest:
         _keep_losses(state, latest, now_s)
-    if latest and latest.serial < saved.serial:
-        latest = None  # `latest` is an old copy. Serials never fall, even in a restore.
+    running = replaced
+    if latest and latest.serial < saved.serial:  # It is an old copy. Serials never fall, even in a restore.
+        latest, running = None, State()
     _book_unsaved_registers(situation, latest if is_its_past else None)
     for deployment in saved.deployments.values():
-        _take_back(situation, deployment, latest)
+        _take_back(situation, deployment, latest, running)
     forget_lost_detours(state, fabric)
-    state.nodes, state.hold_downs, state.stops = Nodes(), {}, {}
+    state = with_hardware(state, replaced, fabric, latest=latest, running=running)
+    situation = replace(situation, state=state)
     for node in saved.tallies.keys() - fabric.neighbours.keys():
         accounts.retire_node(state, node, now_s)
     if latest:
@@ -75,30 +77,25 @@ def restored(
         if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
             add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
     _keep_queues(state, latest)
-    state.vni_owners.update(latest.vni_owners if latest else {})
-    _keep_what_is_said_off(state, latest)
-    _fit_maintenance(state, saved, latest, fabric)
-    if latest:
-        _keep_routes_that_the_backup_lacks(situation, latest)
+    state.vni_owners.update(running.vni_owners)
+    _keep_routes_that_the_backup_lacks(situation, running)
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
-    state.topologies, state.machines = {}, {}
     state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state
 
 
-def _take_back(situation: Situation, deployment: Deployment, latest: State | None) -> None:
-    """Have a deployment start again. `latest` is the state that is replaced, if that is the same store's."""
+def _take_back(situation: Situation, deployment: Deployment, latest: State | None, running: State) -> None:
+    """Have a deployment start again. `latest` has its later counts, and `running` the routes in use."""
     state, saved_current = situation.state, situation.state.current(deployment.id)
     for generation in state.generations_of(deployment.id):
         del state.generations[generation.number]
-    replaced = latest.deployments.get(deployment.id) if latest else None
-    if latest is None or replaced is None:
+    if latest is None or deployment.id not in latest.deployments:
         accounts.report_count_gap(situation, deployment.id, "No store has what was counted after the backup.")
         add_to_totals(state, deployment.id, counter_losses=1)
-    else:
-        _end_routes(situation, replaced, latest)
+    if replaced := running.deployments.get(deployment.id):
+        _end_routes(situation, replaced, running)
     if saved_current:
         empty = empty_successor(situation, saved_current)
         state.generations[empty.number] = empty
@@ -127,13 +124,23 @@ def _end_routes(situation: Situation, replaced: Deployment, latest: State) -> No
 
 def _with_routes_of(ended: Generation, latest: State, fabric: Fabric) -> Generation:
     """Note the switches and the ports of all routes that a deployment has in the state that is replaced."""
-    nodes, ports = set[str](), set[tuple[str, int]]()
+    nodes, documents, ports, vnis = set[str](), set[str](), set[tuple[str, int]](), set[tuple[str, int]]()
     for generation in latest.generations_of(ended.deployment):
         nodes.update(generation.routing.entries, generation.ended_on)
         ports.update(generation.ended_ports)
+        vnis.update(vnis_of(latest, generation))
+        documents.update(generation.ended_documents)
         if release := latest.release(generation.release):
             ports.update((port.endpoint, port.port) for port in release.chain.service.ports)
-    return replace(ended, ended_on=frozenset(nodes & fabric.switches.keys()), ended_ports=frozenset(ports))
+            version = latest.versions.get(version_key(ended.deployment, release.version))
+            documents.add(version.document if version else "")
+    return replace(
+        ended,
+        ended_on=frozenset(nodes & fabric.switches.keys()),
+        ended_ports=frozenset(ports),
+        ended_vnis=frozenset(vnis),
+        ended_documents=frozenset(documents),
+    )
 
 
 def _racks(situation: Situation, state: State, deployment: Deployment) -> frozenset[str]:
@@ -208,32 +215,6 @@ def _keep_queues(state: State, latest: State | None) -> None:
         if (summary := queue.summary).has_packet_ins:
             add_to_totals(state, summary.deployment, counts={summary.unread_reason: summary.waiting})
             state.stored_queues[name] = replace(queue, summary=replace(summary, waiting=0))
-
-
-def _keep_what_is_said_off(state: State, latest: State | None) -> None:
-    """The word that a switch is off covers one silence, so only the state that is replaced can give it."""
-    present = latest.maintenance if latest else {}
-    for name, request in list(state.maintenance.items()):
-        now = present.get(name)
-        if is_about_a_machine(name):
-            del state.maintenance[name]
-        elif now and now.said_off and request.allow_drops and now.switches == request.switches:
-            state.maintenance[name] = replace(now, links=request.links)
-        else:
-            state.maintenance[name] = replace(request, said_off=(), said_off_s=0.0, given_up=())
-    state.maintenance.update({name: each for name, each in present.items() if is_about_a_machine(name)})
-
-
-def _fit_maintenance(state: State, saved: State, latest: State | None, fabric: Fabric) -> None:
-    for name, request in list(state.maintenance.items()):
-        switches = tuple(switch for switch in request.switches if switch in fabric.switches)
-        links = tuple((a, b) for a, b in request.links if b in fabric.neighbours.get(a, ()))
-        state.maintenance[name] = replace(request, switches=switches, links=links)
-    state.maintenance.pop(RETIREMENT, None)
-    for switch in state.requested():
-        # The operator may have unplugged the switch. But one that has served since must be drained again.
-        if all(each.node(switch).admin_state is AdminState.DRAINED for each in (saved, latest or saved)):
-            state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
 
 
 def _keep_losses(state: State, latest: State, now_s: float) -> None:
@@ -357,6 +338,7 @@ def misfits(state: State, fabric: Fabric) -> list[Reason]:
     deployments = [each for each in state.deployments.values() if each.target is not None]
     for deployment in deployments:
         for release in state.releases_of(deployment):
+            require_settled_racks(state, release.chain.service)
             reasons += _about(release, _missing_parts(release, fabric))
             reasons += _about(release, conflicts_of_edit(state, release.chain, fabric))
     if reasons:

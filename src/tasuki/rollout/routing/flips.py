@@ -102,6 +102,8 @@ def awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release)
     is_dropping = current is not None and bool(current.routing.stranded)
     for segment, copy in coming.copies():
         switch = copy.switch
+        if deployment.lacks_routes and state.node(switch).is_restarting:
+            continue  # No packet passes meanwhile, and the switch's machine may take any time.
         # A switch reports its pipeline as it begins to load it. A flip would then move the cells twice.
         is_unready_holder = segment.registers and situation.admin_state(switch) is AdminState.REPROGRAMMING
         if not situation.up(switch) or (segment.id in situation.loaded(switch) and not is_unready_holder):

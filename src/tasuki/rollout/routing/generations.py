@@ -50,7 +50,9 @@ def advance(situation: Situation, deployment: Deployment) -> None:
     release = state.release(current.release)
     if release:
         counters.begin_epoch(situation, deployment.id, release.build.counter_epoch)
-    if release and (older or deployment.unreachable_ports or release.version != deployment.live_version):
+    follows_a_restore = any(each.stands_for_ended_routes for each in state.generations.unusual)
+    may_be_behind = older or deployment.unreachable_ports or follows_a_restore
+    if release and (may_be_behind or release.version != deployment.live_version):
         _note_how_far_live(situation, deployment, release.version, committed)
     if release and deployment.run_state is RunState.OPENING and _has_reached_its_racks(situation, current):
         situation.change_run_state(deployment, RunCause.OPEN)
@@ -188,6 +190,8 @@ def _note_how_far_live(
         return
     ports = tuple(sorted(ports_at(situation.state, behind, committed)))
     details = {"deployment": deployment.id, "version": version}
+    if behind and _may_run_what_was_restored_away(situation, deployment, committed):
+        situation.update_deployment(deployment, live_version=None)
     if not behind and version != deployment.live_version:
         note_moments(situation, deployment.id, version, live_s=situation.now_s)
         situation.update_deployment(deployment, live_version=version)
@@ -269,7 +273,7 @@ def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) 
     them. And a rack gives up all that came on a VNI before it heard of the VNI's transfer.
     """
     state = situation.state
-    places = {(port.endpoint, port.vni) for port in _ports_of(state, current) if not port.is_cpu}
+    places = vnis_of(state, current)
     for endpoint, vni in places:
         is_silent = not situation.up(endpoint) and not is_gone(situation, endpoint)
         if is_silent and vni in unheard_transfers(state, endpoint):
@@ -282,6 +286,42 @@ def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) 
                 continue
             if not (situation.up(port.endpoint) and _admits_nothing(situation, port.endpoint, other)):
                 yield port.endpoint
+    for _, racks in others_routes_at(situation, current.deployment, places):
+        yield from racks
+
+
+def vnis_of(state: State, generation: Generation) -> set[tuple[str, int]]:
+    """Return each rack and VNI at which hosts' packets enter a generation, or the routes it stands for."""
+    own = {(port.endpoint, port.vni) for port in _ports_of(state, generation) if not port.is_cpu}
+    return own | generation.ended_vnis
+
+
+def others_routes_at(
+    situation: Situation, deployment: str, vnis: set[tuple[str, int]]
+) -> Iterator[tuple[Generation, set[str]]]:
+    """Yield other deployments' closed generations that packets on these VNIs may enter, and at which racks.
+
+    A rack knows nothing of deployments. Until it hears otherwise, it gives a VNI to the routes that had it.
+    """
+    for other in situation.state.generations.unusual:
+        if other.deployment != deployment and other.stage is Stage.CLOSED:
+            shared = {rack for rack, _ in vnis & vnis_of(situation.state, other)}
+            if shared and (racks := shared.intersection(admitting_racks(situation, other))):
+                yield other, racks
+
+
+def _may_run_what_was_restored_away(
+    situation: Situation, deployment: Deployment, committed: list[Generation]
+) -> bool:
+    """Say whether routes from before a restore may give a port something that `live_version` rules out."""
+    state = situation.state
+    if (live := deployment.live_version) is None:
+        return False
+    expected = {each.document for each in state.versions.of(deployment.id).values() if each.number >= live}
+    if any(old.ended_documents - expected and admitting_racks(situation, old) for old in committed):
+        return True
+    others = others_routes_at(situation, deployment.id, vnis_of(state, committed[-1]))
+    return any(other.stands_for_ended_routes for other, _ in others)
 
 
 def _can_learn_of(situation: Situation, current: Generation, endpoint: str) -> bool:

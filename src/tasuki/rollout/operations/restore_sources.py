@@ -1,0 +1,120 @@
+"""Which parts of the state a backup may give.
+
+The invariant: **a backup gives only what was asked for and acknowledged. What is true of the hardware, and
+every order that the hardware has been given, comes from the state that is replaced.** A restore winds back no
+machine, and no supervisor can be told that it has not heard an order.
+
+`SOURCES` names the source of each table. A table that it lacks makes every restore fail.
+"""
+
+import enum
+from dataclasses import replace
+
+from tasuki.fabric import Fabric
+from tasuki.rollout.hardware.departures import is_going
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT, Machine
+from tasuki.rollout.model.state import TABLES, Maintenance, Node, Nodes, State
+from tasuki.rollout.view.giving_up import is_about_a_machine
+
+
+class Source(enum.Enum):
+    BACKUP = "what tenants and the operator asked for, and what was planned for that"
+    REPLACED = "what is true of the hardware"
+    NEITHER = "what ends with the routes, or what the nodes report afresh"
+    BY_RECORD = "some records are requests, and others are about the hardware: see `with_hardware`"
+    CONTINUED = "what packets have done: `restoring.py` carries the backup's records on to the present"
+
+
+SOURCES = {
+    "deployments": Source.BACKUP,
+    "versions": Source.BACKUP,
+    "receipts": Source.BACKUP,
+    "carried_out": Source.BACKUP,
+    "turned_down": Source.BACKUP,
+    "releases": Source.BACKUP,
+    "tenants": Source.BACKUP,
+    "events": Source.BACKUP,
+    "strings": Source.BACKUP,
+    "string_types": Source.BACKUP,
+    "steps": Source.BACKUP,
+    "resting": Source.BACKUP,
+    "topologies": Source.REPLACED,
+    "hold_downs": Source.NEITHER,
+    "stops": Source.NEITHER,
+    "machines": Source.BY_RECORD,
+    "maintenance": Source.BY_RECORD,
+    "nodes": Source.BY_RECORD,
+    "generations": Source.CONTINUED,
+    "vni_owners": Source.CONTINUED,
+    "tallies": Source.CONTINUED,
+    "checkpoints": Source.CONTINUED,
+    "totals": Source.CONTINUED,
+    "saved_cells": Source.CONTINUED,
+    "stored_queues": Source.CONTINUED,
+    "stored_messages": Source.CONTINUED,
+}
+
+
+def with_hardware(
+    saved: State, replaced: State, fabric: Fabric, *, latest: State | None, running: State
+) -> State:
+    """Return a backup's state with nothing left of what it says about the hardware.
+
+    The orders of `replaced` always hold. It is also `running` unless it is an old copy of the store, and
+    `latest` only if it can tell what has happened since the backup.
+    """
+    givers = {Source.REPLACED: replaced, Source.NEITHER: State()}
+    tables = {name: getattr(givers.get(SOURCES[name], saved), name).copy() for name in TABLES}
+    state = State(saved.serial, **tables)
+    state.machines = _machines(saved, replaced, fabric)
+    state.maintenance = _maintenance(saved, replaced, running, fabric)
+    state.nodes = Nodes()
+    for switch in state.requested():
+        # The operator may have unplugged the switch. But one that has served since must be drained again.
+        if _is_drained(saved, switch) and _is_drained(latest or saved, switch):
+            state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
+    for name, node in replaced.nodes.items():
+        if is_going(replaced, name):
+            state.nodes[name] = Node(node.boot, node.admin_state, ended_boot=node.ended_boot)
+    return state
+
+
+def _is_drained(state: State, switch: str) -> bool:
+    return state.node(switch).admin_state is AdminState.DRAINED
+
+
+def _machines(saved: State, replaced: State, fabric: Fabric) -> dict[str, Machine]:
+    """A dead machine never reports to a new store, and must be known all the same to be declared off."""
+    with_nodes = set(fabric.machines.values())
+    unheard = {
+        name: Machine(each.software, secrets=each.secrets, layout=each.layout)
+        for name, each in saved.machines.items()
+        if name in with_nodes
+    }
+    return unheard | replaced.machines
+
+
+def _maintenance(saved: State, replaced: State, running: State, fabric: Fabric) -> dict[str, Maintenance]:
+    """The word that a switch is off covers one silence, so only the `running` state can give it."""
+    requests = {name: each for name, each in replaced.maintenance.items() if _is_the_clusters_own(name)}
+    requests |= {name: each for name, each in running.maintenance.items() if is_about_a_machine(name)}
+    for name, request in saved.maintenance.items():
+        if not (_is_the_clusters_own(name) or is_about_a_machine(name)):
+            requests[name] = _fitted(request, running.maintenance.get(name), fabric)
+    return requests
+
+
+def _is_the_clusters_own(request_name: str) -> bool:
+    return request_name in (RETIREMENT, RESTART, MOVE)
+
+
+def _fitted(saved: Maintenance, present: Maintenance | None, fabric: Fabric) -> Maintenance:
+    """Return an operator's request from the backup, for the parts that the fabric still has."""
+    if present and present.said_off and saved.allow_drops and present.switches == saved.switches:
+        request = present
+    else:
+        request = replace(saved, said_off=(), said_off_s=0.0, given_up=())
+    switches = tuple(switch for switch in saved.switches if switch in fabric.switches)
+    links = tuple((a, b) for a, b in saved.links if b in fabric.neighbours.get(a, ()))
+    return replace(request, switches=switches, links=links)
