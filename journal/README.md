@@ -237,7 +237,6 @@ One that is *superseded in part* says at its top by what.
 
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A replaced row loses counts at a change of leader](bugs/counts/a-replaced-row-loses-counts-at-a-change-of-leader.md)
-- [Strings from before 0.6.0 can miss the renaming of their type](bugs/controllers/upgraded-strings-do-not-follow-a-renamed-type.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)

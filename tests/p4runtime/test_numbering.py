@@ -3,14 +3,21 @@
 import asyncio
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
+from tasuki.control.compiling.pipeline_configs import load_config
 from tasuki.control.p4runtime import numbering
 from tasuki.control.p4runtime.switch import Controllers
+from tasuki.control.persistence.conversion import Conversion
+from tasuki.control.persistence.old_strings import note_string_types
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.strings import StringFields, StringType, carried_over
-from tasuki.rollout import State
+from tasuki.rollout import State, version_key
+from tasuki.rollout.model.deployment_records import Version
+from tests.p4runtime.test_strings import KEYS, P4INFO_TEXT
+from tests.support.p4runtime import document
 
 KEY, RED = "key routes vrf", {b"red": 65535}
 
@@ -40,15 +47,21 @@ def upgraded_switch(*key_types: str) -> SimpleNamespace:
     )
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No kept version has the old name.")
+@pytest.mark.parametrize("kept", [["vrf_t"], ["vrf_t", "new_t"]])
+async def test_strings_from_schema_5_follow_a_type_however_long_after_the_upgrade_it_is_renamed(kept):
+    def types_with(name: str):
+        return load_config("app", documents[name]).pipeline.strings.types
 
-
-@pytest.mark.parametrize("kept", [["vrf_t"], ["vrf_t", "new_t"], pytest.param(["new_t"], marks=FORGOTTEN)])
-def test_strings_from_schema_5_follow_a_renamed_type(kept):
-    switch = upgraded_switch(*kept)
-    asyncio.run(numbering.store_missing_types(switch))
-    state = switch.leader.state
-    numbers, _ = carried_over(state.strings["id"], state.string_types["id"], {KEY: "new_t"})
+    documents = {
+        name: document(1, **KEYS | {"p4info": P4INFO_TEXT.replace("vrf_t", name)})
+        for name in ("vrf_t", "new_t")
+    }
+    state = State(strings={"id": {"vrf_t": RED}}).draft()
+    for number, name in enumerate(kept, 1):
+        state.versions[version_key("id", number)] = Version("id", number, name, "operator", 2, 0.0)
+    blobs = SimpleNamespace(get_blob=AsyncMock(side_effect=documents.get))
+    await note_string_types(Conversion(blobs, {}, state, SimpleNamespace(id="id", name="app"), None))
+    numbers, _ = carried_over(state.strings["id"], state.string_types["id"], types_with("new_t"))
     assert numbers == {"new_t": RED}
 
 

@@ -4,10 +4,10 @@
 
 **Cause.** The fields' types were stored only by a write, which finds them in the kept versions.
 
-**Fix.** In part. A controller's first stream or read stores them too. If none calls until the last version with the old name is forgotten, the bug remains. The rest needs the upgrade itself to read each P4Info, which was not tried.
+**Fix.** The conversion to schema 6 reads each kept version's P4Info, and stores the types. To store them at a controller's first call was tried first, and failed if none called for ten versions.
 
-**Test.** `test_strings_from_schema_5_follow_a_renamed_type` in `tests/p4runtime/test_numbering.py`, whose last case is expected to fail.
+**Test.** `tests/p4runtime/test_numbering.py`.
 
-**Cost.** One write to the store for each upgraded deployment with strings, for which its first stream or read waits.
+**Cost.** An upgrade loads each kept version of a deployment that has strings.
 
 **Found by.** A model that wrote none of the code.

@@ -65,18 +65,6 @@ async def numbered(switch: Switch, updates: Iterable[p4r.Update]) -> AsyncIterat
         yield
 
 
-async def store_missing_types(switch: Switch) -> None:
-    """Store the fields' types for strings from before schema 6, so that they follow a renamed type."""
-    state, deployment = switch.leader.state, switch.found.id
-    if deployment not in state.strings or deployment in state.string_types:
-        return
-    async with switch.controllers.strings_turn:
-        if deployment not in switch.leader.state.string_types:
-            numbers = state.strings[deployment]
-            types = await _types_in_kept_versions(switch, numbers, {})
-            await switch.leader.change(partial(_store, deployment=deployment, numbers=numbers, types=types))
-
-
 async def _types_in_kept_versions(switch: Switch, numbers: Numbers, stored: FieldTypes) -> FieldTypes:
     """Return the stored types of the fields that any kept version has.
 

@@ -17,7 +17,7 @@ from tasuki import api, errors
 from tasuki.control.http import access
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
-from tasuki.control.p4runtime import batches, configs, missing, numbering, ports, reads, streams
+from tasuki.control.p4runtime import batches, configs, missing, ports, reads, streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
@@ -138,8 +138,6 @@ class P4RuntimeServer:
         async with context.lasting(), self._controllers_of(leader, deployment.id) as controllers:
             switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines)
             async with self._turn(context.tenant, method, deployment.id):
-                if method in (service.STREAM, service.READ) and not leader.frozen:
-                    await numbering.store_missing_types(switch)
                 await _HANDLERS[method](switch, call)
 
     @contextlib.contextmanager

@@ -11,7 +11,15 @@ from dataclasses import replace
 
 import structlog
 
-from tasuki.control.persistence import ledger, old_cells, old_entries, old_key_changes, old_presets, schema
+from tasuki.control.persistence import (
+    ledger,
+    old_cells,
+    old_entries,
+    old_key_changes,
+    old_presets,
+    old_strings,
+    schema,
+)
 from tasuki.control.persistence.conversion import BlobStore, Conversion
 from tasuki.errors import UnavailableError
 from tasuki.rollout.model.state import Event
@@ -36,6 +44,7 @@ _STEPS_TO_6: list[Step] = [
     old_cells.note_signs,
     old_cells.inherit_in_waiting_edit,
     old_presets.note_given_presets,
+    old_strings.note_string_types,
 ]
 
 FAULT = "conversion_failed"
