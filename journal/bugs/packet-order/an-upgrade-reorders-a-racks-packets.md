@@ -10,5 +10,6 @@ Reading showed a second way. A rack that leaves delivers all that it holds, so a
 **Fix.** [The packets wait in one place, and have a `Deliver` of their own](../../decisions/order-at-a-port.md). The order waits for any flip whose nodes are in reach, and no routes are laid from the order on.
 
 **Test.** `test_a_rack_that_an_upgrade_restarts…` in `tests/rollout/test_open_failures.py`, the last two tests of `tests/rollout/test_port_order.py`, and the simulator's `--ports`.
+On real processes, with 2,000 packets a second through `tasuki upgrade`, 0.5.0 reordered the flow in two of three runs, and the fix in none of three.
 
 **Cost.** Rollouts, and repairs of the rack's deployments, also wait from the order until the rack has left, which is about 1 s. Packets for a rack that has lost all its links wait on its switches, and die if those do.
