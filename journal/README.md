@@ -260,5 +260,4 @@ One that is *superseded in part* says at its top by what.
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
-- [A raised MTU is shown beside a cut-off rack](bugs/operations/a-raised-mtu-is-shown-beside-a-cut-off-rack.md)
 - [Four that were seen once, and not again](bugs/seen-once.md)

@@ -15,6 +15,7 @@ from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims
 from tasuki.cluster.state import StateFolder
+from tasuki.cluster.store_access import reach_store
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.store import open_store
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
@@ -107,3 +108,14 @@ async def test_an_old_folder_moves_to_tls_and_keeps_what_it_held(tmp_path):
             cluster.stop(wiped)
             cluster.start(wiped, wipe=True)
             assert await read_from(cluster, wiped, "~") == b"saved"
+
+
+@needs_etcd
+async def test_a_command_reads_an_old_folder_that_is_stopped_and_it_starts_afterwards(tmp_path):
+    state = StateFolder(tmp_path)
+    old = await write_plain_folder(state)
+    async with reach_store(old, state) as store:
+        assert await store.get("~") == b"saved"
+    assert Blueprint.read(state.blueprint_file) == old
+    with running_cluster(FABRIC, tmp_path, store="etcd") as cluster:
+        assert await read_from(cluster, MEMBERS[0], "~") == b"saved"

@@ -62,6 +62,8 @@ def test_a_register_that_is_only_declared_is_read_with_the_cells_that_it_keeps(s
     controller.write((MODIFY, cell(9)))
     controller.set_pipeline(Set.RECONCILE_AND_COMMIT, p4_device_config=only_declaring_its_register())
     assert controller.read(cell(0)) == [cell(9)]
+    shown = {each.name: each for each in switch.rig.client.registers(switch.name)}["ingress.added"]
+    assert (list(shown.cells.values()), shown.owner) == ([9], None)
 
 
 def test_a_commit_clears_a_register_that_its_pipeline_only_declares(switch):

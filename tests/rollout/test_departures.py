@@ -162,7 +162,6 @@ def test_hosts_are_shown_a_raised_mtu_only_once_the_racks_have_it():
     cluster.until(has_ended)
 
 
-@pytest.mark.xfail(reason="Routes do not record their MTU.", raises=AssertionError, strict=True)
 def test_a_raised_mtu_is_not_shown_while_a_cut_off_rack_serves_with_the_old_one():
     cluster = Refit(small_clos(pods=3))
     cluster.deploy("a", "x", racks=(0, 2, 4))
@@ -171,7 +170,16 @@ def test_a_raised_mtu_is_not_shown_while_a_cut_off_rack_serves_with_the_old_one(
     switches = {name for name, each in cluster.fabric.switches.items() if each.domain == pod}
     cut_off(cluster, {min(cluster.fabric.endpoints), host, *switches})
     idle(cluster, 15)
-    cluster.ask_for(replace(cluster.fabric, mtu_bytes=9000))
-    idle(cluster, 15)
-    counts = views.Counts(packet_counts(cluster.stored), cluster.situation.counted)
-    assert views.deployment(cluster.situation, cluster.deployment("a"), counts, None).tenant_mtu_bytes < 8000
+
+    def shown_bytes() -> int:
+        counts = views.Counts(packet_counts(cluster.stored), cluster.situation.counted)
+        return views.deployment(cluster.situation, cluster.deployment("a"), counts, None).tenant_mtu_bytes
+
+    old_bytes = shown_bytes()
+    for mtu_bytes in (8500, 9000):
+        cluster.change_to(replace(cluster.fabric, mtu_bytes=mtu_bytes))
+        idle(cluster, 15)
+        assert shown_bytes() == old_bytes < 8000
+    heal(cluster)
+    idle(cluster, 5)
+    assert shown_bytes() > 8500

@@ -566,3 +566,30 @@ async def test_a_leader_is_not_deposed_by_a_namesake_at_another_address(store):
         await until(lambda: len(looks) > 2 or moved.done())
         await first.confirm()
         moved.cancel()
+
+
+async def test_a_checkpoint_that_would_not_fit_waits_for_a_deletion(store):
+    class Small:
+        def __getattr__(self, name):
+            return getattr(store, name)
+
+        async def usage(self):
+            return Usage(used_bytes=0, capacity_bytes=3 << 20)
+
+    async with leading(Small()) as term:
+        await until(lambda: term.usage)
+        await term.commit({"large": noise(2 << 20)})
+        await term._checkpoint_if_due()
+        assert term._ledger.checkpointed_s == -math.inf
+        await term.commit({"large": None})
+        await until(lambda: math.isfinite(term._ledger.checkpointed_s))
+
+
+async def test_a_restore_takes_no_room_for_the_values_that_stay(store):
+    async with leading(store) as term:
+        await term.commit({"stays": noise(200_000), "changes": b"old"})
+        copy = await read_store(store)
+        await term.commit({"changes": b"new", "goes": b"new"})
+    await restore(store, copy)
+    assert sum(map(len, (await store.scan(KeyRange.under("ledger/"))).values())) < 210_000
+    assert await ledger_of(store) == copy.values

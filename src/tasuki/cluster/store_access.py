@@ -21,7 +21,7 @@ from tasuki.cluster.processes.children import open_fork_servers
 from tasuki.cluster.processes.supervisor import Supervisor
 from tasuki.cluster.service import members_of
 from tasuki.cluster.state import Role, StateFolder
-from tasuki.cluster.up import with_free_ports
+from tasuki.cluster.up import with_free_ports, with_store_tls
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.store import Store, open_store
 from tasuki.store.fence import HEAD_KEY
@@ -41,7 +41,10 @@ async def reach_store(blueprint: Blueprint, state: StateFolder) -> AsyncIterator
             members = {name: blueprint.processes[name] for name in blueprint.names(Role.STORE)}
             blueprint = replace(blueprint, processes=members)
             if not blueprint.authority:  # A cluster file's ports are the operator's choice, and never move.
-                blueprint = with_free_ports(blueprint, stack.enter_context(closing(PortClaims())))
+                ports = stack.enter_context(closing(PortClaims()))
+                blueprint = with_free_ports(blueprint, ports)
+                if not blueprint.local_store_tls:  # The members keep their plain addresses until `tasuki up`.
+                    blueprint = with_store_tls(blueprint, ports)
             await stack.enter_async_context(_running_members(blueprint, machine, state))
             store = await stack.enter_async_context(open_store(blueprint.store_url(state)))
             await _until_it_answers(store, state)

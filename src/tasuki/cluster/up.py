@@ -53,7 +53,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
                 blueprint, clock_origin_us=booted_us() if state.blueprint_file.exists() else 0
             )
         if blueprint.store == "etcd":
-            blueprint = _with_store_tls(blueprint, ports)
+            blueprint = with_store_tls(blueprint, ports)
         blueprint = _as_chosen(blueprint, choices)
         count = choices.orchestrators or len(blueprint.names(Role.ORCHESTRATOR)) or 1
         blueprint = drafting.with_control(blueprint, fabric, [LOCAL_MACHINE], ports.take, orchestrators=count)
@@ -110,7 +110,7 @@ def _later_ports(blueprint: Blueprint, machine: str) -> Callable[[], int]:
     return partial(take_first, (port for port in own if port > last and is_free(port, host)))
 
 
-def _with_store_tls(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
+def with_store_tls(blueprint: Blueprint, ports: PortClaims) -> Blueprint:
     """The certificate is made afresh at each start, since all who must know it start then too."""
     from tasuki.cluster.etcd import upgrade
     from tasuki.cluster.layout.machines import Authority

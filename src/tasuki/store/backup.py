@@ -170,7 +170,9 @@ async def restore(
                 await term.shrink_blobs([(base, name)])
         replaced = await term.load()
         values = await asyncio.to_thread(ledger_after, replaced) if ledger_after else backup.values
-        await term.commit({**dict.fromkeys(replaced), **values})
+        changes = {**dict.fromkeys(replaced), **values}
+        # The store may have no room for a second copy of what stays the same.
+        await term.commit({key: value for key, value in changes.items() if value != replaced.get(key)})
     if is_moved:
         async with _leading(store, cluster=cluster):
             pass

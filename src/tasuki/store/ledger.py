@@ -146,15 +146,22 @@ class Ledger:
         """Estimate the room that the next checkpoint needs, beside the records that it replaces."""
         return self._state.whole_bytes + self._state.log_bytes - self._state.garbage_bytes
 
-    async def checkpoint_if_due(self, *, most_garbage_bytes: float = math.inf) -> None:
+    @property
+    def stored_bytes(self) -> int:
+        return self._state.whole_bytes + self._state.log_bytes
+
+    async def checkpoint_if_due(
+        self, *, most_garbage_bytes: float = math.inf, free_bytes: float = math.inf
+    ) -> None:
         """Due once the log or the garbage outweighs the map, so at most half of all writing is checkpoints.
 
-        A store that is small for its map gets more of them. Commits go on meanwhile.
+        A store that is small for its map gets more of them. Commits go on meanwhile. A checkpoint that would
+        not fit is not begun, since its pieces would leave no room even for a deletion.
         """
         state, needed_bytes = self._state, self.checkpoint_bytes
         is_log_long = state.log_bytes >= max(_LEAST_LOG_BYTES, state.whole_bytes)
         is_wasteful = state.garbage_bytes >= max(_LEAST_LOG_BYTES, min(needed_bytes, most_garbage_bytes))
-        if not (is_log_long or is_wasteful):
+        if not (is_log_long or is_wasteful) or needed_bytes > free_bytes:
             return
         self.checkpointed_s = math.inf
         name, state.whole_bytes, state.log_bytes = _name(state.number, "whole"), needed_bytes, 0

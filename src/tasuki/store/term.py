@@ -124,6 +124,13 @@ class Term:
         replaced_bytes = self.usage.used_bytes - self._blobs.total_bytes - needed_bytes
         return max(0, needed_bytes - replaced_bytes)
 
+    @property
+    def peak_bytes(self) -> int:
+        """The store's use during the next checkpoint, with the commits that `usage` does not show yet."""
+        measured_bytes = self.usage.used_bytes + self.checkpoint_bytes if self.usage else 0
+        ledger_bytes = self._ledger.stored_bytes + self._ledger.checkpoint_bytes
+        return max(measured_bytes, self._blobs.total_bytes + ledger_bytes)
+
     async def commit(self, changes: Changes) -> None:
         """Set these keys, and delete the keys set to None: atomically, durably, and in the order of calls."""
         await self._finish(self._ledger.commit(dict(changes)))
@@ -184,7 +191,10 @@ class Term:
 
     async def _checkpoint_if_due(self) -> None:
         capacity_bytes = self.usage.capacity_bytes if self.usage else math.inf
-        await self._ledger.checkpoint_if_due(most_garbage_bytes=_GARBAGE_SHARE * capacity_bytes)
+        free_bytes = capacity_bytes - self._blobs.total_bytes - self._ledger.stored_bytes
+        await self._ledger.checkpoint_if_due(
+            most_garbage_bytes=_GARBAGE_SHARE * capacity_bytes, free_bytes=free_bytes
+        )
 
     async def _compact(self) -> None:
         try:

@@ -72,10 +72,13 @@ async def read_registers(
     leader: Leader, deployment: Deployment, *, only: str | None = None, start: int = 0
 ) -> list[api.Register]:
     """Read the registers that serve, from cell `start` on, until the answer is full."""
-    serving = await _serving(leader, deployment)
+    build = await _serving(leader, deployment)
+    serving = _by_slice(build) | _only_declared(leader.state, deployment, build, only) if build else {}
     names = [name for name in dict.fromkeys(each.array for each in serving) if only in (None, name)]
     if only is not None and not names:
         raise NotFoundError(f"The version of {deployment.name} that serves has no register {only!r}.")
+    if build is None:
+        return []
     found, room_words = [], _MOST_WORDS_IN_AN_ANSWER
     for name in names:
         slices = {each.first_cell: serving[each] for each in sorted(serving) if each.array == name}
@@ -84,11 +87,10 @@ async def read_registers(
         for first, register in slices.items():
             while next_index < first + register.size and room_words > 0:
                 among = range(max(next_index - first, 0), register.size)
-                page = await _next_page(leader, deployment, register, among)
-                nonzero = page.nonzero(register.shape) if page else {}
+                nonzero, stop = await _next_cells(leader, deployment, build, register, among)
                 cells.update((first + index, value) for index, value in nonzero.items())
                 room_words -= len(nonzero) * cell_words(register.width_bits)
-                next_index = first + (page.stop if page else register.size)
+                next_index = first + stop
         owners = dict.fromkeys(_owner(leader.situation(), deployment, each) for each in slices.values())
         size = first + register.size
         found.append(
@@ -110,8 +112,35 @@ def _by_slice(build: Build) -> dict[Slice, Register]:
     return {build.sharding.slice_of(register.name): register for register in held}
 
 
-async def _serving(leader: Leader, deployment: Deployment) -> dict[Slice, Register]:
-    """Return the registers that a packet would meet now, whatever later version is on its way.
+def _only_declared(
+    state: State, deployment: Deployment, build: Build, named: str | None
+) -> dict[Slice, Register]:
+    """Return the registers that no switch holds, if they may have cells or are asked for by name."""
+    current, found = state.current(deployment.id), {}
+    for register in build.unused_registers:
+        own, is_on_its_way = (
+            build.sharding.slice_of(register.name),
+            current and register.id in current.keepers,
+        )
+        if own.array == named or register.presets or register.id in state.saved_cells or is_on_its_way:
+            found[own] = register
+    return found
+
+
+async def _next_cells(
+    leader: Leader, deployment: Deployment, build: Build, register: Register, among: range
+) -> tuple[dict[int, int], int]:
+    """Return the cells that are not 0 in a register's next page, and the index at which that page ends."""
+    if (stored := await _stored_cells(leader, deployment, build, register)) is None:
+        page = await _next_page(leader, deployment, register, among)
+        return (page.nonzero(register.shape), page.stop) if page else ({}, register.size)
+    await asyncio.sleep(0)  # No switch is waited for, and other requests need their turn.
+    indexes = among[: cells_in_a_page(register.width_bits)]
+    return {index: value for index in indexes if (value := stored(index))}, indexes.stop
+
+
+async def _serving(leader: Leader, deployment: Deployment) -> Build | None:
+    """Return the build that a packet would meet now, whatever later version is on its way.
 
     A deployment that is starting again is waited for briefly, so that it never seems to have no registers.
     """
@@ -120,9 +149,9 @@ async def _serving(leader: Leader, deployment: Deployment) -> dict[Slice, Regist
         situation = leader.situation()
         state, current = situation.state, situation.state.current(deployment.id)
         if current and (release := state.release(current.release)):
-            return _by_slice(release.build)
+            return release.build
         if not state.deployments.get(deployment.id, deployment).is_interrupted:
-            return {}
+            return None
         if state.stop and not stopping.has_restarted(situation):
             raise ConflictError("The cluster is stopped. Registers can be read once it has started again.")
         await asyncio.sleep(_RETRY_AFTER_S)

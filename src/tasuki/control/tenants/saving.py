@@ -90,7 +90,9 @@ class Checkpoints:
         fleet: Fleet,
         situation: Callable[[], Situation],
         change: Callable[[Callable[[Situation], State]], Awaitable[State]],
+        with_room: Callable[[Mapping[str, CellsRead]], dict[str, CellsRead]],
     ) -> None:
+        self._with_room = with_room
         self._fleet = fleet
         self._situation = situation
         self._change = change
@@ -155,7 +157,7 @@ class Checkpoints:
         self, current: Generation, holders: Mapping[str, tuple[str, ...]], sharing: int
     ) -> float:
         """Store the changed cells. Return when the next store is due, if `sharing` deployments take turns."""
-        found = await read_cells(self._fleet, holders)
+        found = self._with_room(await read_cells(self._fleet, holders))
         found = {each: read for each, read in found.items() if read.answered.issuperset(holders[each])}
         saved = self._situation().state.saved_cells
         changed = [read.pages for register, read in found.items() if read.pages != saved.get(register, ())]

@@ -93,7 +93,8 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
     is_serving = shown.serving is not None and not shown.is_interrupted
     is_live = shown.live_version == shown.version and is_serving
     # Hosts go by this MTU, so it must pass whichever version a packet meets.
-    mtu_bytes = safe_mtu_bytes(situation)
+    racks = {port.endpoint for each in _may_serve(state, shown) for port in each.chain.service.ports}
+    mtu_bytes = safe_mtu_bytes(situation, racks)
     tenant_mtu_bytes = min(release.chain.tenant_mtu_bytes(mtu_bytes) for release in _may_serve(state, shown))
     warnings = [
         *target.build.lost_cells,

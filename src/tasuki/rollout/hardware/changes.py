@@ -50,12 +50,21 @@ def topology_of(situation: Situation) -> Topology:
     return situation.state.topology or Topology(pack(situation.fabric))
 
 
-def safe_mtu_bytes(situation: Situation) -> int:
-    """Return the MTU that hosts may rely on. Racks have a raised one only once the change has ended."""
-    topology = situation.state.topology
-    if topology is None or topology.change is None:
+def safe_mtu_bytes(situation: Situation, racks: Iterable[str]) -> int:
+    """Return the MTU that these racks' hosts may rely on.
+
+    A rack has a raised MTU only once the change has ended, and it has been heard since.
+    """
+    state, topology = situation.state, situation.state.topology
+    if topology is None:
         return situation.fabric.mtu_bytes
-    return min(unpack(topology.present).mtu_bytes, topology.wanted.mtu_bytes)
+    mtu_bytes = min(unpack(topology.present).mtu_bytes, topology.wanted.mtu_bytes)
+    for rack in topology.unheard_mtu_bytes.keys() & racks:
+        silent_since_s = state.tallies[rack].silent_since_s if rack in state.tallies else None
+        has_missed_it = silent_since_s is not None and silent_since_s <= topology.ended_s
+        if has_missed_it and not giving_up.is_gone(situation, rack):
+            mtu_bytes = min(mtu_bytes, topology.unheard_mtu_bytes[rack])
+    return mtu_bytes
 
 
 def update(situation: Situation, *, revise: bool = False, **changes: Any) -> None:
@@ -433,6 +442,9 @@ def _finish(situation: Situation, topology: Topology, change: FabricChange) -> N
         drained_links=topology.drained_links & links,
         homes={name: home for name, home in topology.homes.items() if name not in retired},
         ended_s=situation.now_s,
+        unheard_mtu_bytes={
+            rack: safe_mtu_bytes(situation, [rack]) for rack in wanted.endpoints if not situation.up(rack)
+        },
     )
     message = f"The fabric has changed: {change.summary}."
     situation.record("fabric_changed", message, author=change.author)

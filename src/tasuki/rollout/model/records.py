@@ -89,6 +89,8 @@ class Topology:
     last_device_id: int = 0
     ended_s: float = 0.0
     move: NodeMove | None = None
+    unheard_mtu_bytes: Mapping[str, int] = field(default_factory=dict)
+    """For each rack that was out of reach when the last change ended, the least MTU that it may have."""
     wait: DatedWait | None = None
     """The wait of the change or of the move."""
 
