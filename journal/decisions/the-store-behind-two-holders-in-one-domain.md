@@ -1,5 +1,7 @@
 # The store also stands in where both holders share a domain or a machine
 
+> **Superseded in part.** [A rack outside the domain or machine](../bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md) is now preferred.
+
 ## The problem
 
 `python -m tests.simulator --registers --replay 8201516` at 080224d3. The leader lost three switches, and another was draining. The only standby left for two registers was in their owner's domain.

@@ -27,7 +27,7 @@ holder is back: that holder says `caught_up_in` in its status.
 - **No third switch has SRAM.** There is no arbiter, and either holder concludes alone. Flows wait for a silent holder until a leader acts, and `single_failure` names both.
 - **No second switch has.** Blocking the change would make a fabric with two programmable switches impossible to edit or upgrade, and holding packets through two outages would drop them.
   So one of the deployment's racks is the cells-only standby meanwhile. A rack is never an arbiter: it would hold a tenant's cells for good, outside any limit.
-- **No rack can be, for lack of route entries.** Flows wait if an earlier holder is only out of reach. Otherwise the store stands in, as before.
+- **No rack can be, for lack of route entries.** Flows wait. The store stood in at first, and one crash then lost writes.
 
 ## The best copy that is left
 

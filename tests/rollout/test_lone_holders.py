@@ -16,7 +16,6 @@ from tests.rollout.test_custody import expect_counting_to_go_on
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
 from tests.simulator.histories import includes
-from tests.support.known_issues import expect_once_mended, known_issue
 
 REGISTER = "a:r0"
 
@@ -132,9 +131,6 @@ def test_an_edit_of_the_only_two_switches_with_room_leaves_no_owner_alone_and_lo
     cluster.expect_nothing_lost()
 
 
-@known_issue(
-    "A standby on a rack would keep them, but then no owner's crash could be outlasted with no leader."
-)
 def test_the_crash_of_the_only_domain_with_room_undoes_no_shown_write():
     made = three_hosts()
     hosts = {name: replace(made.switches[name], domain="hosts") for name in "dgh"}
@@ -146,18 +142,17 @@ def test_the_crash_of_the_only_domain_with_room_undoes_no_shown_write():
         cluster.fail_node(switch, "kill", 1)
     cluster.wait(10)
     assert all_arrive(cluster)
-    expect_once_mended(includes(shown[REGISTER], before))
+    assert includes(shown[REGISTER], before)
+    expect_no_shown_write_lost(cluster)
 
 
-def test_the_store_stands_in_for_a_standby_that_must_share_its_owners_domain():
+def test_the_store_stands_in_for_a_standby_that_must_share_its_owners_machine_with_every_rack():
     made = three_hosts()
-    cluster = counting_on(
-        replace(made, switches={**made.switches, "h": replace(made.switches["h"], domain="g")})
-    )
+    cluster = counting_on(made.on_machines({node: "b" if node == "d" else "a" for node in made.neighbours}))
     cluster.wait(1)
     assert "d" in holders(cluster)
     seen = cluster.promises.seen[REGISTER]
-    counted_in_two_domains = len(seen)
+    counted_on_two_machines = len(seen)
     cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
     cluster.until(lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
     assert set(holders(cluster)) == {"g", "h"}
@@ -165,7 +160,7 @@ def test_the_store_stands_in_for_a_standby_that_must_share_its_owners_domain():
         cluster.fail_node(switch, "kill", 1)
     counted = len(seen)
     cluster.until(lambda: len(seen) > counted)
-    assert seen[counted] > counted_in_two_domains > 0
+    assert seen[counted] > counted_on_two_machines > 0
     cluster.until(lambda: cluster.leader.state.totals.get("a", Totals()).register_losses)
 
 

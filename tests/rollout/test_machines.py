@@ -28,7 +28,9 @@ def test_the_answer_and_the_status_name_the_machine_that_has_every_copy():
     )
     receipt = cluster.answer(cluster.send_version("a", cluster.build("a", "X")))
     cluster.settle()
-    assert single_failures(receipt.warnings) == fatal(cluster) == {"machine a"}
+    assert single_failures(receipt.warnings) == {"machine a"}
+    # A rack of the other machine is the standby, so flows also need the owner and the way to that rack.
+    assert fatal(cluster) == {"machine a", "domain y", "switch y-spine", "switch w-leaf1"}
 
 
 def test_the_status_names_the_copy_that_a_drain_leaves_alone():

@@ -17,11 +17,10 @@ from tests.rollout.test_custody import REGISTER, holders, losses, stop
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_lone_holders import counting_on, expect_no_shown_write_lost, three_hosts, two_hosts
-from tests.rollout.test_partitions import cut_off
+from tests.rollout.test_partitions import cut_off, idle
 from tests.rollout.test_route_entries import with_entries
 from tests.rollout.test_stops import restart_all, restore
 from tests.simulator.histories import Write, includes
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def arbiter(cluster: Scenario) -> str | None:
@@ -207,13 +206,29 @@ def test_racks_that_wake_with_no_leader_meet_no_owner_without_a_standby(absence)
     assert all_arrive(cluster)
 
 
-@known_issue("Routes with no standby are preferred to none, and the store stands in.")
 def test_no_write_is_shown_from_one_switch_where_the_way_to_every_rack_lacks_entries():
     made = fabric("wd9 de9 wg9 ge9 dg9 dt9 tg9", "dg", from_rack="w", to_rack="e")
     cluster = counting_on(with_entries(made, w=6, e=6))
     cluster.fail_node("d", "kill", 100)
     cluster.wait(3)
-    expect_once_mended(not any(write.was_shown_uncopied for write in cluster.promises.histories.writes))
+    assert not any(write.was_shown_uncopied for write in cluster.promises.histories.writes)
+    assert "switch g" in warned_of(cluster)
+    idle(cluster, 110)
+    assert all_arrive(cluster)
+    expect_no_shown_write_lost(cluster)
+
+
+def test_racks_that_restart_meet_no_owner_without_a_standby():
+    cluster = counting_on(two_hosts())
+    cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
+    for rack in cluster.fabric.endpoints:
+        cluster.fail_node(rack, "kill", 4)
+    cluster.wait(3)
+    assert len(cluster.stored.current("a").routing.holders.get(REGISTER, ())) != 1
+    cluster.wait(10)
+    assert all_arrive(cluster)
+    assert not any(write.was_shown_uncopied for write in cluster.promises.histories.writes)
 
 
 def test_an_owner_that_reaches_no_other_node_takes_no_write_from_a_controller():

@@ -6,9 +6,13 @@
 
 **Cause.** Only a switch could be a standby, and the store stood in.
 
-**Fix.** [A rack keeps the cells](../../decisions/two-members-have-each-shown-write.md). **Still open:** two holders that must share a domain or a machine lose a second with it.
-A rack's standby would keep those writes too, but every crash of the owner would then stop flows until a leader acts. An owner is also still alone if the way to every rack lacks route entries.
+**Fix.** [A rack keeps the cells](../../decisions/two-members-have-each-shown-write.md). That first left three cases: holders that had to share a domain or a machine,
+too few route entries on the way to any rack, and racks that were restarting. A rack is now also the standby where it is safer than every switch. An owner that can have no standby is not laid at all.
 
-**Test.** `test_a_rack_keeps_the_cells_that_no_switch_has_room_for`. `test_the_crash_of_the_only_domain_with_room_undoes_no_shown_write` is expected to fail.
+**Test.** `tests/rollout/test_lone_holders.py` and `tests/rollout/test_two_copies.py`.
 
-**Cost.** While a rack is the standby, its failure or its switch's stops the register until a leader acts.
+**Cost.** While a rack is the standby, a failure of it, its switch or the owner stops the register until a leader acts. That now lasts for good on a fabric whose switches with room share one domain,
+where a second switch used to take over with no leader. Flows with no room for any standby are stranded.
+
+**Still open.** One machine has every switch with room and all of the deployment's racks, or the way to the other racks lacks route entries. The store then stands in for the second holder's machine.
+Stranding those flows would stop such a deployment for good. A rack without a port as the standby has not been tried.

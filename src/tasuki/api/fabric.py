@@ -140,7 +140,15 @@ class MaintenanceRequest(Input):
     # that need the switch are then dropped. Turn it on for a rack's only switch, or one that must go now,
     # after a dry run has shown who loses. See journal/bugs/planner/a-drain-without-leave-kept-dropping.md.
     allow_drops: bool = False
-    """Drain even a switch that some flows cannot do without. Their drops are counted."""
+    """Drain even a switch that some flows cannot do without. Their drops are counted.
+
+    For switches that are down already, this is also the operator's word that they are off.
+    """
+    # Gains that no register loses writes by this request. It is off because clients rely on `allow_drops`
+    # alone to say that a switch is off. Turn it on unless you know that. See
+    # journal/bugs/registers/allowed-drops-gave-up-a-paused-holder.md.
+    keep_registers: bool = False
+    """Refuse the request if that word would give up a register's latest writes."""
 
 
 class BlockedSwitch(Document):
@@ -163,10 +171,12 @@ class Maintenance(Document):
     drained_links: tuple[LinkEnds, ...] = ()
     """The links that may be unplugged: either all of `links`, or none."""
     links_blocked: tuple[Reason, ...] = ()
+    registers_at_stake: tuple[Reason, ...] = ()
+    """The registers that may lose writes once its silent switches are given up."""
 
 
 class MaintenancePlan(Document):
-    """What a maintenance would do. All keys but the first two name deployments."""
+    """What a maintenance would do. The keys from `moved` to `stranded` name deployments."""
 
     drained: tuple[str, ...]
     blocked: tuple[BlockedSwitch, ...]
@@ -177,6 +187,8 @@ class MaintenancePlan(Document):
     """The deployments for whose copies there is no room elsewhere, and why."""
     stranded: dict[str, tuple[Reason, ...]]
     """The deployments that would have pairs of ports with no path."""
+    registers_at_stake: tuple[Reason, ...] = ()
+    """The registers that may lose writes once its silent switches are given up."""
 
 
 class CaptureRequest(Input):

@@ -80,6 +80,8 @@ class Machine(Document):
     """For at least how long its supervisor has not reported. Null while it does."""
     off_in_s: float | None = None
     """If the operator has said that it is off, how long it is until that counts."""
+    registers_at_stake: tuple[Reason, ...] = ()
+    """In the answer to that word, the registers that may lose writes once it counts."""
     nodes: tuple[str, ...] = ()
     control: tuple[str, ...] = ()
     """The machine's control-plane processes. Its switches and racks are in `nodes`."""

@@ -78,6 +78,11 @@ def drain(
     name: _DrainName = None,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would happen.")] = False,
     allow_drops: _AllowDrops = False,
+    # Gains that a register goes on whose latest writes are on a switch without power. It is off because the
+    # switch may only be paused. See journal/bugs/registers/allowed-drops-gave-up-a-paused-holder.md.
+    off: Annotated[
+        bool, typer.Option("--off", help="The silent ones are off. Allow drops, and give up their registers.")
+    ] = False,
     wait: Annotated[bool, typer.Option(help="Return only once all is drained or blocked.")] = True,
     timeout_s: Timeout = 600,
 ) -> None:
@@ -98,7 +103,9 @@ def drain(
         raise typer.BadParameter("name some switches, or give --file or --link")
     names = [switch.name for switch in matching(session.client.switches(), patterns)]
     links = [api.LinkEnds(a=a, b=b) for a, _, b in (each.partition(",") for each in link or ())]
-    wanted = api.MaintenanceRequest(switches=names, links=links, allow_drops=allow_drops)
+    wanted = api.MaintenanceRequest(
+        switches=names, links=links, allow_drops=allow_drops or off, keep_registers=not off
+    )
     name = name or _unused_name(session, file.stem if file else [*names, *(link or ())][0], wanted)
     try:
         is_blocked = (
@@ -113,12 +120,18 @@ def drain(
         raise typer.Exit(ExitCode.REFUSED)
 
 
+def warn_of_losses(at_stake: "tuple[api.Reason, ...]") -> None:
+    for reason in at_stake:
+        typer.echo(f"warning: {reason.message}", err=True)
+
+
 def _plan_drain(session: "Session", name: str, wanted: "api.MaintenanceRequest") -> bool:
     """Show what a drain would do, and say whether any of it would be blocked."""
     from tasuki.cli import display
 
     with session.progress("Placing and routing without them"):
         planned = session.client.plan_drain(name, wanted)
+    warn_of_losses(planned.registers_at_stake)
     session.show(planned, display.maintenance_plan)
     return bool(planned.blocked)
 
@@ -128,6 +141,7 @@ def _drain(session: "Session", name: str, wanted: "api.MaintenanceRequest", wait
     from tasuki.cli import display
 
     outcome = session.client.drain(name, wanted)
+    warn_of_losses(outcome.registers_at_stake)
     if wait_s is not None:
         with session.progress(f"{name}: draining") as report:
             outcome = session.client.wait_until_drained(

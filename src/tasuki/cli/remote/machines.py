@@ -7,6 +7,7 @@ import typer
 from typer.core import TyperGroup
 
 from tasuki.cli.exits import ExitCode
+from tasuki.cli.remote.fabric import warn_of_losses
 from tasuki.cli.remote.options import Timeout, remote
 from tasuki.errors import NotFoundError
 
@@ -60,6 +61,7 @@ def off(session: "Session", name: _Machine, wait: _Wait = True, timeout_s: Timeo
     from tasuki.cli import display
 
     machine = session.client.say_machine_is_off(name)
+    warn_of_losses(machine.registers_at_stake)
     if wait:
         with session.progress(f"{name}: waiting until it has been silent for long enough"):
             machine = session.client.wait_until_off(name, timeout_s=timeout_s)

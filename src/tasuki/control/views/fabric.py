@@ -8,6 +8,7 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric, Reason, StageUse, SwitchModel, dump_fabric
 from tasuki.forwarding import NodeReport
 from tasuki.rollout import AdminState, Situation, State, maintenance_progress
+from tasuki.rollout.routing.stakes import registers_at_stake
 from tasuki.wire.directory import Directory
 
 _UNHEARD = NodeReport(boot="", sequence=0)
@@ -161,4 +162,5 @@ def maintenance(situation: Situation, name: str) -> api.Maintenance:
         links=tuple(api.LinkEnds(a=a, b=b) for a, b in request.links),
         drained_links=tuple(api.LinkEnds(a=a, b=b) for a, b in progress.drained_links),
         links_blocked=reasons(progress.links_blocked),
+        registers_at_stake=reasons(registers_at_stake(situation, request.said_off)),
     )

@@ -294,8 +294,9 @@ class _Draft:
                 found = find_cells_only_standby(
                     finder, ledger, self._traffic, segment, hosts, self._holders, arbiters, usual
                 )
-            if found is None and len(hosts.holders()) == 1:
-                found = find_standby_on_a_rack(finder, ledger, mbps, hosts.active[0], spare.racks)
+            holders = (found[0] if found else hosts).holders()
+            if len(holders) == 1 or (holders and segment.has_tenants_registers):
+                found = find_standby_on_a_rack(finder, ledger, mbps, holders, spare.racks) or found
             if found is None:
                 continue
             self._hosts[index], self._replications[index] = found

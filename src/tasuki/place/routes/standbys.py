@@ -5,11 +5,12 @@ the segment, so it gets no packets, and the owner's failure stops flows until a 
 another copy. That costs only time, whereas two copies on one machine could lose writes, so a cells-only
 standby is preferred.
 
-Where an owner could have no switch at all as its standby, one of its racks keeps the cells. So a change that
-takes the only other switch with room need neither stop flows nor show writes that have one copy.
+Where no switch outside the owner's domain and machine can be its standby, one of its racks keeps the cells.
+So a change that takes the only other switch with room need neither stop flows nor show writes that one
+failure would undo.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from itertools import islice, pairwise
 
 import numpy as np
@@ -57,17 +58,18 @@ def find_cells_only_standby(
 
 
 def find_standby_on_a_rack(
-    finder: Pathfinder, ledger: Ledger, mbps: float, owner: str, racks: Collection[str]
+    finder: Pathfinder, ledger: Ledger, mbps: float, holders: Sequence[str], racks: Collection[str]
 ) -> tuple[Hosts, Replication] | None:
     """Takes the rack that shares the fewest risks with the owner, and then the nearest.
 
-    Its writes get a path even if none has room. Late receipts then cost time, and a lone owner would cost
-    writes.
+    It must be safer than any standby among the `holders`. Its writes get a path even if none has room. Late
+    receipts then cost time, and holders that fail together would cost writes.
     """
-    fabric = finder.view.network.fabric
-    for rack in sorted(
-        racks, key=lambda r: (len(fabric.risks_shared_by((owner, r))), finder.view.hops(owner, r))
-    ):
+    fabric, owner = finder.view.network.fabric, holders[0]
+    risks_to_beat = len(fabric.risks_shared_by(holders))
+    risks = {rack: len(fabric.risks_shared_by((owner, rack))) for rack in racks if risks_to_beat}
+    safer = (rack for rack in risks if risks[rack] < risks_to_beat)
+    for rack in sorted(safer, key=lambda rack: (risks[rack], finder.view.hops(owner, rack))):
         if writes := finder.find_with_room(owner, rack, ledger, mbps):
             return Hosts((owner,), cells_only=rack), Replication(writes)
     return None

@@ -10,21 +10,22 @@ tell each generation of all earlier ones that may have the latest writes. Those 
    declared and no longer used.
 3. A member is *written off* only if it is known to have lost its memory, or the operator has given it up.
    Silence is not death. That is the one decision here on which a right answer depends.
-4. No pause or cut leaves an owner without a standby, for it would then show writes that have one copy.
+4. With `copies` above 1, no owner runs without a standby, for it would show writes that have one copy.
 
 The rest only foresees what the nodes will find. A generation gets an owner if the owner is expected to
 conclude all earlier generations. Otherwise its flows wait, as for any silent switch.
 """
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Set
 from dataclasses import replace
 from itertools import chain, combinations
 
 from tasuki.fabric import Reason
-from tasuki.forwarding import Export, Import, Phase, Purpose
+from tasuki.forwarding import Export, Import, Phase, Purpose, Run
 from tasuki.forwarding.terms import NO_VOTE, Conclusion, Holding, ReplicaSet, Standing, Vote, concluded
 from tasuki.p4 import BUCKETS_PREFIX, is_added
 from tasuki.place import Routing
+from tasuki.place.model import SINGLE_FAILURE
 from tasuki.place.network import FAR
 from tasuki.rollout.counts.accounts import book_lost_registers
 from tasuki.rollout.model.deployment_records import Release
@@ -170,6 +171,19 @@ def with_latest_writes(situation: Situation, generation: Generation, register: s
     return tuple(dict.fromkeys(switches))
 
 
+def irreplaceable(situation: Situation, generation: Generation, register: str, gone: Set[str]) -> set[str]:
+    """Return the members that are `gone`, of each replica set whose other members may lack a shown write."""
+    found: set[str] = set()
+    for replicas, _ in _latest(situation, generation, register) if _is_the_tenants(register) else ():
+        remaining = set(replicas.members) - gone
+        deciders = remaining.intersection(_expected_to_conclude(situation, register, replicas))
+        if len(remaining) < 2 and not any(
+            situation.up(each) or replicas.vote == NO_VOTE for each in deciders
+        ):
+            found.update(set(replicas.members) & gone)
+    return found
+
+
 def keepers_of(state: State) -> dict[str, set[str]]:
     """Return, by switch, the registers whose cells or votes it must keep."""
     kept: dict[str, set[str]] = {}
@@ -197,7 +211,7 @@ def held_for_silent_holders(situation: Situation, switch: str) -> tuple[Reason, 
         for awaited in needed(situation, state.current(owner_of(register)), register):
             if awaited and all(down.get(each, situation.now_s) < long_ago_s for each in awaited):
                 message = f"It keeps the register {register}, which waits for {in_words(awaited)} to answer."
-                remedy = "Wait for that, or drain what is silent with --allow-drops, to say that it is off."
+                remedy = "Wait for that, or drain what is silent with --off, to say that it is off."
                 return (Reason("registers", message, subjects=(register, *awaited), remedy=remedy),)
     return ()
 
@@ -251,7 +265,8 @@ def awaited_standbys(
 ) -> dict[str, set[str]]:
     """Find the registers whose owner has no standby here, with the holders that it cannot reach.
 
-    Silent racks count too. They could be its standby, and would send it packets as soon as they woke.
+    Silent racks count too, since they could be its standby. If only room is short, it awaits nobody.
+    An owner that awaits nobody, and that no packet can reach, shows no write and is left out.
     """
     found = {}
     for register, (owner, *standby) in routing.holders.items():
@@ -263,7 +278,27 @@ def awaited_standbys(
             found[register] = {
                 each for each in others - {owner} if not situation.up(each) or view.hops(owner, each) >= FAR
             }
-    return {register: unreachable for register, unreachable in found.items() if unreachable}
+    return {
+        register: awaited
+        for register, awaited in found.items()
+        if awaited or _may_get_packets(routing, routing.holders[register][0])
+    }
+
+
+def _may_get_packets(routing: Routing, switch: str) -> bool:
+    return any(
+        isinstance(entry.action, Run) and (entry.sources or entry.action.is_resumed)
+        for entry in routing.entries[switch]
+    )
+
+
+def lacking_a_standby(routing: Routing, registers: Collection[str]) -> Reason:
+    """Say why registers get no owner, given the routes in which their owners would be alone."""
+    labels = tuple(sorted({f"switch {routing.holders[each][0]}" for each in registers}))
+    names = ", ".join(sorted(registers))
+    message = f"Flows wait, since no second node can keep {names}, and one crash would lose writes."
+    remedy = "Give a second switch SRAM, or the way to a rack route entries. Or set `copies` to 1."
+    return Reason(SINGLE_FAILURE, message, subjects=labels, remedy=remedy)
 
 
 def usable_hosts(

@@ -274,7 +274,7 @@ class Router:
     def _route_with_cells(self, situation: Situation, release: Release, job: RouteJob) -> Procedure[Routing]:
         """Route a job. A register that could not be handed over stays where it is, or else gets no owner.
 
-        Nor does it get one if its standby is out of reach, and there can be no other.
+        Nor does it get one if it is to have a standby, and can have none.
         """
         current = situation.state.current(job.deployment)
         routing = yield from self._route(situation, job)
@@ -286,11 +286,14 @@ class Router:
             routing = yield from self._route(situation, job)
             routing = replace(routing, warnings=tuple(dict.fromkeys((*routing.warnings, *unrouted))))
         if job.spare_sram and (awaited := custody.awaited_standbys(situation, current, routing)):
+            why = custody.lacking_a_standby(routing, awaited)
             rows = zip(release.chain.segments, job.hosts, strict=True)
             hosts = tuple(() if any(r.id in awaited for r in each.registers) else row for each, row in rows)
             routing = yield from self._route_with_cells(situation, release, replace(job, hosts=hosts))
             silent = set(routing.awaited_standbys).union(*awaited.values())
-            routing = replace(routing, awaited_standbys=tuple(sorted(silent)))
+            routing = replace(
+                routing, awaited_standbys=tuple(sorted(silent)), warnings=(*routing.warnings, why)
+            )
         return routing
 
     def _route(self, situation: Situation, job: RouteJob) -> Procedure[Routing]:

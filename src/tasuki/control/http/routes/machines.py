@@ -19,6 +19,7 @@ from tasuki.fabric import Fabric
 from tasuki.rollout import Situation, State
 from tasuki.rollout.hardware import departures, machines, moves, outages
 from tasuki.rollout.model.records import NodeMove
+from tasuki.rollout.routing.stakes import registers_at_stake
 from tasuki.software import THIS_SOFTWARE, Software
 
 _ALIVE_FOR_S = 10.0
@@ -48,7 +49,10 @@ async def say_machine_is_off(name: str, context: Context) -> api.Machine:
     if _machine(context, context.situation, name).state not in ("silent", "off"):
         raise ConflictError(f"Machine {name} is not off: it answers. `tasuki machines drain` empties one.")
     state = await context.change_once(partial(outages.say_off, machine=name, author=context.caller.name))
-    return _machine(context, replace(context.situation, state=state), name)
+    situation = replace(context.situation, state=state)
+    machine = _machine(context, situation, name)
+    at_stake = views.reasons(registers_at_stake(situation, machine.nodes))
+    return machine.model_copy(update={"registers_at_stake": at_stake})
 
 
 @router.put("/fabric/move", status_code=202)

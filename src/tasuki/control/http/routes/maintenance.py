@@ -12,6 +12,7 @@ from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, hold_until
 from tasuki.rollout import Situation, State, reconciler
 from tasuki.rollout.operations.trial import Verdict
+from tasuki.rollout.routing.stakes import registers_at_stake
 from tasuki.rollout.wishes import intent, repeats
 
 router = APIRouter(prefix="/v1/maintenance", tags=["maintenance"], route_class=OperatorRoute)
@@ -40,24 +41,40 @@ async def plan_maintenance(
     name: Name, wanted: api.MaintenanceRequest, context: Context
 ) -> api.MaintenancePlan:
     """Which of these switches could be drained, and which deployments would move. Nothing changes."""
+    at_stake = _accepted_stakes(context.situation, wanted)
     moved = (
         await _try_links(context, _requesting(name, wanted, context), is_dry_run=True) if wanted.links else ()
     )
     links = tuple((link.a, link.b) for link in wanted.links)
     request = reconciler.DryRunDrain(name, tuple(dict.fromkeys(wanted.switches)), wanted.allow_drops, links)
     plan = views.maintenance_plan(await context.leader.ask(request))
-    return plan.model_copy(update={"moved": tuple(sorted({*plan.moved, *moved}))})
+    return plan.model_copy(
+        update={"moved": tuple(sorted({*plan.moved, *moved})), "registers_at_stake": at_stake}
+    )
 
 
 def _requesting(name: str, wanted: api.MaintenanceRequest, context: Context) -> Callable[[Situation], State]:
-    return partial(
-        intent.request_maintenance,
-        name=name,
-        switches=tuple(wanted.switches),
-        author=context.caller.name,
-        allow_drops=wanted.allow_drops,
-        links=[(link.a, link.b) for link in wanted.links],
-    )
+    def decide(now: Situation) -> State:
+        _accepted_stakes(now, wanted)
+        links = [(link.a, link.b) for link in wanted.links]
+        return intent.request_maintenance(
+            now,
+            name,
+            tuple(wanted.switches),
+            context.caller.name,
+            allow_drops=wanted.allow_drops,
+            links=links,
+        )
+
+    return decide
+
+
+def _accepted_stakes(now: Situation, wanted: api.MaintenanceRequest) -> tuple[api.Reason, ...]:
+    """Name the registers whose writes a request would give up. Raise a refusal if it is to keep them."""
+    at_stake = views.reasons(registers_at_stake(now, wanted.switches if wanted.allow_drops else ()))
+    if at_stake and wanted.keep_registers:
+        raise api.RefusedError(f"This drain would give up silent switches. {at_stake[0].message}", at_stake)
+    return at_stake
 
 
 async def _try_links(
