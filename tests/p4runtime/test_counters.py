@@ -1,4 +1,4 @@
-"""A counter is read whole or not at all, a write to one holds, and a crash takes only the latest counts."""
+"""A counter is read whole or not at all, a write to one holds, and no crash takes a count that was shown."""
 
 import signal
 from contextlib import contextmanager
@@ -69,3 +69,23 @@ def test_what_a_running_copy_has_counted_outlasts_its_crash_and_the_crash_is_rep
     switch.rig.cluster.signal(signal.SIGKILL, *hosts(switch))
     eventually(lambda: switch.rig.client.counters(switch.name).losses)
     assert seen(switch) == 5
+
+
+@pytest.mark.parametrize("shown_by", ["HTTP", "a Read", "a Write that changes nothing"])
+def test_a_count_that_was_shown_outlasts_its_switchs_crash(switch, shown_by):
+    controller = count(switch, 0)
+    for shown in (1, 2, 3):  # A periodic checkpoint could store one of these in time, but not all.
+        switch.mark_of(frame(1, cell=3))
+        if shown_by == "HTTP":
+            assert seen(switch) == shown
+        elif shown_by == "a Read":
+            assert controller.read(CELL)[0].data.packet_count == shown
+        else:
+            data = {"packet_count": shown, "byte_count": shown * len(frame(1, cell=3))}
+            same = p4r.CounterEntry(counter_id=CELL.counter_id, index=CELL.index, data=data)
+            assert controller.write((MODIFY, same)) == ["OK"]
+        assert stored_counts(switch) == shown
+    switch.rig.cluster.signal(signal.SIGKILL, *hosts(switch))
+    while not switch.rig.client.counters(switch.name).losses:
+        assert seen(switch) == 3
+    assert seen(switch) == 3

@@ -2,10 +2,14 @@
 
 A counter is the sum of what all copies of its segment have ever counted, and a write to a counter only adds a
 correction to that sum. Reads and writes both need every copy that is counting and not known to be dead.
+
+The invariant: a sum is made only of stored counts. A reading first stores whatever the copies have counted
+beyond those. So no crash of a switch, a machine or the leader takes back a count that anybody has seen.
 """
 
 import asyncio
 import contextlib
+import contextvars
 import time
 from collections import defaultdict
 from collections.abc import (
@@ -35,6 +39,7 @@ from tasuki.rollout.counts.counters import (
     is_overruled,
     last_known,
     set_counters,
+    take_checkpoints,
 )
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.wishes import repeats
@@ -143,7 +148,7 @@ async def read_counts(
     of: Sequence[CounterWrite] | None = None,
     epoch: int | None = None,
 ) -> Counts:
-    """Add the totals of pipelines that are gone to what each copy holds now, or last reported.
+    """Store what each copy holds now, and add up all that is stored of the copies and of earlier pipelines.
 
     A reprogramming moves a copy's counts into the totals, so a read that overlaps a reprogramming is retried.
     With `of`, it reads only the cells that those writes would set, and takes no longer for a large table.
@@ -160,17 +165,22 @@ async def read_counts(
             before = leader.situation()
             copies = _copies(before.state, deployment)
             read = await asyncio.gather(*(_read_copy(leader, before, copy, only) for copy in copies))
+            live = {
+                copy: arrays
+                for copy, arrays in zip(copies, read, strict=True)
+                if arrays is not None and not is_overruled(before.state, copy)
+            }
+            if unstored := await _unstored(leader.stored, deployment, live):
+                # The commit is the leader's own. A call that has committed would outlive its token.
+                storing = leader.change(partial(take_checkpoints, read=unstored))
+                await asyncio.create_task(storing, context=contextvars.Context())
+            stored = leader.stored
         if _copies(leader.state, deployment) == copies:
             break
     else:
         raise UnavailableError(f"The switches of {deployment.name} keep changing.")
-    live = {}
-    for copy, arrays in zip(copies, read, strict=True):
-        if arrays is not None and not is_overruled(before.state, copy):
-            live[copy] = arrays
-    latest = dict(last_known(before.state, deployment.id))
-    latest.update(((copy.switch, copy.segment), arrays) for copy, arrays in live.items())
-    totals = before.state.totals.get(deployment.id, Totals()).counters
+    latest = dict(last_known(stored, deployment.id))
+    totals = stored.totals.get(deployment.id, Totals()).counters
     unreachable = {copy.switch for copy in copies if copy not in live}
     missing = [
         copy
@@ -183,6 +193,22 @@ async def read_counts(
     sums = await _summed([totals, *latest.values()], only)
     serving = of_epoch(sums, serving_epoch) if serving_epoch < epoch else {}
     return Counts(of_epoch(sums, epoch), live, tuple(sorted(unreachable)), silent, awaited, epoch, serving)
+
+
+async def _unstored(
+    stored: State, deployment: Deployment, live: Mapping[CopyId, Arrays]
+) -> Mapping[CopyId, Arrays]:
+    """Return the cells in which the copies are ahead of the store."""
+    known, pace = dict(last_known(stored, deployment.id)), Pace()
+    ahead: dict[CopyId, dict[str, dict[int, tuple[int, int]]]] = {}
+    for copy, arrays in live.items():
+        for name, cells in arrays.items():
+            had = known.get((copy.switch, copy.segment), {}).get(name, {})
+            for indexes in _in_chunks(cells):
+                if risen := {at: cells[at] for at in indexes if cells[at] > had.get(at, (0, 0))}:
+                    ahead.setdefault(copy, {}).setdefault(name, {}).update(risen)
+                await pace.step()
+    return ahead
 
 
 def _in_epoch(by_counter: Mapping[str, Answer], epoch: int) -> dict[str, Answer]:

@@ -1,8 +1,9 @@
-"""What is stored of a program's counters, so that a crash takes only the latest counts, and says so.
+"""What is stored of a program's counters, so that a crash takes only counts that nobody saw, and says so.
 
 A copy of a segment counts from when it was loaded, and its counts only rise. While no route can run it, its
-switch reports them, and they are in the switch's *tally*. While it is `counting`, the leader reads them now
-and then into a *checkpoint*. When the pipeline goes, the higher of the two moves to the deployment's totals.
+switch reports them, and they are in the switch's *tally*. While it is `counting`, the leader stores them in a
+*checkpoint*: now and then, and before it shows them. When the pipeline goes, the higher of the two moves to
+the deployment's totals.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Set
