@@ -9,6 +9,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Build, Compiled, CompileJob, State
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
+from tests.rollout.test_making_room import SPINES, FewLarge
 
 
 class Mended(Scenario):
@@ -96,6 +97,22 @@ def test_an_outdated_split_that_serves_behind_a_pause_is_replaced_and_the_paused
     assert (cluster.deployment("a").live_version, warnings(cluster)) == (1, [])
     cluster.change(intent.pause, "a", "tenant", paused=False)
     cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    cluster.expect_nothing_lost()
+
+
+@pytest.mark.parametrize("was_misread", [True, False])
+def test_other_deployments_make_room_to_end_a_split_that_is_known_to_be_wrong(was_misread):
+    cluster = FewLarge()
+    old = replace(cluster.build("b", "p"), compiler=0)
+    new = replace(cluster.build("b", "y", blocks=20), was_misread=was_misread)
+    cluster.promises.propose(new)
+    cluster.promises.splits_of = lambda build: [old, new] if build is old else [build]
+    cluster.compile = lambda job: Compiled(new, {})
+    cluster.acknowledge("b", old, cluster.propose("b", old, avoid=SPINES))
+    cluster.wait(40)
+    serving = cluster.leader.state.release(cluster.deployment("b").serving)
+    assert serving.build == (new if was_misread else old)
+    assert (cluster.release("a").switches != SPINES) == was_misread
     cluster.expect_nothing_lost()
 
 

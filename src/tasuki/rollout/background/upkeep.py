@@ -273,7 +273,7 @@ class Upkeep:
                 return carved
             if lacks_room(refusal) and (
                 state := (yield from self._compaction.until_it_fits(partial(fit, Compiled(old.build, {}))))
-                or (yield from self._make_room(deployment, old, _WHY_IT_MOVES))
+                or (yield from self._make_room(deployment, old, _WHY_IT_MOVES, [old.build]))
             ):
                 return state
             outcome = yield from self._admission.fitter.first_split_that_fits(subject, fit)
@@ -284,13 +284,15 @@ class Upkeep:
         self._insisted[deployment.id] = _Insisted(failures, hindrances, targets)
         return outcome
 
-    def _make_room(self, deployment: Deployment, old: Release, why: str) -> Procedure[State | None]:
+    def _make_room(
+        self, deployment: Deployment, old: Release, why: str, builds: list[Build]
+    ) -> Procedure[State | None]:
         def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
             return intent.rearrange(situation, old, build, placement, why)
 
         return (
             yield from self._admission.fitter.make_room(
-                subject_of(self._now().state, deployment, old), decide, [old.build]
+                subject_of(self._now().state, deployment, old), decide, builds
             )
         )
 
@@ -346,9 +348,17 @@ class Upkeep:
         self._splits_again[deployment.id, old.version] = _Failures(earlier.count + 1, situation.now_s)
         successor = None if old.serial == deployment.target else situation.state.target(deployment)
         move = Move(old, situation.switches_to_avoid(), successor)
-        fit = partial(self._rearrange, deployment, move, _MENDED)
+        mending: list[Build] = []
+
+        def fit(new: Compiled) -> Procedure[State | Refusal]:
+            # Others move, as for an edit, only to end a split that is known to be wrong.
+            if new.build.was_misread and successor is None:
+                mending.append(new.build)
+            return (yield from self._rearrange(deployment, move, _MENDED, new))
+
+        make_room = partial(self._make_room, deployment, old, _MENDED, mending)
         outcome = yield from self._admission.fitter.first_split_that_fits(
-            subject_of(situation.state, deployment, old), fit
+            subject_of(situation.state, deployment, old), fit, make_room=make_room
         )
         if isinstance(outcome, Refusal):
             yield from commit(partial(intent.note_outdated, old=old, refusal=outcome))
