@@ -19,11 +19,16 @@ The simulator does not accept `overdue` as an answer once its faults have ended.
 
 The plan was a victim: the youngest rollout gives up its room and is placed again. It was not built, since none of the stuck seeds had two unfinished rollouts. In two, the room was held by
 [routes that had no reservation](../bugs/planner/an-edit-waits-for-a-detour-that-never-fits.md), and those now give way. General 8211422 is [the spare that never loads](../bugs/planner/a-spare-copy-never-loads-on-tight-links.md):
-its version is live, and no switch has room for that copy. `--interruptions` 8100078 comes to rest at 25fefe84.
+its version is live, and no switch has room for that copy. `--interruptions` 8100078 comes to rest at 25fefe84, and `--refits` 249 at 2dc202ff, both with no change.
+
+`--registers` 9100044 still fails, and is no hang. With no leader, its packets pass three registers on backups over slow links, and take 0.5 to 2.6 s. That stayed level for eight more seconds, and none was left behind.
+They took up to 1.6 s before the pause, and the check allows 1.5 s. The check was left as it is.
 
 ## What only gets an answer
 
 | wait | why it stays |
 |---|---|
 | A deep queue for a link | The queue must be served or dropped. A drain behind it is `overdue`, and then `ready`. |
+| An edit behind a move for shorter routes, or on slow switches | Each ends after one reprogramming, and the status names the switches. Only speed is at stake. |
+| A planned stop behind a queue | To end it sooner would drop packets that have a path. |
 | An edit under leaders that each last for less than its work | To store splits would help only until a term is shorter than one split. The client gets 503, and nothing is applied in part. |
