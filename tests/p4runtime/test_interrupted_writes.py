@@ -57,29 +57,41 @@ def test_a_row_has_its_given_count_whenever_its_call_is_cancelled(switch):
         controller.write((DELETE, HOST))
 
 
-class LostCountError(AssertionError):
-    pass
+VALUED = exact("hosts", 1, action("forward", 2), counter_data={"packet_count": 1000})
 
 
-@pytest.mark.xfail(strict=True, raises=LostCountError, reason="The repeat sets the row's count afresh.")
-def test_a_row_that_is_inserted_with_a_count_keeps_its_packets_though_the_leader_dies(tmp_path_factory):
-    other = exact("hosts", 2, action("forward", 2))
-    row = exact("hosts", 1, action("forward", 2), counter_data={"packet_count": 1000})
+@pytest.mark.parametrize(
+    ("is_present", "updates", "given"),
+    [
+        pytest.param(False, [(INSERT, VALUED)], 1000, id="inserted with a count"),
+        pytest.param(True, [(DELETE, HOST), (INSERT, HOST)], 0, id="replaced"),
+        pytest.param(True, [(MODIFY, VALUED)], 1000, id="modified with a count"),
+    ],
+)
+def test_a_row_whose_count_is_set_with_it_keeps_its_packets_though_the_leader_dies(
+    switch, is_present, updates, given
+):
+    other, witness = (exact("hosts", key, action("forward", 2)) for key in (2, 4))
     # These updates are checked between the commit of the rows and the commit of the counts.
     delay = [(MODIFY, p4r.DirectCounterEntry(table_entry=other, data={"packet_count": 1}))] * 10_000
-    for _ in range(5):  # A kill may still come after both commits.
-        with running_rig(tmp_path_factory.mktemp("cluster")) as rig, ExitStack() as stack:
-            switch = deployed(rig, stack)
-            controller, leader = switch.primary(), rig.client.cluster().leader
-            controller.write((INSERT, other))
-            with ThreadPoolExecutor() as pool:
-                writing = pool.submit(with_key(controller, "valued").write, (INSERT, row), *delay)
-                while not controller.read(exact("hosts", 1)):
-                    assert not writing.done() or set(writing.result()) == {"OK"}
-                rig.cluster.signal(signal.SIGKILL, leader)
-            controller = switch.primary()
-            assert controller.write((INSERT, exact("hosts", 3, action("forward", 2)))) == ["OK"]
+    batch, controller = (*updates, (INSERT, witness), *delay), switch.primary()
+    controller.write((INSERT, other))
+    for attempt in range(5):  # A kill may still come after both commits.
+        if is_present:
+            assert controller.write((INSERT, HOST)) == ["OK"]
             switch.mark_of(frame(1))
-            assert set(with_key(controller, "valued").write((INSERT, row), *delay)) == {"OK"}
-            if (count := hits(controller)) != 1001:
-                raise LostCountError(count)
+        leader, key = switch.rig.client.cluster().leader, f"attempt-{attempt}"
+        with ThreadPoolExecutor() as pool:
+            writing = pool.submit(with_key(controller, key).write, *batch)
+            while not controller.read(exact("hosts", 4)):
+                assert not writing.done() or set(writing.result()) == {"OK"}
+            switch.rig.cluster.signal(signal.SIGKILL, leader)
+        controller = switch.primary()
+        assert controller.write((DELETE, witness)) == ["OK"]  # The batch's rows are live now.
+        switch.mark_of(frame(1))
+        was_cut_short = hits(controller) != given + 1
+        assert set(with_key(controller, key).write(*batch)) == {"OK"}
+        assert hits(controller) == given + 1
+        if was_cut_short:
+            break
+        assert controller.write((DELETE, HOST)) == ["OK"]

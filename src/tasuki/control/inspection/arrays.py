@@ -82,6 +82,10 @@ class Counts:
     awaited: tuple[str, ...]
     epoch: int = 0
     serving: Arrays = field(default_factory=dict)
+    totals: Totals = field(default_factory=Totals)
+    """The stored totals that are part of the sums."""
+    since_baseline: Arrays = field(default_factory=dict)
+    """What some cells have counted since an earlier try of a write. It is added to the written counts."""
 
     def require_whole(self) -> None:
         if self.awaited:
@@ -180,7 +184,9 @@ async def read_counts(
     else:
         raise UnavailableError(f"The switches of {deployment.name} keep changing.")
     latest = dict(last_known(stored, deployment.id))
-    totals = stored.totals.get(deployment.id, Totals()).counters
+    # Another reading may have stored higher counts meanwhile, and a write must cancel just what is summed.
+    live = {copy: latest.get((copy.switch, copy.segment), {}) for copy in live}
+    totals = stored.totals.get(deployment.id, Totals())
     unreachable = {copy.switch for copy in copies if copy not in live}
     missing = [
         copy
@@ -190,9 +196,11 @@ async def read_counts(
     unreachable.update(copy.switch for copy in missing)
     silent = tuple(copy for copy in missing if copy.switch not in before.observed.dead)
     awaited = tuple(sorted({copy.switch for copy in silent if not is_gone(before, copy.switch)}))
-    sums = await _summed([totals, *latest.values()], only)
+    sums = await _summed([totals.counters, *latest.values()], only)
     serving = of_epoch(sums, serving_epoch) if serving_epoch < epoch else {}
-    return Counts(of_epoch(sums, epoch), live, tuple(sorted(unreachable)), silent, awaited, epoch, serving)
+    return Counts(
+        of_epoch(sums, epoch), live, tuple(sorted(unreachable)), silent, awaited, epoch, serving, totals
+    )
 
 
 async def _unstored(
@@ -270,6 +278,12 @@ async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arr
         cells = list(known) if write.cells is None else write.cells
         wanted[write.name].update(dict.fromkeys(cells, write.count))
         await pace.step()
+    for name, counted in counts.since_baseline.items():
+        for indexes in _in_chunks(counted.keys() & wanted[name].keys()):
+            for cell in indexes:
+                packets, size_bytes = wanted[name][cell]
+                wanted[name][cell] = packets + counted[cell][0], size_bytes + counted[cell][1]
+            await pace.step()
     changes: dict[str, dict[int, tuple[int, int]]] = {}
     for name, cells_wanted in wanted.items():
         present = counts.arrays.get(name, {})

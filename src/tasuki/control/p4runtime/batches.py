@@ -25,7 +25,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
-from tasuki.control.inspection import arrays, registers
+from tasuki.control.inspection import arrays, baselines, registers
 from tasuki.control.p4runtime import configs, framing, missing, numbering
 from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
 from tasuki.control.p4runtime.switch import Switch, binding
@@ -198,6 +198,11 @@ async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Writte
     counts = await _read_counts(planner, batch)
     if counts and not earlier:
         await _clear_for_new_rows(planner, batch, counts)
+        if how.repeatable:
+            of_rows = (plan.counter for plan in batch.plans.values() if plan.update and plan.counter)
+            batch.baseline = await baselines.take_baseline(counts, of_rows)
+    elif counts and batch.baseline:
+        counts = await baselines.as_of(batch.baseline, counts)
     # With non-zero counts, it matters which updates fail.
     only_clears = not any(any(write.count) for write in _counter_writes(batch))
     if counts and only_clears and not await arrays.cells_to_change(counts, _counter_writes(batch)):

@@ -17,6 +17,7 @@ from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki.control.inspection.baselines import Baseline
 from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.kinds import Plan, kind_of
 from tasuki.control.p4runtime.switch import Switch
@@ -50,6 +51,7 @@ class _Progress(msgspec.Struct, frozen=True, array_like=True):
     is_done: bool
     awaited_version: int = 0
     packed_cleared: bytes = b""
+    baseline: Baseline | None = None
 
 
 class Batch:
@@ -62,6 +64,8 @@ class Batch:
         """The paused version that has the batch's value sets. The batch is answered once it is live."""
         self.is_stored_as_done = False
         """Whether a receipt has its whole outcome, if it has an idempotency key."""
+        self.baseline: Baseline | None = None
+        """What the counters of its rows held before the rows were written, if it has an idempotency key."""
         self._size = size
         self._cleared: set[int] = set()
         self.errors: dict[int, GRPCError] = {}
@@ -112,14 +116,15 @@ class Batch:
         explained = sorted(self.errors)[: calls.MOST_EXPLAINED_ERRORS]
         messages = {position: calls.shortened(self.errors[position].message) for position in explained}
         cleared = pack_codes(dict.fromkeys(self._cleared, 1))
-        progress = _Progress(pack_codes(statuses), messages, is_done, self.awaited_version, cleared)
+        baseline = None if is_done else self.baseline
+        progress = _Progress(pack_codes(statuses), messages, is_done, self.awaited_version, cleared, baseline)
         return msgspec.msgpack.encode(progress)
 
     def follow(self, written: Written) -> bool:
         """Reject what a write of this batch has rejected, now or earlier. Say whether the batch is done."""
         progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
         if progress:
-            self.awaited_version = progress.awaited_version
+            self.awaited_version, self.baseline = progress.awaited_version, progress.baseline
             for position in unpack_codes(progress.packed_cleared):
                 self.note_cleared(position)
             for position, status in unpack_codes(progress.packed_statuses).items():

@@ -103,6 +103,8 @@ def set_counters(
     held = [_held_among(wanted, part) for part in counted]
     present = {name: add_cells(part.get(name, {}) for part in held) for name in wanted}
     add_to_totals(state, deployment, counters=_differences(wanted, present))
+    if totals := state.totals.get(deployment):
+        state.totals[deployment] = replace(totals, counter_writes=totals.counter_writes + 1)
     serving_epoch = known.counter_epoch if (known := state.deployments.get(deployment)) else 0
     if ahead := [name for name in wanted if epoch_and_counter(name)[0] > serving_epoch]:
         # `carry_set_counts_over` must also find the cells that needed no correction.
@@ -131,7 +133,9 @@ def adopt_counts(given: Situation, deployment: str, before: State, after: State)
     state = given.draft().state
     if deployment in state.deployments and deployment in after.totals:
         totals = state.totals.get(deployment, Totals())
-        state.totals[deployment] = replace(totals, counters=after.totals[deployment].counters)
+        state.totals[deployment] = replace(
+            totals, counters=after.totals[deployment].counters, counter_writes=totals.counter_writes + 1
+        )
     for switch, new in after.checkpoints.items():
         counters, overruled = _of(deployment, new.counters), _of(deployment, new.overruled)
         if (counters or overruled) and new is not before.checkpoints.get(switch):

@@ -158,3 +158,5 @@ class Totals:
     unsettled: Unsettled | None = None
     overestimate: int = 0
     """By how much `switch_failure` exceeded what the other counts explain, when they were last settled."""
+    counter_writes: int = 0
+    """How often any cells of its counters have been set."""
