@@ -61,6 +61,8 @@ def program(keys: str, **more) -> bytes:
     ("keys", "priorities", "const"),
     [
         ("ab", [100, 50], [1]),
+        ("ac", [100, 50], [1]),
+        (["00a", "00b", "00c"], [100, 50, 1], [1]),
         ("b", [50], [0]),
         ("cadbe", [101, 100, 51, 50, 1], [3]),
         ("ba", [101, 100], [0]),
@@ -70,4 +72,5 @@ def test_a_controllers_json_takes_over_the_priorities_that_the_source_gave(keys,
     earlier = program("ab", initial_entries={"size": 8, "priorities": [100, 50], "const": [1]})
     expected = program(keys, initial_entries={"size": 9, "priorities": priorities, "const": const})
     assert json.loads(with_entries_as_in(program(keys), earlier, {"t": 9})) == json.loads(expected)
-    assert with_entries_as_in(program(keys), program("ab"), {"t": 9}) == program(keys)
+    for counted_down in (program("ab"), program("ab", initial_entries={"size": 8, "priorities": [10, 20]})):
+        assert with_entries_as_in(program(keys), counted_down, {"t": 9}) == program(keys)

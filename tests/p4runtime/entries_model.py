@@ -54,6 +54,7 @@ class Version:
     """For an undo, the rows that had been set aside and are written rows again."""
     strands: bool = False
     """Whether it, or a version before it that never served, may lack a write that serves."""
+    restores: bool = False
     number: int = 0
     passes_over: int = 0
 
@@ -167,6 +168,7 @@ class Change:
             from_serving._merge(RULES)
             self.discarded += from_serving.discarded
             version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
+        version.restores = bool(self.restored) or (latest.restores and latest is not self.serving)
         removes = bool(latest.writes(RULES)) and not version.capacity(RULES)
         version.strands = self.keeps is not False and (
             removes or (self.is_held if latest is self.serving else latest.strands)
@@ -297,7 +299,7 @@ class Model:
     ) -> Change:
         """An undo of all the versions that are held starts from the one that serves."""
         latest = self.latest
-        if undone is not None and self.is_paused and len(undone) >= self.held > 0:
+        if undone is not None and self.is_paused and len(undone) >= self.held > 0 and not latest.restores:
             latest, undone = self.serving, undone[: -self.held]
             version.passes_over = self.held
         return Change(latest, version, keeps, undone, serving=self.serving, is_held=self.is_paused)

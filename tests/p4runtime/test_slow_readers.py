@@ -1,7 +1,6 @@
 """A read whose caller stops taking its answer."""
 
 import asyncio
-from functools import partial
 from unittest.mock import AsyncMock, Mock
 
 from finsy.proto import p4r
@@ -29,8 +28,8 @@ async def test_a_read_whose_caller_takes_nothing_ends_and_so_gives_up_its_turn(m
     monkeypatch.setattr(calls, "ANSWER_TIMEOUT_S", 0, raising=False)
     monkeypatch.setattr(reads, "kind_of", lambda _: (Mock(read=many_rows), None))
     call = Mock(send_message=AsyncMock(side_effect=forever))
-    reader = Mock(pace=Pace(), pipeline=Mock(strings=None))
-    reading = asyncio.create_task(reads._read_each(reader, [None, None], partial(calls.send_answer, call)))
+    reader = Mock(copy_cells_and_unlock=AsyncMock(), pace=Pace(), pipeline=Mock(strings=None))
+    reading = asyncio.create_task(reads._send_entities(reader, [None, None], call))
     await take_turns()
     assert not reading.cancel()
     assert (reading.exception().status, call.send_message.call_count) == (Status.DEADLINE_EXCEEDED, 1)

@@ -7,7 +7,7 @@ import grpc
 import pytest
 from finsy.proto import p4r
 
-from tests.p4runtime import test_value_sets
+from tests.p4runtime import one_register, test_value_sets
 from tests.p4runtime.test_keeping import submit
 from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.p4runtime import DELETE, IDS, INSERT, MODIFY, Set, action, exact
@@ -100,3 +100,15 @@ def test_a_watch_port_must_exist(switch):
     entry = one_shot()
     entry.action.action_profile_action_set.action_profile_actions[0].watch_port = bytes([77])
     expect_once_mended(switch.primary().write((INSERT, entry)) == ["INVALID_ARGUMENT"])
+
+
+def test_a_write_inside_a_long_read_does_not_wait_for_it_and_is_not_seen_by_it(new_switch):
+    switch = new_switch(**one_register.Form(8, 200_000).keys())
+    controller = switch.primary()
+    register = controller.get_pipeline().p4info.registers[0].preamble.id
+    last = {"register_id": register, "index": {"index": 199_999}}
+    assert controller.write((MODIFY, p4r.RegisterEntry(**last, data={"bitstring": b"\1"}))) == ["OK"]
+    request = p4r.ReadRequest(device_id=1, entities=[{"register_entry": {"register_id": register}}])
+    next(answers := controller.stub.Read(request, **controller.options))
+    assert controller.write((MODIFY, p4r.RegisterEntry(**last, data={"bitstring": b"\2"}))) == ["OK"]
+    assert [each for answer in answers for each in answer.entities][-1].register_entry.data.bitstring == b"\1"

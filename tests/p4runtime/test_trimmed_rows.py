@@ -93,13 +93,15 @@ def test_a_held_version_turns_no_digest_off(new_switch):
     assert controller.read(p4r.DigestEntry()) == [wanted]
 
 
-def test_an_undo_of_a_held_narrowing_leaves_the_masks_as_they_were_written(new_switch):
+@pytest.mark.parametrize("is_undone", [True, False])
+def test_a_held_narrowing_leaves_the_masks_as_they_were_written(new_switch, is_undone):
     switch = new_switch(**Shape(key_bits=16).keys())
     write(switch, insert=[rule(1, 11, mask=0x00FF)])
     client, before = switch.rig.client, switch.rig.client.entries(switch.name).table_entries
     client.pause(switch.name)
     submit(switch, **PLAIN.keys())
-    client.restore(switch.name, 1)
+    answer = client.restore(switch.name, 1) if is_undone else submit(switch, **Shape(key_bits=16).keys())
+    assert answer.discarded_rows == 0
     assert client.entries(switch.name).table_entries == before
 
 
@@ -122,3 +124,26 @@ def test_an_undo_keeps_the_rows_that_serve_however_many_configs_were_saved(new_s
     switch.rig.client.restore(switch.name, 1)
     resume(switch)
     assert met(switch, 1).rule == 11
+
+
+def test_a_held_version_that_is_undone_and_restored_has_its_written_arguments(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.rig.client.pause(switch.name)
+    submit(switch, **OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    for version in (1, 2):
+        switch.rig.client.restore(switch.name, version)
+    resume(switch)
+    assert met(switch, 1).route == 17
+
+
+def test_a_second_held_undo_revives_no_row_that_was_deleted_after_the_first(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[rule(1, 11)])
+    switch.deploy(**PLAIN.keys(), keep_entries=False)
+    switch.rig.client.pause(switch.name)
+    switch.rig.client.restore(switch.name, 1)
+    write(switch, delete=[rule(1)])
+    submit(switch, **PLAIN.keys())
+    switch.rig.client.restore(switch.name, 1)
+    assert switch.rig.client.entries(switch.name).table_entries == []

@@ -4,8 +4,10 @@
 
 **Cause.** Only entries were read from a snapshot. Cells were fetched as the answer was sent.
 
-**Fix.** A Read shares a lock on each array that it names, and a Write that sets cells has it alone. A controller may write while it iterates over an answer, so such a read runs up to 16 MiB ahead of it. A snapshot of the cells was turned down, since a register can be far larger than that.
+**Fix.** A Read shares a lock on each array that it names, and a Write that sets cells has it alone. A controller may write while it iterates over an answer, so a read lets go before it sends anything. If its answer has several messages, it first copies the written pages of its arrays.
+
+The first fix held the locks, and ran 16 MiB ahead of the controller. A tester wrote inside a read of two million cells, and the two waited for each other for 60 s.
 
 **Test.** `tests/p4runtime/test_specification.py`.
 
-**Cost.** A Write of cells waits for the reads of its arrays. If more than 16 MiB of an answer is left unread, that lasts until the read fails, after 60 s.
+**Cost.** A Write of cells waits for the reads of its arrays. A long read holds its arrays' pages in the leader, packed.

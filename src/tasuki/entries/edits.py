@@ -54,6 +54,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
 
     A key has True if its row still differs from the file. Its deletion would then leave no trace.
     """
+    of_held: "SetAside | None" = None
+    """For an undo of held versions, the rows of the last one that it trims."""
 
     @classmethod
     def decode(cls, blob: bytes) -> "SetAside":

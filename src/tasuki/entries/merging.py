@@ -92,6 +92,8 @@ class _Merge:
         self._const_rows: dict[Space, Rows] = {}
         """The program's const rows, in tables whose other rows can be written. They win over any write."""
         self._stranded: dict[Space, Differences] = {}
+        self._direct_keys: dict[Space, dict[bytes, bytes]] = {}
+        """The new keys that present rows get from the version that serves, and not through the latest."""
         self._originals: dict[Space, dict[bytes, Original]] = {}
         self._undoing = self._completing = Undoing(edit.undone, self._merged)
         """The writes that come back, and those that only give rows their lost arguments."""
@@ -118,6 +120,8 @@ class _Merge:
                 self._keep_as_it_is(space)
             elif not (stays and self._can_be_patched(space) and (yield from self._patch(space))):
                 yield from self._merge(space)
+        if edit.saved and edit.mode is Mode.UNDO:
+            yield from self._undoing.keep_arguments_of(edit.saved[0])
         if any(self._merged.rewritten.get(space) for space in self._schema.call_bytes):
             wanted = self._result.groups_bytes(self._schema)
             if wanted > max(MOST_GROUPS_BYTES, self._contents.groups_bytes(self._origin)):
@@ -342,6 +346,7 @@ class _Merge:
             try:
                 original = self._originals.get(space, {}).get(key)
                 new_key, new_row = self._converted(self._follower, space, key, row, file, original)
+                new_key = self._direct_keys.get(space, {}).get(key, new_key)
                 if taken.get(new_key) and new_row:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
                 if not taken.get(new_key):
@@ -623,9 +628,13 @@ class _MergeOfStranded(_Merge):
         if has_rates == [True, False, False]:
             self._merged.set_aside.writes[space] = writes
         file = (yield from self._file_rows(space)) if writes else {}
+        to_latest, present = Follower(self._origin, self._main._origin), self._main._contents.spaces[space]
+        direct_keys = self._main._direct_keys.setdefault(space, {})
         for key, row in writes.items():
             if self._step.is_full_after(row.body if row else None):
                 yield
+            with contextlib.suppress(CannotFollowError):
+                direct_keys[to_latest.key(space, key, present)] = self._follower.key(space, key, file)
             if self._edit.mode is Mode.KEEP or not self._file_has_changed(space, key, before, file):
                 with contextlib.suppress(CannotFollowError):
                     new_key, new_row = self._converted(self._follower, space, key, row, file)

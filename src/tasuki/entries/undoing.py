@@ -74,11 +74,26 @@ class Undoing:
     """Puts what the `undone` edits have set aside, the latest first, into the rows of a `merged` version."""
 
     def __init__(self, undone: Sequence[SetAside], merged: Merged) -> None:
-        self._undone, self._merged, self._schema = undone, merged, merged.catalog.schema
+        self._undone = [part for each in undone for part in (each, each.of_held) if part]
+        self._merged, self._schema = merged, merged.catalog.schema
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def touches(self, space: Space) -> bool:
         return any(space in each.writes for each in self._undone)
+
+    def keep_arguments_of(self, held: SetAside) -> Steps[None]:
+        """Set aside the parts of rows that only a held version has, in case that version is restored."""
+        own, kept = self._merged.set_aside, SetAside(held.schema, {})
+        for space in held.writes.keys() & set(spaces_of(self._schema)):
+            trimming = Trimming(held.schema, self._schema, space)
+            for key, row in held.writes[space].items() if trimming else ():
+                if self._step.is_full_after(row.body if row else None):
+                    yield
+                if row and trimming.trims(row):
+                    kept.writes.setdefault(space, {})[key] = row
+                    kept.trimmed.setdefault(space, {})[key] = True
+                    own.writes.setdefault(space, {})
+                    own.of_held = kept
 
     def trimmed_rows(self, space: Space) -> Steps[list[tuple[Schema, Differences]]]:
         """Return the rows as they were before they were trimmed, unless they have been whole again since."""

@@ -66,10 +66,13 @@ def program_in(body: bytes) -> bytes:
     return bytes(msgspec.json.decode(body, type=dict[str, msgspec.Raw])["program"])
 
 
-def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> bytes:
+def with_config(
+    body: bytes, encoded_config: bytes, *, keep_entries: bool, origin: bytes | None = None
+) -> bytes:
     """Return a deployment's document with another program and no rows. A repeat gives the same bytes.
 
     Meters and digests stay named, which spares the controller a second edit when it turns them on again.
+    `origin` is the document whose entries are kept, if that is another.
     """
     try:
         config = p4r.ForwardingPipelineConfig.FromString(encoded_config)
@@ -80,7 +83,7 @@ def with_config(body: bytes, encoded_config: bytes, *, keep_entries: bool) -> by
     program = _json_in(config.p4_device_config)
     if keep_entries:
         sizes = tables_with_writable_entries(config.p4info)
-        program = msgspec.Raw(with_entries_as_in(bytes(program), bytes(present["program"]), sizes))
+        program = msgspec.Raw(with_entries_as_in(bytes(program), program_in(origin or body), sizes))
     keys["program"] = program
     p4info = text_format.MessageToString(config.p4info, as_one_line=True) or None
     settings = _settings_in(present, program, p4info)

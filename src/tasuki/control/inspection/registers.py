@@ -16,6 +16,7 @@ from collections.abc import (
 )
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
+from operator import methodcaller
 from typing import TypeVar
 
 from tasuki import api
@@ -203,22 +204,41 @@ def cells_to_read(state: State, deployment: Deployment, name: str, indexes: rang
     return found
 
 
-async def each_cell(
+async def copy_cells(
     leader: Leader, deployment: Deployment, wanted: Iterable[SomeCells]
+) -> dict[str, Callable[[int], int]]:
+    """Fetch whole registers, packed. Return how to look up the cells of each, by its id."""
+    copies = {}
+    for some in wanted:
+        if register := some.register:
+            stored = await _stored_cells(leader, deployment, some.build, register)
+            copies[register.id] = stored or _in_pages(
+                await read_pages(leader, deployment, register), methodcaller("nonzero", register.shape), {}
+            )
+    return copies
+
+
+async def each_cell(
+    leader: Leader,
+    deployment: Deployment,
+    wanted: Iterable[SomeCells],
+    copies: Mapping[str, Callable[[int], int]],
 ) -> AsyncIterator[tuple[int, int]]:
     """Yield the index and the value of some cells. A page is read only once the last has been taken."""
     for some in wanted:
         old, new = some.register, some.read_as
         shapes = (old.shape, new.shape) if old and new and old.width_bits != new.width_bits else None
-        async for index, value in _each_cell_of(leader, deployment, some):
+        async for index, value in _each_cell_of(leader, deployment, some, copies):
             yield some.first_cell + index, cast_number(value, *shapes) if shapes else value
 
 
 async def _each_cell_of(
-    leader: Leader, deployment: Deployment, some: SomeCells
+    leader: Leader, deployment: Deployment, some: SomeCells, copies: Mapping[str, Callable[[int], int]]
 ) -> AsyncIterator[tuple[int, int]]:
     register, indexes, start = some.register, some.indexes, some.indexes.start
-    if register and (stored := await _stored_cells(leader, deployment, some.build, register)) is not None:
+    if register and (
+        stored := copies.get(register.id) or await _stored_cells(leader, deployment, some.build, register)
+    ):
         for index in indexes:
             yield index, stored(index)
         return
@@ -246,20 +266,26 @@ async def _stored_cells(
 def _looking_up(
     pages: Sequence[Page], register: Register, presets: Mapping[int, int]
 ) -> Callable[[int], int]:
-    """Return a function that reads stored cells as a switch would see them in this version.
-
-    One page is decompressed at a time.
-    """
+    """Return a function that reads stored cells as a switch would see them in this version."""
     wanted = presets_of(presets)
+    return _in_pages(
+        pages, lambda page: page.unpacked().cast(register.shape).with_presets(wanted).nonzero(), presets
+    )
+
+
+def _in_pages(
+    pages: Sequence[Page], values_of: Callable[[Page], Mapping[int, int]], elsewhere: Mapping[int, int]
+) -> Callable[[int], int]:
+    """Return a function that looks a cell up. One page is decompressed at a time."""
 
     @lru_cache(maxsize=1)
     def opened(number: int) -> Mapping[int, int]:
-        return pages[number].unpacked().cast(register.shape).with_presets(wanted).nonzero()
+        return values_of(pages[number])
 
     def look_up(index: int) -> int:
         number = bisect.bisect_right(pages, index, key=lambda page: page.start) - 1
         if number < 0 or index >= pages[number].stop:
-            return presets.get(index, 0)
+            return elsewhere.get(index, 0)
         return opened(number).get(index, 0)
 
     return look_up

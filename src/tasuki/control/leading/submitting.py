@@ -36,7 +36,7 @@ from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
 from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Compiled, Deployment, Submission, owner_of, reconciler, version_key
+from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, reconciler, version_key
 from tasuki.rollout.counts.counters import counting_copies
 from tasuki.rollout.model.deployment_records import EntriesChange, Version
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next
@@ -154,7 +154,7 @@ class _Edit:
             entries.release_writes(self.known)
         document, discarded, orphans = await self._with_settings_kept()
         document, is_rekeyed = await self._with_key_changes(document)
-        change, strands_writes = EntriesChange(file), bool(self.heritage.stranded_in) or self._is_first_held
+        change, strands_writes = EntriesChange(file), bool(self.heritage.stranded_in)
         try:
             if is_rekeyed:
                 document, merging = await self._merged_with_state(document, file, undone, is_plain=is_plain)
@@ -180,8 +180,11 @@ class _Edit:
         if document.kept is None:
             meter_rates = await entries.meter_rates(self.known, self._origin)
             document = replace(document, meter_rates=meter_rates, revise=partial(self._revised, None))
+        waiting = self._waiting_origin
         change = replace(
             change,
+            carries_writes=mode is not Mode.REPLACE and (waiting is None or waiting.carries_writes),
+            restores_rows=bool(change.restored_rows or (waiting and waiting.restores_rows)),
             discarded_rows=discarded.total(),
             orphaned_rows=orphans + await self._changed_meanings(document),
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
@@ -242,10 +245,15 @@ class _Edit:
         return None if self._mode is Mode.REPLACE else self.heritage.stranded_in
 
     @property
-    def _is_first_held(self) -> bool:
-        """Its file may hide writes that are yet to come, by having the same rows."""
-        serving = self.leader.state.release(self.known.serving)
-        return self.known.paused and serving is not None and serving.version == self._origin
+    def _waiting_origin(self) -> Version | None:
+        """The version that the edit starts from, unless that serves."""
+        serving = self._serving_release
+        return None if serving and serving.version == self._origin else self._version(self._origin)
+
+    @property
+    def _serving_release(self) -> Release | None:
+        state = self.leader.state
+        return state.release(state.deployments.get(self.known.id, self.known).serving)
 
     def _version(self, number: int) -> Version:
         version = self.leader.state.versions.get(version_key(self.known.id, number))
@@ -301,8 +309,7 @@ class _Edit:
         """Name the cells and rows that would keep their numbers, and lose what those stand for."""
         leader, state, known = self.leader, self.leader.state, self.known
         reasons: tuple[Reason, ...] = ()
-        serving = state.release(state.deployments.get(known.id, known).serving)
-        members = document.request.enum_members
+        serving, members = self._serving_release, document.request.enum_members
         if members and serving and self.heritage.registers:
             with contextlib.suppress(NotFoundError):  # The blob is damaged, and this very edit may repair it.
                 body = await leader.blobs.get(self._version(serving.version).document)

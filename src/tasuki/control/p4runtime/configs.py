@@ -21,6 +21,7 @@ from tasuki.errors import ConflictError
 from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Situation, State, version_key
+from tasuki.rollout.model.heritage import heritage_of_next
 from tasuki.rollout.wishes import intent, repeats
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
@@ -132,11 +133,13 @@ async def _submit(
     repeatable: Repeatable | None,
 ) -> None:
     context, leader, before = switch.context, switch.leader, switch.deployment
+    origin = heritage_of_next(leader.state, before).entries_of
     rewrite = partial(
         with_config,
         await leader.blobs.get(switch.document(before.version)),
         config,
         keep_entries=request.action == _Set.RECONCILE_AND_COMMIT,
+        origin=await leader.blobs.get(switch.document(origin)) if origin < before.version else None,
     )
     body = await leader.workers.run(rewrite, context.tenant)
     switch.require_access()

@@ -5,6 +5,7 @@ To add a kind, write its two functions and name them in `KINDS`. An update is on
 `Update`.
 """
 
+import contextlib
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
@@ -77,6 +78,31 @@ class Reader:
         self._counts: dict[str, Mapping[int, tuple[int, int]]] = {}
         self._counters_asked: set[str] = set()
         self._view: FixedView | None = None
+        self.locks, self._locked = contextlib.AsyncExitStack(), list[str]()
+        self.copied_registers: dict[str, Callable[[int], int]] = {}
+
+    async def lock(self, names: list[str]) -> None:
+        """Keep Writes from setting the cells of some arrays, until `locks` is closed."""
+        self._locked = names
+        for name in names:
+            await self.locks.enter_async_context(self.switch.controllers.arrays.shared(name))
+
+    async def copy_cells_and_unlock(self) -> None:
+        """Fetch all that was ever written in the locked arrays. The rest of the read sees that."""
+        names, self._locked = self._locked, []
+        if not names:
+            return
+        leader, deployment = self.switch.leader, self.switch.deployment
+        await self.pick(lambda _: None)
+        sizes = {each.name: each.size for each in self.pipeline.registers.values()}
+        for name in names:
+            if name in sizes:
+                with contextlib.suppress(ConflictError):  # A pause keeps those cells from being written too.
+                    wanted = registers.cells_to_read(leader.state, deployment, name, range(sizes[name]))
+                    self.copied_registers |= await registers.copy_cells(leader, deployment, wanted)
+            elif name not in self._counts:
+                self._counts[name] = await self._fetch(name, None)
+        await self.locks.aclose()
 
     def close(self) -> None:
         if self._view:
@@ -108,13 +134,16 @@ class Reader:
         if (found := self._counts.get(counter)) is None:
             is_first = counter not in self._counters_asked
             self._counters_asked.add(counter)
-            wanted = cells.CounterWrite(counter, [cell] if is_first else None)
-            counts = await cells.wait_for_counts(self.switch.leader, self.switch.deployment, of=[wanted])
-            counts.require_whole()
-            found = counts.arrays.get(counter, {})
+            found = await self._fetch(counter, [cell] if is_first else None)
             if not is_first:
                 self._counts[counter] = found
         return found.get(cell, (0, 0))
+
+    async def _fetch(self, counter: str, indexes: list[int] | None) -> Mapping[int, tuple[int, int]]:
+        wanted = cells.CounterWrite(counter, indexes)
+        counts = await cells.wait_for_counts(self.switch.leader, self.switch.deployment, of=[wanted])
+        counts.require_whole()
+        return counts.arrays.get(counter, {})
 
 
 # Table entries and their direct counters
@@ -476,7 +505,8 @@ async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIte
             )
         except ConflictError as error:
             raise GRPCError(Status.FAILED_PRECONDITION, str(error)) from None
-        async for index, value in registers.each_cell(switch.leader, switch.deployment, wanted_cells):
+        found = registers.each_cell(switch.leader, switch.deployment, wanted_cells, reader.copied_registers)
+        async for index, value in found:
             data = arrays.write_value(register, value)
             message = p4r.RegisterEntry(register_id=register.id, index=p4r.Index(index=index), data=data)
             yield p4r.Entity(register_entry=message)

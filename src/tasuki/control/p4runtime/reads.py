@@ -1,13 +1,11 @@
 """P4Runtime's Read. It sees all of a Write, or none of it.
 
 Entries are read from a snapshot. Cells have none, so a Write that sets any waits for the reads of its arrays.
-Such a read runs ahead of its controller, which may be making that Write before it takes the next answer.
+A read lets go of them before it sends anything, since its controller may write before it takes the answer.
 """
 
-import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from functools import partial
+from collections.abc import AsyncIterator, Iterator
 
 from finsy.proto import p4r
 from grpclib.const import Status
@@ -22,26 +20,21 @@ from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
 
 _RESPONSE_BYTES = 256 << 10
-_MOST_RESPONSES_AHEAD = 64
 
 _Entities = framing.Parts[p4r.Entity]
-_Outcomes = list[GRPCError | None]
 
 
 async def read(switch: Switch, call: Call) -> None:
-    """Entities other than cells are made only as fast as the controller takes them."""
+    """Entities are made only as fast as the controller takes them."""
     request, encoded = await framing.take_apart(
         p4r.ReadRequest, await calls.receive_request(call), "entities"
     )
     switch.require_device(request.device_id)
     version, entities = switch.deployment.version, framing.Parts(p4r.Entity, encoded)
     with contextlib.closing(Reader(switch, version, (await switch.config(version)).pipeline)) as reader:
-        if arrays := await _arrays_in(reader, entities):
-            outcomes = await _read_with_cells(reader, entities, arrays, call)
-        else:
-            outcomes = await _read_each(reader, entities, partial(calls.send_answer, call))
-    if any(outcomes):
-        raise calls.batch_error(outcomes)
+        async with reader.locks:
+            await reader.lock(await _arrays_in(reader, entities))
+            await _send_entities(reader, entities, call)
 
 
 async def _arrays_in(reader: Reader, entities: _Entities) -> list[str]:
@@ -69,34 +62,12 @@ def _direct_counters(pipeline: Pipeline, entry: p4r.TableEntry) -> Iterator[str]
     return filter(None, (table.counter for table in chosen(pipeline.tables, entry.table_id, "table")))
 
 
-async def _read_with_cells(reader: Reader, entities: _Entities, arrays: list[str], call: Call) -> _Outcomes:
-    ahead: asyncio.Queue[bytes | None] = asyncio.Queue(_MOST_RESPONSES_AHEAD)
-
-    async def send_all() -> None:
-        while (response := await ahead.get()) is not None:
-            await calls.send_answer(call, response)
-
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(send_all())
-            async with contextlib.AsyncExitStack() as locks:
-                for array in arrays:
-                    await locks.enter_async_context(reader.switch.controllers.arrays.shared(array))
-                outcomes = await _read_each(reader, entities, ahead.put)
-            await ahead.put(None)
-    except ExceptionGroup as errors:
-        raise calls.first_of(errors) from None
-    return outcomes
-
-
-async def _read_each(
-    reader: Reader, entities: _Entities, answer: Callable[[bytes], Awaitable[None]]
-) -> _Outcomes:
+async def _send_entities(reader: Reader, entities: _Entities, call: Call) -> None:
     if reader.pipeline.strings:
         # This pins the entries that the read sees, whose strings all have numbers by now.
         await reader.pick(lambda _: None)
     translator = reader.switch.translator(reader.pipeline)
-    outcomes: _Outcomes = []
+    outcomes: list[GRPCError | None] = []
     response, size_bytes = p4r.ReadResponse(), 0
     for wanted in entities:
         try:
@@ -104,7 +75,8 @@ async def _read_each(
                 response.entities.append(entity)
                 size_bytes += entity.ByteSize()
                 if size_bytes > _RESPONSE_BYTES:
-                    await answer(response.SerializeToString())
+                    await reader.copy_cells_and_unlock()
+                    await calls.send_answer(call, response)
                     response, size_bytes = p4r.ReadResponse(), 0
                 await reader.pace.step()
             outcomes.append(None)
@@ -113,8 +85,10 @@ async def _read_each(
         except GRPCError as error:
             outcomes.append(error.with_traceback(None))
         await reader.pace.step()
-    await answer(response.SerializeToString())
-    return outcomes
+    await reader.locks.aclose()
+    await calls.send_answer(call, response)
+    if any(outcomes):
+        raise calls.batch_error(outcomes)
 
 
 async def _read_translated(

@@ -5,8 +5,10 @@ neither names for a digest's members nor signs for registers. A P4Info has these
 protobuf's JSON form, because the client does not depend on protobuf.
 """
 
+import re
 from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -14,6 +16,8 @@ from msgspec import Struct
 
 from tasuki.p4.bmv2.schema import Entry, InitialEntries
 from tasuki.p4.faults import Document, Place, decode
+
+_LEADING_ZEROS = re.compile(rb"0x0*")
 
 
 class _Named(Struct):
@@ -178,6 +182,8 @@ def _following(
     for position, match in enumerate(earlier):
         unpaired[match].append(position)
     origins = [unpaired[match].popleft() if unpaired[match] else None for match in matches]
+    if len(left := sorted(chain.from_iterable(unpaired.values()))) == origins.count(None):
+        origins = [left.pop(0) if each is None else each for each in origins]  # Their matches were edited.
     priorities, by_position, const = [0], dict(enumerate(given.priorities)), set(given.const)
     for origin in () if _counts_down(given.priorities) else reversed(origins):
         own = 0 if origin is None else by_position.get(origin, 0)
@@ -188,14 +194,19 @@ def _following(
 
 
 def _counts_down(priorities: list[int]) -> bool:
-    return not any(priorities) or priorities == list(range(len(priorities), 0, -1))
+    """Priorities that rise are renumbered when they are loaded."""
+    is_rising = priorities != sorted(priorities, reverse=True)
+    return is_rising or not any(priorities) or priorities == list(range(len(priorities), 0, -1))
 
 
 def _matches(table: Mapping[str, Any]) -> list[bytes]:
-    """Return the matches of a table's `entries`, the winner first."""
+    """Return the values that a table's `entries` match, whatever their width, the winner first."""
     with Place("program"):
         rows = decode(msgspec.json.encode(table.get("entries", [])), list[Entry])
-    return [msgspec.json.encode(row.match_key) for row in sorted(rows, key=lambda row: row.priority)]
+    return [
+        _LEADING_ZEROS.sub(b"0x", msgspec.json.encode([(part.key, part.start) for part in row.match_key]))
+        for row in sorted(rows, key=lambda row: row.priority)
+    ]
 
 
 def _tables(document: Mapping[str, Any]) -> Iterator[dict[str, Any]]:

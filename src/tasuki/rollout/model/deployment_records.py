@@ -63,7 +63,11 @@ class Version:
     given_presets: str | None = None
     """As in its `Build`, for an undo to go back to."""
     strands_writes: bool = False
-    """Whether it may lack, or take for its own file's, some writes to the version that served."""
+    """Whether it may have no place for some writes to the version that served, or for parts of them."""
+    carries_writes: bool = False
+    """Whether no version since the one that served has replaced the entries."""
+    restores_rows: bool = False
+    """Whether an undo since the version that served has brought back rows, which that version lacks."""
     amends: bool = False
     """Whether it only adds a controller's settings to the version before it."""
 
@@ -86,6 +90,8 @@ class EntriesChange:
     discarded_rows: int = 0
     restored_rows: int = 0
     row_texts: tuple[str, ...] = ()
+    carries_writes: bool = False
+    restores_rows: bool = False
     orphaned_rows: tuple[Reason, ...] = ()
     """One reason for each table, profile, meter or value set that is gone, and had written rows."""
     strands_writes: bool = False

@@ -80,18 +80,19 @@ def heritage_of_next(
     heritage = Heritage.of(serving.build) if serving else Heritage()
     entries_of, epoch = latest.version, latest.build.counter_epoch
     restored = state.versions.get(version_key(deployment.id, restores or 0))
+    waiting = state.versions.get(version_key(deployment.id, latest.version))
     if restored:
         is_saved_again = deployment.paused and (serving is None or restored.number > serving.version)
         epoch = restored.counter_epoch if is_saved_again else heritage.counter_epoch
-        if serving and deployment.paused and not is_saved_again:
+        if serving and deployment.paused and not (is_saved_again or (waiting and waiting.restores_rows)):
             entries_of = serving.version
     elif serving and deployment.paused and epoch > heritage.counter_epoch >= deployment.committed_epoch:
         entries_of, epoch = serving.version, heritage.counter_epoch
     if epoch > heritage.counter_epoch:
         heritage = Heritage(counter_epoch=epoch)
-    elif serving and entries_of != serving.version:
-        waiting = state.versions.get(version_key(deployment.id, entries_of))
-        if waiting and waiting.strands_writes:
+    elif serving and waiting and entries_of != serving.version:
+        may_hide_writes = deployment.paused and waiting.carries_writes  # Its file may have the same rows.
+        if waiting.strands_writes or may_hide_writes:
             heritage = replace(heritage, stranded_in=serving.version)
     restored_presets = restored.given_presets if restored else None
     if amends:  # The latest version may be an undo that has not flipped.

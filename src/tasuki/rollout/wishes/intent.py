@@ -298,6 +298,8 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         counter_epoch=build.counter_epoch,
         given_presets=build.given_presets,
         amends=bool(edit.heritage and edit.heritage.amends),
+        carries_writes=edit.entries.carries_writes,
+        restores_rows=edit.entries.restores_rows,
         strands_writes=edit.entries.strands_writes,
     )
     _forget_versions(state, state.deployments[edit.deployment])
