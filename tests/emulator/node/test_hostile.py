@@ -170,6 +170,5 @@ def test_a_garbled_stream_at_worst_ends_its_session_and_never_keeps_a_generation
             machine.end_session(neighbour)
         machine.commit("tenant", (1, 1 << 64))
         machine.advance()
-        machine.sweep("tenant", 1)
-        machine.sweep("tenant", 2)
+        machine.sweep("tenant", -1)
         assert machine.progress()[1].phase == Phase.CLOSED
