@@ -160,7 +160,28 @@ class Change:
         is_stranded = serving and serving is not latest and latest.strands and not latest.capacity(RULES)
         return serving.writes(RULES) if is_stranded else {}
 
+    def _uncover_writes(self) -> None:
+        """Where a held file has a write that serves, put the serving file's row in its place."""
+        serving, latest = self.serving, copy.deepcopy(self.latest)
+        for table in KEYS:
+            for key, row in serving.writes(table).items():
+                given = row, serving.file[table].get(key)
+                new = [
+                    each and latest.converted(serving.shape, table, key, each, may_drop=False)
+                    for each in given
+                ]
+                follows = latest.has_the_key(serving.shape, table, key) and [*map(bool, new)] == [
+                    *map(bool, given)
+                ]
+                file = latest.file[table]
+                if follows and does(new[0]) == does(latest.tables[table].get(key)) == does(file.get(key)):
+                    latest.file[table] = {k: each for k, each in (file | {key: new[1]}).items() if each}
+        self.latest = latest
+
     def make(self) -> None:
+        follows_a_held_one = self.serving and self.serving is not self.latest and self.latest.strands
+        if follows_a_held_one and self.keeps is not False and self.undone is None:
+            self._uncover_writes()
         latest, version = self.latest, self.version
         aside = {table: self._merge(table) for table in KEYS}
         if self.stranded and version.capacity(RULES) and self.keeps is not False and self.undone is None:

@@ -236,10 +236,11 @@ def test_a_batch_that_a_leader_left_half_done_keeps_its_turn_under_the_next_lead
         rig.cluster.signal(signal.SIGCONT, *hosts)
         controller = switch.primary()
         later = pool.submit(controller.write, *batch(2))
+        reading = pool.submit(controller.read, exact("hosts", 1), cell(0))
         wait([later], timeout=3)
         assert with_key(controller, "first").write(*batch(1)) == later.result() == ["OK", "OK"]
-        row, register = controller.read(exact("hosts", 1), cell(0))
-        assert row.action.action.params[0].value == register.data.bitstring
+        for row, register in (reading.result(), controller.read(exact("hosts", 1), cell(0))):
+            assert row.action.action.params[0].value == register.data.bitstring
 
 
 def test_the_rest_of_an_interrupted_batch_does_not_go_to_a_new_deployment_of_the_same_name(switch):

@@ -71,6 +71,14 @@ def test_one_batch_cannot_mix_one_shot_groups_and_members(switch):
     tables = controller.get_pipeline().p4info.tables
     profile = next(each.implementation_id for each in tables if each.preamble.id == IDS["spread_at_once"])
     member = p4r.ActionProfileMember(action_profile_id=profile, member_id=1, action=action("add", 1))
+    group = p4r.ActionProfileGroup(
+        action_profile_id=profile, group_id=1, members=[{"member_id": 9, "weight": 1}]
+    )
+    assert controller.write((INSERT, group), (INSERT, one_shot()), (DELETE, one_shot())) == [
+        "NOT_FOUND",
+        "OK",
+        "OK",
+    ]
     assert controller.write((INSERT, member), (INSERT, one_shot())) == ["OK", "INVALID_ARGUMENT"]
 
 

@@ -5,11 +5,12 @@ import json
 import pytest
 from finsy.proto import p4r
 
+from tests.p4runtime.test_heritage import losses
 from tests.p4runtime.test_keeping import met, submit, undo, write
 from tests.p4runtime.test_unserved_versions import PLAIN, WITH_OFFSET, offset_route, resume, save
 from tests.support import externs
 from tests.support.p4runtime import INSERT
-from tests.support.programs.lab import Shape, rule
+from tests.support.programs.lab import Shape, route, rule
 
 METERED = externs.KEYS | {"entries": {"meter_entries": [{"meter": "ingress.host_rates"}]}}
 RENAMED = json.loads(externs.PROGRAM.replace(b"ingress.host_rates", b"ingress.other_rates"))
@@ -147,3 +148,13 @@ def test_a_second_held_undo_revives_no_row_that_was_deleted_after_the_first(new_
     submit(switch, **PLAIN.keys())
     switch.rig.client.restore(switch.name, 1)
     assert switch.rig.client.entries(switch.name).table_entries == []
+
+
+def test_a_write_that_a_held_file_has_too_is_still_guarded_and_counted(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[rule(1, 11), route(1, 10)])
+    switch.rig.client.pause(switch.name)
+    assert submit(switch, **PLAIN.keys(rule(1, 11), route(1, 10))).discarded_rows == 0
+    assert losses(switch, **Shape(rules_size=0).keys()) == [("data_loss", "rules")]
+    assert losses(switch, **WITH_OFFSET.keys()) == [("entry_does_not_fit",)]
+    assert submit(switch, **PLAIN.keys(rule(1, 12))).discarded_rows == 1

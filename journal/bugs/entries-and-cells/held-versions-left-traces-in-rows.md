@@ -8,7 +8,7 @@
 
 To start every edit from the serving version was turned down. A row that is written on top of a held file would be discarded when the same file came again, and a held `keep_entries: false` would be forgotten.
 
-A tester found four gaps in the first fix. A row came back under its own key and under the one that a held narrowing had given it. A pause that came after the edit was not noticed. An undo lost the arguments that only the held version had. And the version that serves lacks the rows that a held undo has brought back, so an undo that follows one starts from the latest version.
+A tester found five gaps in the first fix. A write that a held file had too was kept, but not guarded, so the serving file now stands in for the held one at that row. A row came back under its own key and under the one that a held narrowing had given it. A pause that came after the edit was not noticed. An undo lost the arguments that only the held version had. And the version that serves lacks the rows that a held undo has brought back, so an undo that follows one starts from the latest version.
 
 Counts that were set in a saved config still end with it if it is undone, as in 0.5.0.
 

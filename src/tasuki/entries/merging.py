@@ -92,6 +92,8 @@ class _Merge:
         self._const_rows: dict[Space, Rows] = {}
         """The program's const rows, in tables whose other rows can be written. They win over any write."""
         self._stranded: dict[Space, Differences] = {}
+        self._hidden: dict[Space, Differences] = {}
+        """What the serving file has in the place of each write that the latest version has too."""
         self._direct_keys: dict[Space, dict[bytes, bytes]] = {}
         """The new keys that present rows get from the version that serves, and not through the latest."""
         self._originals: dict[Space, dict[bytes, Original]] = {}
@@ -111,6 +113,7 @@ class _Merge:
         for space in self._new_spaces | self._old_spaces | (stranded._old_spaces if stranded else {}):
             yield
             if stranded and space in self._old_spaces:
+                self._hidden[space] = yield from stranded.rows_beneath_writes(space)
                 self._stranded[space] = yield from stranded.staying_writes(space)
             elif stranded and ((yield from stranded.merge(space)) or space not in self._new_spaces):
                 continue
@@ -151,7 +154,7 @@ class _Merge:
         old, new = item_spaces(origin, space), item_spaces(schema, space)
         if old != new[: len(old)] or (space == SESSIONS and old != new):
             return False
-        if self._originals.get(space) or self._stranded.get(space):
+        if self._originals.get(space) or self._stranded.get(space) or self._hidden.get(space):
             return False
         if not schema.is_writable(space) and not rates_table(schema, space):
             return False
@@ -251,6 +254,7 @@ class _Merge:
         if space in self._old_spaces:
             present = yield from rows_in(self._contents.spaces, self._origin, space)
             before = yield from file_rows(edit.last_file, self._origin, space)
+            yield from self._uncover_writes(space, present, before)
         writes = yield from written_rows(present, before, self._origin, space)
         writes |= {key: present[key] for key in self._originals.get(space, ())}
         if space not in self._new_spaces:
@@ -288,6 +292,18 @@ class _Merge:
                     rows, (yield from self._ranks(space, rows, present, before, file))
                 )
             yield from self._lay_out(space, rows, present, successors)
+
+    def _uncover_writes(self, space: Space, present: Rows, before: Rows) -> Steps[None]:
+        """A file that has not served makes no write its own. The serving file stands in for it there."""
+        for key, beneath in self._hidden.get(space, {}).items():
+            if self._step.is_full_after(None):
+                yield
+            if not are_alike(present.get(key), before.get(key)):
+                continue
+            if beneath:
+                before[key] = beneath
+            else:
+                before.pop(key, None)
 
     def _add_stranded(self, space: Space, rows: Rows, file: Rows) -> Steps[None]:
         """Put the serving version's writes on the rows that have none on top. Others get only their rates."""
@@ -617,6 +633,25 @@ class _MergeOfStranded(_Merge):
             rows = yield from rows_in(self._result.spaces, self._schema, space)
             yield from undoing.note_returned(space, keys.values(), rows, file)
         return bool(writes)
+
+    def rows_beneath_writes(self, space: Space) -> Steps[Differences]:
+        """Return, for the latest version, what the serving file has under each write that is in both."""
+        writes, file = yield from self._writes_and_file(space)
+        latest, beneath = self._main._origin, Differences()
+        to_latest = Follower(self._origin, latest)
+        present = (yield from rows_in(self._main._contents.spaces, latest, space)) if writes else {}
+        for key, written in writes.items() if latest.is_writable(space) else ():
+            if self._step.is_full_after(written.body if written else None):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                own_key = to_latest.key(space, key, present)
+                on_top, below = (
+                    row and replace(row, body=to_latest.body(space, own_key, row.body))
+                    for row in (written, file.get(key))
+                )
+                if are_alike(on_top, present.get(own_key)):
+                    beneath[own_key] = below
+        return beneath
 
     def staying_writes(self, space: Space) -> Steps[Differences]:
         """Return, by their new keys, the writes to a space of the latest version that would stay."""

@@ -84,6 +84,8 @@ class Reader:
     async def lock(self, names: list[str]) -> None:
         """Keep Writes from setting the cells of some arrays, until `locks` is closed."""
         self._locked = names
+        if names:
+            await self.switch.wait_for_what_was_cut_short()
         for name in names:
             await self.locks.enter_async_context(self.switch.controllers.arrays.shared(name))
 

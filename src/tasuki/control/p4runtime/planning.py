@@ -295,7 +295,12 @@ def _leave_only_the_key(message: object) -> None:
 
 
 def _note_style(pipeline: Pipeline, message: object, one_shots: dict[int, bool]) -> None:
-    """A batch's first update of a selector decides how its others may program that selector."""
+    """A batch's first member or one-shot group decides how its others may program that selector.
+
+    A group with members decides nothing, since it fails without them.
+    """
+    if isinstance(message, p4r.ActionProfileGroup) and message.members:
+        return
     if isinstance(message, p4r.ActionProfileMember | p4r.ActionProfileGroup):
         profile, is_one_shot = message.action_profile_id, False
     elif isinstance(message, p4r.TableEntry) and message.action.HasField("action_profile_action_set"):
