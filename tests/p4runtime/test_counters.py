@@ -1,14 +1,16 @@
 """A counter is read whole or not at all, a write to one holds, and no crash takes a count that was shown."""
 
 import signal
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import grpc
 import pytest
 from finsy.proto import p4r
 
 from tasuki.rollout.counts import counters
+from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_one_switch import TO_HOST
+from tests.support.cluster import RACKS, running_rig
 from tests.support.p4runtime import IDS, INSERT, MODIFY, frame
 from tests.support.store import stored_state
 from tests.support.waiting import eventually
@@ -89,3 +91,27 @@ def test_a_count_that_was_shown_outlasts_its_switchs_crash(switch, shown_by):
     while not switch.rig.client.counters(switch.name).losses:
         assert seen(switch) == 3
     assert seen(switch) == 3
+
+
+class LostCountError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LostCountError, reason="Only the crashed process had those counts.")
+@pytest.mark.parametrize("crashing", ["switches", "racks"])
+def test_counts_that_nobody_has_read_outlast_their_process(tmp_path_factory, crashing):
+    for _ in range(4):  # A periodic checkpoint or report may come just before a kill.
+        with running_rig(tmp_path_factory.mktemp("cluster")) as rig, ExitStack() as stack:
+            if (counted := counted_after_a_crash(deployed(rig, stack), crashing)) != 1:
+                raise LostCountError(counted)
+
+
+def counted_after_a_crash(switch, crashing: str) -> int:
+    client, victims = switch.rig.client, hosts(switch) if crashing == "switches" else RACKS
+    count(switch, 1)
+    switch.rig.cluster.signal(signal.SIGKILL, *victims)
+    if crashing == "switches":
+        eventually(lambda: seen(switch) or client.counters(switch.name).losses)
+        return seen(switch)
+    eventually(lambda: (status := client.deployment(switch.name)).delivered or status.count_gaps)
+    return client.deployment(switch.name).delivered

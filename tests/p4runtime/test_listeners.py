@@ -23,6 +23,7 @@ from tests.support import externs
 from tests.support.cluster import RACKS, running_rig
 from tests.support.network import datagram
 from tests.support.p4runtime import DELETE, INSERT, Controller, connected, frame
+from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
 STRANGERS = {"digest_entries": [{"digest": "stranger_t"}]}
@@ -216,11 +217,45 @@ def test_a_burst_of_digests_beyond_their_rate_is_sent_later(new_switch):
     assert not status_of(switch).lost_digests
 
 
-def test_digests_that_wait_on_a_switch_that_crashes_are_counted(own_cluster):
+def test_digests_that_wait_on_a_switch_outlast_its_crash(own_cluster):
     switch = own_cluster(entries=STRANGERS, **externs.KEYS)
     findings(switch, *map(externs.frame, (5, 6, 7)))
     eventually(lambda: status_of(switch).queued_digests == 3)
     switch.rig.cluster.signal(signal.SIGKILL, *status_of(switch).hosts)
+    eventually(lambda: stored_state(switch.rig).stored_queues or status_of(switch).lost_digests)
+    assert not status_of(switch).lost_digests
+    assert addresses_heard(switch.primary(), 7) == [5, 6, 7]
+    eventually(lambda: not status_of(switch).queued_digests)
+    assert not status_of(switch).lost_digests
+
+
+def test_packet_ins_that_wait_on_a_rack_outlast_its_crash_and_come_once(own_cluster, tmp_path):
+    switch = own_cluster()
+    controller, relay = relayed(switch, tmp_path, "away")
+    with switch.primary() as writer:
+        writer.write((INSERT, TO_CONTROLLER))
+    send_steadily(switch, [frame(9, mark=1)], 100)
+    assert marks_heard(controller, 1) == [1]
+    relay.send_signal(signal.SIGSTOP)
+    switch.rig.cluster.signal(signal.SIGKILL, switch.rig.client.cluster().leader)
+    send_steadily(switch, [frame(9, mark=mark) for mark in range(2, 21)], 100)
+    eventually(lambda: status_of(switch).delivered >= 20 and status_of(switch).queued_packet_ins >= 19)
+    switch.rig.cluster.signal(signal.SIGKILL, *RACKS)
+    eventually(lambda: stored_state(switch.rig).stored_queues or UNREAD in status_of(switch).drops)
+    assert UNREAD not in status_of(switch).drops
+    relay.send_signal(signal.SIGCONT)
+    assert marks_heard(controller, 19) == list(range(2, 21))
+    send_steadily(switch, [frame(9, mark=21)], 100)
+    assert marks_heard(controller, 1) == [21]
+    assert UNREAD not in status_of(switch).drops
+
+
+def test_digests_that_wait_on_a_switch_that_does_not_restart_are_counted(own_cluster):
+    switch = own_cluster(entries=STRANGERS, **externs.KEYS)
+    findings(switch, *map(externs.frame, (5, 6, 7)))
+    eventually(lambda: status_of(switch).queued_digests == 3)
+    for host in status_of(switch).hosts:
+        switch.rig.cluster.stop(host)
     eventually(lambda: status_of(switch).lost_digests == {"digest_switch_failure": 3})
     assert not status_of(switch).queued_digests and "digest_switch_failure" not in status_of(switch).drops
     with switch.rig.http() as http:

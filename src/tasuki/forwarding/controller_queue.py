@@ -16,7 +16,7 @@ Time alone never moves a listener's cursor. A message is lost to a listener if
 
 While no role listens, one cursor stands for whichever role comes first.
 
-A queue outlasts the planned end of its node's process as a `SavedQueue`, with its name and its cursors.
+A queue outlasts the end of its node's process as a `SavedQueue`, with its name and its cursors.
 """
 
 import itertools
@@ -215,13 +215,19 @@ class ControllerQueue:
         losses, self._losses = self._losses, Counter()
         return losses
 
-    def put(self, messages: Iterable[Message], now_s: float) -> None:
-        """A digest is left out if an equal one waits that no listener has taken."""
-        untaken = max(cursor.next for cursor in self._cursors.values())
+    def put(self, messages: Iterable[Message], now_s: float) -> dict[int, Message]:
+        """Return the new messages by number. A digest is left out if an equal one waits for all listeners."""
+        untaken, added = max(cursor.next for cursor in self._cursors.values()), {}
         for message in messages:
             if message.kind == PACKET_IN or self._latest_digests.get(message, 0) < untaken:
                 self._append(_Item(self._end, message, now_s))
+                added[self._end] = message
                 self._end += 1
+        self.make_room()
+        return added
+
+    def make_room(self) -> None:
+        """Lose the oldest messages until the others fit."""
         while self._size_bytes > ROOM_BYTES:
             self._lose_oldest()
 

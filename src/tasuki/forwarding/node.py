@@ -360,7 +360,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     sealed_queues: Mapping[str, QueueSummary] = {}
     """By name, the queues that the node keeps only until the store has them. They do not count as queued."""
     inherited_queues_of: str = ""
-    """The boot of this rack that left its queues to this one."""
+    """The earlier boot of this node whose queues this one has: they were left to it, or it recovered them."""
     waiting: Mapping[str, int] = {}
     """By deployment, the packets that have entered, and are buffered or held here."""
     clock_s: float | None = None

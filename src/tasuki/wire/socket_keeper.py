@@ -6,7 +6,7 @@ successor asks for the sockets before it binds any, and reads on from where the 
 
 An endpoint that crashes cannot hand its sockets over. So each endpoint also posts a note whenever its ports
 or their senders change. From that note a successor sets up the same sockets, before it has heard from any
-leader.
+leader. A node may also have the keeper hold a file in memory, which it goes on writing until it ends.
 
 Each connection carries a first message, and then the sockets, a few to a message, until it is shut down.
 """
@@ -37,6 +37,7 @@ class _Opening(msgspec.Struct, frozen=True):
     endpoint: str
     note: bytes = b""
     has_sockets: bool = True
+    expires: bool = True
 
 
 @dataclass(slots=True)
@@ -79,12 +80,17 @@ def leave_content(machine: Address, name: str, content: bytes) -> None:
     """Give the keeper more than a note can hold, as a file in memory. Raises OSError with no keeper."""
     with os.fdopen(os.memfd_create("tasuki-bequest"), "wb") as file:
         file.write(content)
-        file.seek(0)
+        file.flush()
         _leave(machine, _Opening(name, b"content"), [file.fileno()])
 
 
-def _leave(machine: Address, opening: _Opening, descriptors: list[int]) -> None:
-    with _connect(machine) as connection:
+def share_file(machine: Address, name: str, descriptor: int) -> None:
+    """Have the keeper hold a file for as long as it takes. Raises OSError where it would have to wait."""
+    _leave(machine, _Opening(name, b"content", expires=False), [descriptor], may_wait=False)
+
+
+def _leave(machine: Address, opening: _Opening, descriptors: list[int], *, may_wait: bool = True) -> None:
+    with _connect(machine, may_wait=may_wait) as connection:
         _Parcel(msgspec.msgpack.encode(opening), descriptors).send(connection)
 
 
@@ -104,10 +110,11 @@ def take_sockets(machine: Address, endpoint: str) -> tuple[bytes, list[socket.so
 
 
 def take_content(machine: Address, name: str) -> bytes | None:
-    """Return what was left by `leave_content`. Only one process gets it."""
+    """Return what was left by `leave_content` or `share_file`. Only one process gets it."""
     if not (descriptors := _take(machine, name).descriptors):
         return None
     with os.fdopen(descriptors[0], "rb") as file:
+        file.seek(0)
         return file.read()
 
 
@@ -127,7 +134,7 @@ class SocketKeeper:
         self._listener.bind(_keeper_name(machine))
         self._listener.listen(socket.SOMAXCONN)
         self._arriving: dict[socket.socket, _Parcel] = {}
-        self._kept: dict[str, tuple[_Parcel, asyncio.TimerHandle]] = {}
+        self._kept: dict[str, tuple[_Parcel, asyncio.TimerHandle | None]] = {}
         self._posted: dict[str, bytes] = {}
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._listener, self._accept)
@@ -176,13 +183,16 @@ class SocketKeeper:
         finally:
             self._forget(opening.endpoint)
         if opening.note:
-            expiry = self._loop.call_later(KEPT_FOR_S, self._forget, opening.endpoint)
+            expiry = (
+                self._loop.call_later(KEPT_FOR_S, self._forget, opening.endpoint) if opening.expires else None
+            )
             self._kept[opening.endpoint] = _Parcel(opening.note, parcel.descriptors), expiry
 
     def _forget(self, endpoint: str) -> None:
         if endpoint in self._kept:
             parcel, expiry = self._kept.pop(endpoint)
-            expiry.cancel()
+            if expiry:
+                expiry.cancel()
             parcel.close()
 
 

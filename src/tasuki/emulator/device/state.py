@@ -42,9 +42,9 @@ from tasuki.fabric import Cabling, Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
 from tasuki.forwarding.epochs import of_epoch
 from tasuki.forwarding.reports import ReportPatch, is_awaited
-from tasuki.wire.directory import Directory, NodeAddresses
+from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
-from tasuki.wire.socket_keeper import leave_content, take_content
+from tasuki.wire.socket_keeper import leave_content, share_file, take_content
 
 # How long after an outage the loader waits for the banks. In a drain they come seconds later.
 _LINGER_S = 6.0
@@ -99,7 +99,9 @@ class Device:
         machine = directory.nodes[name].process_probe
         self._notes = BufferNotes(machine, name) if machine and not self._model else None
         self._keeper = None if self._model else machine
-        self._inherited_queues_of = self._inherit_queues()
+        left_by = self._inherit_queues()
+        recovered_from = self._log_queues(machine) if machine else ""
+        self._inherited_queues_of = left_by or recovered_from
         self._revision = 0
         self._rejected: str | None = None
         self._rejected_revision = 0
@@ -119,6 +121,12 @@ class Device:
         boot, bequests = msgspec.msgpack.decode(content, type=tuple[str, list[Bequest]])
         self.node.cpu_ports.inherit(bequests)
         return boot
+
+    def _log_queues(self, machine: Address) -> str:
+        """Let the queues outlive a crash. Return the boot of a crashed process whose queues were found."""
+        name = f"{self.name}'s log of queues"
+        keep = functools.partial(share_file, machine, name)
+        return self.node.cpu_ports.start_log(self._boot, keep, take_content(machine, name))
 
     def bequeath_queues(self) -> None:
         """Leave a rack's queues to its next process. If that fails, the leader counts them as lost."""
@@ -365,6 +373,7 @@ class Device:
             if pending is not None:
                 pending.cancel()
         self._digests.close()
+        self.node.cpu_ports.discard_log()
         self.node.close()
 
     def _empty(self) -> None:

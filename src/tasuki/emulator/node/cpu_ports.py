@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from cachetools import LRUCache
 
+from tasuki.emulator.node.queue_log import QueueLog, Queues, recover
 from tasuki.errors import UnavailableError
 from tasuki.forwarding.controller_queue import (
     PACKET_IN,
@@ -58,9 +59,36 @@ class CpuPorts:
         self._queues = defaultdict[str, ControllerQueue](lambda: ControllerQueue(secrets.token_hex(8)))
         self._sealed: dict[str, tuple[QueueSummary, SavedQueue]] = {}  # by the queue's name
         self._has_left = False
+        self._log: QueueLog | None = None
         self._rates = defaultdict[str, RateLimit](RateLimit)
         self._arrivals: weakref.WeakValueDictionary[str, asyncio.Event] = weakref.WeakValueDictionary()
         self._senders: LRUCache[str, _Senders] = LRUCache(_MOST_DEPLOYMENTS)
+
+    def start_log(self, boot: str, keep: Callable[[int], None], earlier_log: bytes | None) -> str:
+        """Log the queues from now on. Seal those in a crashed process's log, and return that one's boot."""
+        self._log = QueueLog(boot, self._all_queues, keep)
+        earlier_boot, queues = recover(earlier_log) if earlier_log else ("", [])
+        for deployment, queue in queues:
+            self._seal(deployment, queue)
+        if self._sealed or self._queues:
+            self._log.begin_afresh()
+        return earlier_boot
+
+    def discard_log(self) -> None:
+        if self._log:
+            self._log.discard()
+        self._log = None
+
+    def _all_queues(self) -> Queues:
+        yield from ((summary.deployment, saved) for summary, saved in self._sealed.values())
+        yield from ((deployment, queue.save()) for deployment, queue in self._queues.items())
+
+    def _seal(self, deployment: str, queue: ControllerQueue) -> None:
+        self._sealed[queue.name] = queue.summary(deployment), queue.save()
+
+    def _release(self, name: str) -> None:
+        if (sealed := self._sealed.pop(name, None)) and self._log:
+            self._log.note_end(sealed[0].deployment, name)
 
     def queued(self) -> dict[str, int]:
         return {deployment: len(queue) for deployment, queue in self._queues.items() if queue}
@@ -73,14 +101,15 @@ class CpuPorts:
         self._require_queues()
         for deployment in order.seal:
             if queue := self._queues.pop(deployment, None):
-                self._sealed[queue.name] = queue.summary(deployment), queue.save()
+                self._seal(deployment, queue)
         for name in order.release:
-            self._sealed.pop(name, None)
+            self._release(name)
         return self._sealed[order.fetch][1] if order.fetch in self._sealed else None
 
     def bequeath(self) -> list[Bequest]:
         """Give up all queues, once no more messages can come."""
         self._has_left = True
+        self.discard_log()
         sealed = [Bequest(each.deployment, saved, is_sealed=True) for each, saved in self._sealed.values()]
         return sealed + [
             Bequest(name, each.save(), is_sealed=False) for name, each in self._queues.items() if each
@@ -101,8 +130,11 @@ class CpuPorts:
             raise UnavailableError("This process has left its queues to its successor.")
 
     def forget(self, deployment: str) -> None:
-        self._sealed = {name: each for name, each in self._sealed.items() if each[0].deployment != deployment}
-        self._queues.pop(deployment, None)
+        for name, summary in self.sealed().items():
+            if summary.deployment == deployment:
+                self._release(name)
+        if (queue := self._queues.pop(deployment, None)) is not None and self._log:
+            self._log.note_end(deployment, queue.name)
         self._rates.pop(deployment, None)
 
     def put_packets(self, packets: PacketsIn) -> None:
@@ -114,7 +146,9 @@ class CpuPorts:
     def put(self, deployment: str, messages: Iterable[Message], *, lost: Mapping[str, int]) -> None:
         """`lost` has, by reason, the messages that never got as far as the queue."""
         queue = self._queues[deployment]
-        queue.put(messages, time.monotonic())
+        added = queue.put(messages, time.monotonic())
+        if self._log:
+            self._log.note_messages(deployment, queue.name, added)
         self._book(deployment, {**lost, **queue.take_losses()})
         self._on_change()
         if arrival := self._arrivals.pop(deployment, None):
@@ -125,6 +159,8 @@ class CpuPorts:
         queue = self._queues[order.deployment]
         waiting_before = len(queue)
         batch = queue.serve(order.listeners, order.reading, order.stamp, time.monotonic())
+        if self._log:
+            self._log.note_cursors(order.deployment, queue)
         self._book(order.deployment, queue.take_losses())
         if len(queue) != waiting_before:
             self._on_change()

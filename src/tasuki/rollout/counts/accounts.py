@@ -19,6 +19,7 @@ from tasuki.forwarding.node import (
     UNKNOWN_FATE,
     UNSENT_PACKET_OUTS,
     WAITING,
+    QueueSummary,
 )
 from tasuki.rollout.counts.counters import retire_pipeline
 from tasuki.rollout.model.count_records import Tally
@@ -45,6 +46,7 @@ def absorb(
     tally = state.tallies.get(node) or Tally()
     if (report.boot, report.sequence) == (tally.boot, tally.sequence):
         return
+    void_queues, are_queues_written_off = tally.void_queues, tally.are_queues_written_off
     if before_restart and before_restart.boot == tally.boot != report.boot:
         absorb(state, node, before_restart, None, now_s)
         tally = state.tallies[node]
@@ -55,8 +57,11 @@ def absorb(
         for deployment, counts in tally.counts.items():
             add_to_totals(state, deployment, counts=counts)
         _count_lost_strays(state, node, tally.strays)
-        if report.inherited_queues_of != tally.boot:
+        if report.inherited_queues_of != tally.boot or are_queues_written_off:
             _count_lost_queues(state, node, tally, now_s)
+            void_queues = tuple(report.sealed_queues) if tally.boot else ()
+        else:
+            _report_unknown_digests(state, node, tally, now_s)
         for note in report.inherited_notes:
             if note.boot not in tally.noted_boots:
                 _count_unreported_buffers(state, node, note, tally if note.boot == tally.boot else Tally())
@@ -99,9 +104,14 @@ def absorb(
         queued_packet_ins=report.queued_packet_ins,
         queued_digests=_queued_digests(state, node, report),
         stand_ins=stand_ins,
-        sealed_queues=report.sealed_queues,
+        sealed_queues=_sealed_queues(report, void_queues),
+        void_queues=tuple(name for name in void_queues if name in report.sealed_queues),
         waiting=report.waiting,
     )
+
+
+def _sealed_queues(report: NodeReport, void: tuple[str, ...]) -> Mapping[str, QueueSummary]:
+    return {name: summary for name, summary in report.sealed_queues.items() if name not in void}
 
 
 def _deployments_in(report: NodeReport) -> Iterable[str]:
@@ -180,16 +190,24 @@ def _count_unreported_buffers(state: State, rack: str, note: BufferNote, reporte
 def book_dead_queues(situation: Situation) -> None:
     """Count what waited for controllers on the nodes that are gone. Those nodes may never restart.
 
-    A rack that restarts by order leaves its queues to its successor, which says whether it got them.
+    A rack that restarts by order leaves its queues to its successor, which says whether it got them. The
+    successor of a node that has crashed is awaited only for a while.
     """
     state = situation.state
     for node in sorted(situation.observed.down.keys() & state.tallies.keys()):
         tally = state.tallies[node]
         has_a_successor = node in situation.fabric.endpoints and state.node(node).is_restarting
-        if (tally.queued or tally.sealed_queues) and not has_a_successor and is_gone(situation, node):
+        if not (tally.queued or tally.sealed_queues) or has_a_successor or not is_gone(situation, node):
+            continue
+        since_s = situation.now_s if tally.queues_orphaned_s is None else tally.queues_orphaned_s
+        is_awaited = situation.now_s < since_s + situation.policy.await_recovered_queues_s
+        if is_awaited and node in situation.observed.dead and not state.stop:
+            if tally.queues_orphaned_s is None:
+                state.tallies[node] = structs.replace(tally, queues_orphaned_s=since_s)
+        else:
             _count_lost_queues(state, node, tally, situation.now_s)
             state.tallies[node] = structs.replace(
-                tally, queued_packet_ins={}, queued_digests={}, sealed_queues={}
+                tally, queued_packet_ins={}, queued_digests={}, sealed_queues={}, are_queues_written_off=True
             )
 
 
@@ -220,6 +238,11 @@ def _count_lost_queues(state: State, node: str, tally: Tally, now_s: float) -> N
     for sealed in state.unstored_queues(node).values():
         reason = UNREAD if sealed.has_packet_ins else DIGEST_SWITCH_FAILURE
         add_to_totals(state, sealed.deployment, counts={reason: sealed.waiting})
+    _report_unknown_digests(state, node, tally, now_s)
+
+
+def _report_unknown_digests(state: State, node: str, tally: Tally, now_s: float) -> None:
+    """Even a switch whose queues are recovered may have made digests that had not reached them."""
     for deployment in tally.queued_digests:
         if is_kept(state, deployment):
             add_to_totals(state, deployment, count_gaps=1)
@@ -263,7 +286,7 @@ def with_latest_counts(given: State, observed: Observed) -> State:
                     strays=report.strays,
                     queued_packet_ins=report.queued_packet_ins,
                     queued_digests=_queued_digests(state, node, report),
-                    sealed_queues=report.sealed_queues,
+                    sealed_queues=_sealed_queues(report, tally.void_queues),
                     waiting=report.waiting,
                 )
     return state

@@ -8,6 +8,9 @@ A queue keeps its name, its numbers and its cursors, and only one copy of it is 
 4. The leader **forgets** the queue once it is read, and no report shows a copy that could be stored again.
 
 Each step follows from the stored state, so a new leader just carries on.
+
+A node that restarts after a crash begins at step 2, with the queues that it has recovered. If their messages
+have been counted as lost by then, the queues are void, and the node releases them unread.
 """
 
 from collections.abc import Mapping
@@ -36,7 +39,10 @@ def orders(situation: Situation) -> dict[str, HandOver]:
         order = HandOver(
             seal=tuple(name for name in waiting if _is_to_be_sealed(situation, node, name)),
             fetch=next(iter(state.unstored_queues(node)), None),
-            release=tuple(name for name in tally.sealed_queues if name in state.stored_queues),
+            release=(
+                *(name for name in tally.sealed_queues if name in state.stored_queues),
+                *tally.void_queues,
+            ),
         )
         if order != HandOver() and situation.up(node):
             found[node] = order

@@ -68,6 +68,12 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     sealed_queues: Mapping[str, QueueSummary] = {}
     waiting: Mapping[str, int] = {}
     """By deployment, the packets that are buffered or held on the node."""
+    queues_orphaned_s: float | None = None
+    """When its process was found dead with queues, which its next process may yet recover."""
+    are_queues_written_off: bool = False
+    """Whether the messages in this boot's queues have been counted as lost."""
+    void_queues: tuple[str, ...] = ()
+    """The sealed queues that it recovered too late. Their messages count as lost, so nobody may get them."""
 
     @property
     def queued(self) -> Mapping[str, int]:
@@ -86,7 +92,7 @@ class StoredQueue:
 
 @mapped
 def _tallies_with_queues(tally: Tally) -> Tally | None:
-    return tally if any(tally.queued.values()) or tally.sealed_queues else None
+    return tally if any(tally.queued.values()) or tally.sealed_queues or tally.void_queues else None
 
 
 class Tallies(IndexedTable[str, Tally]):
