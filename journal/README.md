@@ -160,6 +160,7 @@ One that is *superseded in part* says at its top by what.
 - [Showing a tenant the packets that were really dropped](decisions/samples-of-real-drops.md)
 - [A live map of 1,200 switches](decisions/a-map-of-1200-switches.md)
 - [One table of run states, and a stop with no timer for packets](decisions/one-table-of-run-states.md)
+- [What of a node's counts and queues outlives it](decisions/what-outlives-a-node.md)
 - [Packet-ins and digests wait in one queue, with a cursor for each role](decisions/controller-queues.md)
 - [Strings follow their fields](decisions/strings-follow-their-fields.md)
 - [One function says whether a node may go, and its queues go to the store](decisions/letting-a-node-go.md)
@@ -236,7 +237,7 @@ One that is *superseded in part* says at its top by what.
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
-- [A replaced row loses counts at a change of leader](bugs/counts/a-replaced-row-loses-counts-at-a-change-of-leader.md)
+- [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
