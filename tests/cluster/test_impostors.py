@@ -202,6 +202,7 @@ async def test_a_draft_that_a_stranger_left_receives_nothing(tmp_path):
         replace_file(tmp_path / "keys.json", b"secret")
         await write_backup(Backup(epoch=1, values={}, blobs=[]), tmp_path / "backup")
         assert keys.read() == backup.read() == b""
+    (tmp_path / "backup.partial").unlink()  # A backup's draft has a name of its own.
     assert {(each.stat().st_uid, each.stat().st_mode & 0o77) for each in tmp_path.iterdir()} == {(0, 0)}
 
 

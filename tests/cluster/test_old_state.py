@@ -87,7 +87,7 @@ def test_routes_that_were_stored_with_ranks_open_without_them():
     stored = schema.migrated({schema.VERSION_KEY: b"4", "generations/9": msgspec.msgpack.encode(old)})
     new = msgspec.msgpack.decode(stored["generations/9"])
     actions = [Run(1), Run(1, is_resumed=True), Deliver(2), Forward()]
-    assert new["routing"]["entries"]["s"] == msgspec.msgpack.decode(
-        msgspec.msgpack.encode([Entry(each, {}, ()) for each in actions])
-    )
+    opened = new["routing"]["entries"]["s"]
+    assert msgspec.convert(opened, list[Entry]) == [Entry(each, {}, ()) for each in actions]
+    assert {len(entry) for entry in opened} == {4}
     assert msgspec.convert(new["waits"], list[Wait]) == [Wait("s", 0, 0, Run(1))]

@@ -122,10 +122,10 @@ def test_a_move_to_a_silent_machine_is_blocked_in_time():
 
 def test_an_upgrade_behind_a_machine_that_died_in_its_turn_is_blocked_until_that_is_off():
     cluster = TwoMachines()
-    cluster.inherited.update(each.boot for each in cluster._switches_of("m1"))
+    cluster.inherited.update(each.boot for each in cluster._nodes_of("m1"))
     cluster.until(lambda: cluster.leader.state.machines["m1"].has_turn)
     cluster.lose_m1()
-    cluster.inherited.update(each.boot for each in cluster._switches_of("m0"))
+    cluster.inherited.update(each.boot for each in cluster._nodes_of("m0"))
     idle(cluster, 5)
     assert not deadlines.blocks_of_restarts(cluster.situation, "m0")
     skip(cluster, 45)

@@ -24,6 +24,7 @@ from tests.support.graphs import VNI
 FLOWS = 4
 UNTIMED = Pacing(tick_s=1e6, least_rest_s=0, longest_rest_s=0)
 ALWAYS_TICKING = UNTIMED._replace(tick_s=0)
+_NUMBERED = struct.Struct("!IIIII")
 _NONBLOCKING_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 
 
@@ -52,7 +53,8 @@ class WiredScene(Scene):
             self.run(self.rng, steps=self.rng.randrange(16))
 
     def send_one(self, flow=0):
-        self.send("west", VNI, Packet(flow, self.sent).frame())
+        """A frame's first 12 bytes name its flow, so its number goes after the packet's fields."""
+        self.send("west", VNI, _NUMBERED.pack(*Packet(flow, 0), self.sent).ljust(64, b"\0"))
         self.sent += 1
 
     def run(self, rng=None, **limit):
@@ -146,10 +148,9 @@ class WiredScene(Scene):
 
     def _heed(self, name, notice):
         if isinstance(notice, Delivery):
-            packets = (
-                Packet(*struct.unpack_from("!IIII", data)) for _, data in split_records(notice.records)
-            )
-            self.delivered += [(notice.port, packet) for packet in packets]
+            for _, data in split_records(notice.records):
+                *fields, number = _NUMBERED.unpack_from(data)
+                self.delivered.append((notice.port, Packet(*fields)._replace(number=number)))
         elif isinstance(notice, HangUp):
             self.cut(name, notice.neighbour)
 

@@ -49,7 +49,7 @@ from tasuki.rollout.wishes import intent
 from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, writer
-from tasuki.writes.rates import MOST_CHARGED_FOR_A_LISTING, ROWS_OF_A_RUN_FOR_AN_UPDATE, ByteRates
+from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE, ByteRates
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
@@ -302,7 +302,6 @@ class Entries:
         A read of none, as every command that writes makes first, does not wait for earlier listings.
         """
         rates = self._read_rates if count else self._glance_rates
-        count = min(count, MOST_CHARGED_FOR_A_LISTING)
         await asyncio.sleep(rates.wait_s(deployment.tenant or deployment.id, count, time.monotonic()))
 
     # For the one edit of a deployment whose turn it is

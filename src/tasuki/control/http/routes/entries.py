@@ -32,7 +32,7 @@ from tasuki.entries.documents import dump_rows
 from tasuki.errors import InputError, NotFoundError
 from tasuki.p4.faults import unknown
 from tasuki.rollout.wishes import intent
-from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE
+from tasuki.writes.rates import MOST_CHARGED_FOR_A_LISTING, ROWS_OF_A_RUN_FOR_AN_UPDATE
 
 router = APIRouter(prefix="/v1/deployments", tags=["entries"], route_class=SubmissionRoute)
 
@@ -118,7 +118,8 @@ async def list_entries(
         for space in spaces:
             listed.append(view.columns(space, left))
             left = None if left is None else left - len(listed[-1].keys)
-        view.listed //= ROWS_OF_A_RUN_FOR_AN_UPDATE  # Workers decode them.
+        charged = 1 + view.listed // ROWS_OF_A_RUN_FOR_AN_UPDATE  # Workers decode them.
+        view.listed = min(charged, MOST_CHARGED_FOR_A_LISTING)
         return view.schema, listed
 
     reading = await context.leader.entries.read(context.full_name(name), pick)
