@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
+from finsy.proto import p4r
 
 from tasuki import api
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S
@@ -22,7 +23,7 @@ from tests.p4runtime.test_side_by_side import bid_for_role
 from tests.support import externs
 from tests.support.cluster import RACKS, running_rig
 from tests.support.network import datagram
-from tests.support.p4runtime import DELETE, INSERT, Controller, connected, frame
+from tests.support.p4runtime import DELETE, INSERT, Controller, connected, entity, frame
 from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
@@ -232,8 +233,10 @@ def test_digests_that_wait_on_a_switch_outlast_its_crash(own_cluster):
 def test_packet_ins_that_wait_on_a_rack_outlast_its_crash_and_come_once(own_cluster, tmp_path):
     switch = own_cluster()
     controller, relay = relayed(switch, tmp_path, "away")
-    with switch.primary() as writer:
-        writer.write((INSERT, TO_CONTROLLER))
+    # The same role writes. A second role would listen too, and count what it missed as it left.
+    request = p4r.WriteRequest(device_id=1, role="away", election_id={"low": 1})
+    request.updates.add(type=INSERT, entity=entity(TO_CONTROLLER))
+    controller.stub.Write(request, **controller.options)
     send_steadily(switch, [frame(9, mark=1)], 100)
     assert marks_heard(controller, 1) == [1]
     relay.send_signal(signal.SIGSTOP)
