@@ -23,4 +23,4 @@ blueprint, so they hold from its first datagram, before any leader has spoken. A
 **Test.** `tests/live/test_default_senders.py`, whose second test is expected to fail, and `test_a_vni_without_senders…` in `tests/emulator/node/test_hosts.py`.
 
 **Cost.** A host that only sends, from outside those networks, needs `senders`. Each datagram passes about twenty more BPF instructions, which was not measured.
-An endpoint learns the address of an added machine when it is next upgraded or its supervisor restarts.
+At first it also [turned away some of the cluster's own machines](the-clusters-own-machines-could-not-send.md).

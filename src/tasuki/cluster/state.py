@@ -65,6 +65,7 @@ class StateFolder:
         self.info_file = self.path / "cluster.json"
         self.blueprint_file = self.path / "blueprint.json"
         self.keys_file = self.path / "keys.json"
+        self.senders_file = self.path / "senders.json"
         self.inheritance_file = self.path / "inheritance.json"
         self.removal_file = self.path / "removed"
         """It exists once this machine has been removed, and names the layout that did so."""

@@ -57,6 +57,8 @@ class Directory:
     tls: Tls | None = None
     default_senders: tuple[str, ...] = LOOPBACK_ONLY
     """The networks whose hosts may send VXLAN on a VNI for which no tenant has `senders`."""
+    senders_file: Path | None = None
+    """Where the supervisor keeps the `default_senders` current, as machines are added and removed."""
 
     def machines(self) -> dict[str, str]:
         """Name the machine of each node."""

@@ -6,6 +6,7 @@ import random
 import socket
 import struct
 from collections import Counter
+from dataclasses import replace
 from typing import NamedTuple
 
 from tasuki import p4
@@ -104,10 +105,20 @@ def serve_alone(name, fabric, directory, routes, fence_s, installed, ready):
 
 class Rig:
     def __init__(
-        self, fabric, *, segments=counting_segment, one_machine=True, elsewhere=(), keys=None, **options
+        self,
+        fabric,
+        *,
+        segments=counting_segment,
+        one_machine=True,
+        elsewhere=(),
+        keys=None,
+        senders_file=None,
+        **options,
     ):
         self.fabric = fabric
-        self.directory = directory_of(fabric, one_machine=one_machine, keys=keys)
+        self.directory = replace(
+            directory_of(fabric, one_machine=one_machine, keys=keys), senders_file=senders_file
+        )
         options = {"fence_s": PATIENT_FENCE_S, "segments": segments, "on_change": lambda: None} | options
         names = [name for name in fabric.neighbours if name not in elsewhere]
         self._new_node = lambda name: Node(name, fabric, self.directory, **options)

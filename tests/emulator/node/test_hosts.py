@@ -20,6 +20,7 @@ from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
 from tasuki.forwarding import NO_DEPLOYMENT, Phase, SenderRule
 from tasuki.forwarding.packets import record
+from tasuki.private_files import replace_file
 from tasuki.wire.socket_keeper import SocketKeeper
 from tests.emulator.node.rig import Packet, directory_of
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, square, stateless
@@ -326,6 +327,27 @@ def test_a_vni_without_senders_takes_only_the_default_senders(other_networks):
         intake.restrict_senders((SenderRule(((9, 9),), ("127.0.0.3/32",)),))
         assert [arrival("127.0.0.2", vni) for vni in (5, 9)] == [(1, True), (0, False)]
         assert [arrival("127.0.0.3", vni) for vni in (5, 9)] == [(0, False), (2, True)]
+
+
+async def test_a_running_endpoint_follows_the_default_senders(start_rig, tmp_path):
+    rig = await start_rig(senders_file=tmp_path / "senders")
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    endpoint = rig.directory.nodes["west"].vxlan
+
+    async def gets_in(source):
+        refused, delivered = rig.counts(NO_DEPLOYMENT)["malformed"], len(rig.received)
+        with socket.socket(type=socket.SOCK_DGRAM) as host:
+            host.bind((source, 0))
+            host.sendto(datagram(VNI, Packet(0, 0).frame()), (endpoint.host, endpoint.port))
+        await until(lambda: len(rig.received) > delivered or rig.counts(NO_DEPLOYMENT)["malformed"] > refused)
+        return len(rig.received) > delivered
+
+    for added, removed in (("127.0.0.2", "127.0.0.3"), ("127.0.0.3", "127.0.0.2")):
+        replace_file(tmp_path / "senders", f'["{added}/32"]'.encode())
+        async with asyncio.timeout(PATIENCE_S):
+            while await gets_in(removed):
+                pass
+        assert await gets_in(added)
 
 
 def test_a_forbidden_vni_cannot_hide_behind_an_open_one_in_a_train(guarded):

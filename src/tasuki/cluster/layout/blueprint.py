@@ -207,6 +207,7 @@ class Blueprint:
         if self.authority or self.store_authority:
             install_certificate(state, self.authorities(), self.machines[machine])
         replace_file(state.keys_file, msgspec.json.encode(self.keys()))
+        replace_file(state.senders_file, msgspec.json.encode(self._default_senders()))
         self.write(state.blueprint_file)
 
     def store_url(self, state: StateFolder) -> str:
@@ -255,11 +256,13 @@ class Blueprint:
             keyring=Keyring(state.keys_file),
             tls=self.tls(state),
             default_senders=self._default_senders(),
+            senders_file=state.senders_file,
         )
 
     def _default_senders(self) -> tuple[str, ...]:
         """Hosts send from where packets may be delivered. `tasuki traffic` sends from the machines."""
-        machines = (f"{machine.host}/32" for machine in self.machines.values())
+        hosts = (*(machine.host for machine in self.machines.values()), self.vxlan_host)
+        machines = (f"{host}/32" for host in hosts if host)
         return tuple(dict.fromkeys((*LOOPBACK_ONLY, *self.deliver_to_networks, *machines)))
 
 

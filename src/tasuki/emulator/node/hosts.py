@@ -13,6 +13,9 @@ import zlib
 from collections import Counter
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from pathlib import Path
+
+import msgspec
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
 from tasuki.emulator.engine import connected_socket, spread_datagrams
@@ -27,12 +30,14 @@ from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, Sen
 from tasuki.forwarding.node import SHED_EXCESS, UNKNOWN_FATE, UNREAD_TRAINS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.wire.directory import Directory
+from tasuki.wire.keyring import edition_of
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
 from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
 # Every endpoint hears that cores are short. One with no excess to limit must not spend more of them on that.
 _UNINVOLVED_REST_S = 0.4
+_LOOK_AT_SENDERS_EVERY_S = 0.25
 
 SOURCE_PORTS = 8
 """How many source ports the datagrams to one host use.
@@ -83,9 +88,12 @@ class Hosts:
         self._notices.setblocking(False)
         self._loop = asyncio.get_running_loop()
         self._watch_intake()
+        self._next_senders: asyncio.TimerHandle | None = None
+        if directory.senders_file:
+            self._next_senders = self._loop.call_later(0, self._follow_senders, directory.senders_file)
 
     def close(self) -> None:
-        for pending in (self._next_step, self._next_look):
+        for pending in (self._next_step, self._next_look, self._next_senders):
             if pending:
                 pending.cancel()
         self._loop.remove_reader(self._notices)
@@ -170,6 +178,18 @@ class Hosts:
         """What has passed the earlier rules on a VNI with no port is among the strays when this returns."""
         self._intake.restrict_senders(rules)
         self._empty_common_socket()
+
+    def _follow_senders(self, file: Path, edition_in_force: tuple[int, int] | None = None) -> None:
+        """Takes on new default senders. While the disk or the kernel fails, the last ones hold."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            if (edition := edition_of(file)) != edition_in_force and not self._has_left:
+                networks = msgspec.json.decode(file.read_bytes(), type=tuple[str, ...])
+                with self._turn():
+                    self._intake.set_default_senders(networks)
+                edition_in_force = edition
+        self._next_senders = self._loop.call_later(
+            _LOOK_AT_SENDERS_EVERY_S, self._follow_senders, file, edition_in_force
+        )
 
     def send(self, notice: Delivery | TooBig | MayGrow) -> None:
         if isinstance(notice, MayGrow):

@@ -247,6 +247,16 @@ class Intake:
         elif self._most_ports:
             self._attach_program()
 
+    def set_default_senders(self, networks: Sequence[str]) -> None:
+        """Raises OSError if the kernel does not take them. The call may then be repeated."""
+        if networks == self._default_senders:
+            return
+        for sock in self.sockets:
+            filter_senders(sock, self._sender_rules, networks)
+        self._default_senders = networks
+        if self._most_ports:
+            self._attach_program()
+
     def _filter_all(self, rules: Sequence[SenderRule]) -> None:
         for sock in self.sockets:
             filter_senders(sock, rules, self._default_senders)

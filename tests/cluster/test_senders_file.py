@@ -1,0 +1,26 @@
+"""The supervisor tells its running endpoints from which addresses the cluster's machines send."""
+
+import json
+from dataclasses import replace
+
+from tasuki.cluster.layout import drafting
+from tasuki.cluster.layout.blueprint import Machine
+from tasuki.cluster.state import StateFolder
+
+ALONE = drafting.blank({"a": Machine("198.18.0.1")}, "etcd")
+
+
+def senders_of(blueprint, folder):
+    blueprint.install(state := StateFolder(folder), "a")
+    directory = blueprint.directory(state)
+    assert json.loads(directory.senders_file.read_text()) == list(directory.default_senders)
+    return set(directory.default_senders)
+
+
+def test_a_machine_may_send_from_its_addition_until_its_removal(tmp_path):
+    grown = replace(ALONE, machines={**ALONE.machines, "b": Machine("198.18.0.2")})
+    assert senders_of(grown, tmp_path) - senders_of(ALONE, tmp_path) == {"198.18.0.2/32"}
+
+
+def test_the_machine_may_send_from_its_vxlan_host(tmp_path):
+    assert "198.18.0.9/32" in senders_of(replace(ALONE, vxlan_host="198.18.0.9"), tmp_path)
