@@ -151,6 +151,7 @@ One that is *superseded in part* says at its top by what.
 - [A price for each change of machine](decisions/changes-of-machine.md)
 - [Adding and removing machines](decisions/adding-and-removing-machines.md)
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
+- [The store says which operator's tokens have ended](decisions/ended-tokens-are-stored.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*
 - [The leader keeps running sums, and orders its routes](decisions/running-sums-and-route-orders.md)
 - [The leader wakes only what waits](decisions/waking-only-what-waits.md)

@@ -97,3 +97,11 @@ def test_a_rotation_that_is_held_up_ends_the_old_token_for_good_and_then_goes_on
         assert set(running.keys().operator_tokens) == {NEW.operator_token}
         running = rotation.advance(running, dict.fromkeys(HOSTS, running.labels()))
     assert running == NEW
+
+
+def test_a_machine_that_returns_drops_its_token_as_soon_as_it_hears_of_the_end():
+    returned = rotation.resumed(NEW, OLD)
+    assert returned.keys().token_numbers == (1, 2)
+    assert rotation.follow_stored_token(returned, OLD.secrets_number) == returned
+    told = rotation.follow_stored_token(returned, NEW.secrets_number)
+    assert (told.operator_token, told.keys().token_numbers) == (NEW.operator_token, (2, 2))

@@ -6,6 +6,7 @@ import time
 from types import SimpleNamespace
 
 import httpx
+import msgspec
 import pytest
 
 from tasuki.control.health import Health
@@ -17,11 +18,13 @@ from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.emulator.engine import Segment
 from tasuki.place import Network
+from tasuki.private_files import replace_file
 from tasuki.rollout import Freshness, RouteBatch, State, reconciler
 from tasuki.store import campaign, open_store
 from tasuki.store.election import Timing, bid
 from tasuki.store.fence import HEAD_KEY
 from tasuki.wire.directory import Address, Directory
+from tasuki.wire.keyring import Keys
 from tests.support.cluster import FABRIC
 from tests.support.keyrings import keyring_in
 from tests.support.waiting import until
@@ -126,3 +129,19 @@ async def test_a_tenants_token_takes_more_than_the_store_and_the_operators_token
     assert await token_of("acme", 1, "one") == first
     keyring_in(keys_file, b"new")
     assert await token_of("acme", 1, "one") != first
+
+
+async def test_an_operators_token_that_was_refused_stays_ended_whatever_files_the_leader_has(server, http):
+    async def accepted_with(*numbers, cluster="ours"):
+        keys = Keys((b"secret",), tuple(f"{cluster}{n}" for n in numbers), numbers, cluster)
+        replace_file(server.settings.directory.keyring.source, msgspec.json.encode(keys))
+        headers = {each: {"Authorization": f"Bearer {each}"} for each in ("ours1", "ours2", "ours3", "next1")}
+        return [each for each in headers if (await http.get("/v1/tenants", headers=headers[each])).is_success]
+
+    assert await accepted_with(2, 1) == ["ours1", "ours2"]
+    assert await accepted_with(2) == ["ours2"]
+    assert ledger.load_state(await server.leader.term.load()).operator_tokens["ours"].number == 2
+    assert await accepted_with(1, 2) == await accepted_with(1) == ["ours2"]
+    assert await accepted_with(1, 3) == ["ours2", "ours3"]
+    assert await accepted_with(3) == await accepted_with(1) == await accepted_with(2) == ["ours3"]
+    assert await accepted_with(1, cluster="next") == ["next1"]  # As after a restore onto a new cluster.

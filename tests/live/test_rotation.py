@@ -3,7 +3,7 @@
 import asyncio
 import shutil
 import ssl
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from functools import partial
 
@@ -136,6 +136,24 @@ def test_a_machine_that_is_down_does_not_keep_the_old_token_alive(tmp_path):
 
         returned = stack.enter_context(running_machine(old_file, "a", tmp_path / "a"))
         eventually(lambda: all(each.state != "down" for each in renewed.switches()))
+
+        def status_at_the_returned(path, blueprint):
+            headers = {"Authorization": f"Bearer {blueprint.operator_token}"}
+            with suppress(httpx.ConnectError):
+                return httpx.get(
+                    old.api_urls()[0] + path, headers=headers, verify=trusting, timeout=60
+                ).status_code
+
+        eventually(lambda: status_at_the_returned("/metrics?local=true", old) in (307, 401))
+        others = [(each, name) for each in living for name in each.processes(Role.ORCHESTRATOR)]
+        for machine, orchestrator in others:
+            machine.stop(orchestrator)
+        eventually(lambda: status_at_the_returned("/v1/tenants", old) in (200, 401))
+        assert status_at_the_returned("/v1/tenants", old) != 200
+        eventually(lambda: status_at_the_returned("/v1/tenants", new) == 200)
+        for machine, orchestrator in others:
+            machine.start(orchestrator)
+
         assert tasuki("cluster", "use", new_file, "--state", returned.state.path).returncode == 0
         eventually(lambda: all(each.silent_s is None for each in renewed.machines()))
 

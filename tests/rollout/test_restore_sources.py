@@ -6,7 +6,7 @@ import pytest
 
 from tasuki.errors import UnavailableError
 from tasuki.rollout import TABLES, AdminState, State
-from tasuki.rollout.model.records import MOVE, RESTART, Machine
+from tasuki.rollout.model.records import MOVE, RESTART, Machine, OperatorToken
 from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.operations import restoring
 from tasuki.rollout.operations.restore_sources import SOURCES
@@ -20,6 +20,18 @@ from tests.support.fabrics import without
 
 def test_every_table_has_a_source():
     assert SOURCES.keys() == set(TABLES)
+
+
+@pytest.mark.parametrize("numbers", [(None, 3), (2, 3), (3, 2), (3, None)])
+@pytest.mark.parametrize("is_same_store", [False, True])
+def test_no_ended_operators_token_comes_back(numbers, is_same_store):
+    saved, replaced = (
+        State(operator_tokens={"id": OperatorToken(n, f"of {n}")} if n else {}) for n in numbers
+    )
+    state = restoring.restored(
+        saved, small_clos(), after_serial=0, now_s=0, latest=replaced, is_same_store=is_same_store
+    )
+    assert state.operator_tokens == {"id": OperatorToken(3, "of 3")}
 
 
 def with_a_backup(copies: int = 2) -> tuple[Moving, State, str]:

@@ -13,8 +13,8 @@ A follower now redirects a token that may be newer than its own, so a machine th
 **What failed.** Leaving silent machines out of the steps is not enough. If the dead machine has a store member, the other two cannot restart with new certificates
 without losing the quorum. And a machine that only the control plane has lost would lose its links, and its packets.
 
-**What it leaves.** A machine that returns with the old file knows only the old token. If its orchestrator comes to lead before it is given the new file, it takes that token
-and not the new one. The old secret and certificates last until the dead machine's store member is back.
+**What it leaves.** At first, [a machine that returned brought the old token back](an-ended-token-came-back.md).
+The old secret and certificates last until the dead machine's store member is back.
 
 **Test.** `test_a_machine_that_is_down_does_not_keep_the_old_token_alive` in `tests/live/test_rotation.py`, and the last two in `tests/cluster/test_rotation.py`.
 

@@ -165,6 +165,8 @@ class MachineOrders(Document):
     """The labels of the secrets that each machine last reported, so that a rotation can go on."""
     known_secrets: tuple[str, ...] = ()
     """The labels of the secrets that every machine has, but for machines that are silent."""
+    oldest_token: int = 1
+    """The operator's tokens of all secrets with a lower number have ended."""
     off: tuple[str, ...] = ()
     """The machines that the operator has declared off."""
     is_busy: bool

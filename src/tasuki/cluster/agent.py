@@ -174,6 +174,7 @@ class Agent:
         return orders.is_busy or orders.fabric is not None or bool(self._replacements.names)
 
     async def _rotate(self, orders: api.MachineOrders) -> None:
+        await self._supervisor.adopt(partial(rotation.follow_stored_token, oldest_token=orders.oldest_token))
         await self._supervisor.adopt(partial(rotation.advance, reported=orders.secrets, off=orders.off))
         if (progress := (orders.secrets, orders.known_secrets)) != self._rotation_progress:
             self._rotation_progress, self._rotation_progressed_s = progress, time.monotonic()

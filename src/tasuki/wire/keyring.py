@@ -17,6 +17,10 @@ class Keys:
 
     secrets: tuple[bytes, ...]
     operator_tokens: tuple[str, ...] = ()
+    token_numbers: tuple[int, ...] = (1, 1)
+    """For each operator's token, the number of the secrets that it came with."""
+    cluster: str = ""
+    """The id of the cluster whose rotations the numbers count."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +59,7 @@ class Keyring:
             return False
 
     def is_operators(self, token: str) -> bool:
+        """Go by this machine's files alone. Only the leader knows whether the token has ended elsewhere."""
         return any(hmac.compare_digest(token.encode(), each.encode()) for each in self.keys.operator_tokens)
 
 

@@ -155,7 +155,10 @@ class Blueprint:
 
     def keys(self) -> Keys:
         accepted = self._accepted()
-        return Keys(tuple(each.secret for each in accepted), tuple(each.operator_token for each in accepted))
+        tokens = tuple(each.operator_token for each in accepted)
+        # After `rotation.end_old_token`, the old secrets have the new token too.
+        numbers = (max(each.number for each in accepted if each.operator_token == token) for token in tokens)
+        return Keys(tuple(each.secret for each in accepted), tokens, tuple(numbers), self.id)
 
     def authorities(self) -> str:
         """Return the certificates of the authorities that are trusted, as one PEM file."""

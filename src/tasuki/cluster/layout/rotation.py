@@ -73,6 +73,12 @@ def end_old_token(blueprint: Blueprint, known_to_all: Collection[str]) -> Bluepr
     return replace(blueprint, operator_token=token, also_accepted=replace(other, operator_token=token))
 
 
+def follow_stored_token(blueprint: Blueprint, oldest_token: int) -> Blueprint:
+    """Drop the old operator's token if the store says that it has ended, as it may have in an absence."""
+    both = filter(None, (blueprint.secrets(), blueprint.also_accepted))
+    return end_old_token(blueprint, [each.label for each in both if each.number == oldest_token])
+
+
 def resumed(from_file: Blueprint, last: Blueprint) -> Blueprint:
     """Return what a machine starts with, given a cluster file and the blueprint that it last ran.
 

@@ -20,6 +20,7 @@ from starlette.requests import ClientDisconnect
 from starlette.types import Message, Receive, Scope, Send
 
 from tasuki.control.callers import require_token
+from tasuki.control.http import operator_tokens
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
@@ -100,7 +101,7 @@ class RequestContext:
 
     def has_valid_token(self, state: State) -> bool:
         if self.caller.rights is None:
-            return _is_operators(self.server, self.token)
+            return operator_tokens.is_good(self.token, state, self.directory.keyring.keys)
         tenant = state.tenants.get(self.caller.name)
         return tenant is not None and tenant.token_sha256 == self.caller.rights.token_sha256
 
@@ -179,17 +180,36 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
     if not may_be_known(server, token):
         raise _unknown_token()
     leader = (None if confirm else server.leader) or await confirmed_leader(request)
+    await operator_tokens.store_ends(leader, server.settings.directory.keyring.keys)
     situation = leader.situation()
     if (caller := caller_with(server, situation.state, token)) is None:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
+        if is_operator(request):
+            raise _unknown_token(
+                "A rotation has ended that token. Give this machine the latest cluster file."
+            )
         raise _unknown_token()
     arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
     return RequestContext(caller, server, leader, Snapshot(situation), arrived_s, token)
 
 
 def is_operator(request: Request) -> bool:
-    return _is_operators(request.app.state.server, bearer_token(request.headers.get("Authorization", "")))
+    """Go by this machine's files alone. Only `admit` knows whether the token has ended elsewhere."""
+    keyring: Keyring = request.app.state.server.settings.directory.keyring
+    return keyring.is_operators(bearer_token(request.headers.get("Authorization", "")))
+
+
+async def is_operator_to_a_follower(request: Request) -> bool:
+    """Authenticate a request that must be answered even with no leader. The leader's last verdict holds."""
+    server: ServerContext = request.app.state.server
+    if not is_operator(request):
+        return False
+    token = bearer_token(request.headers["Authorization"])
+    is_refused = await operator_tokens.is_refused_by_leader(token, server.store, server.settings.directory)
+    if is_refused is not None:
+        server.refused_by_leader[token] = is_refused
+    return not server.refused_by_leader.get(token)
 
 
 def bearer_token(authorization: str) -> str:
@@ -205,7 +225,7 @@ def may_be_known(server: ServerContext, token: str) -> bool:
 
 def caller_with(server: ServerContext, state: State, token: str) -> Caller | None:
     """Return the operator or tenant that has this token, or None."""
-    if _is_operators(server, token):
+    if operator_tokens.is_good(token, state, server.settings.directory.keyring.keys):
         return Caller(tenancy.OPERATOR)
     hashed = digest(token.encode())
     for name, tenant in state.tenants.items():
@@ -214,12 +234,7 @@ def caller_with(server: ServerContext, state: State, token: str) -> Caller | Non
     return None
 
 
-def _is_operators(server: ServerContext, token: str) -> bool:
-    return server.settings.directory.keyring.is_operators(token)
-
-
-def _unknown_token() -> HTTPException:
-    detail = "Send a known token, as `Authorization: Bearer TOKEN`."
+def _unknown_token(detail: str = "Send a known token, as `Authorization: Bearer TOKEN`.") -> HTTPException:
     return HTTPException(401, detail, {"WWW-Authenticate": "Bearer"})
 
 

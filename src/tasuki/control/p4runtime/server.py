@@ -14,7 +14,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki import api, errors
-from tasuki.control.http import access
+from tasuki.control.http import access, operator_tokens
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime import batches, configs, missing, ports, reads, streams
@@ -121,6 +121,7 @@ class P4RuntimeServer:
         is_a_probe = method is service.CAPABILITIES and calls.header(call, calls.RELAYED)
         with self._probed(leader, call, token) if is_a_probe else contextlib.nullcontext():
             await leader.term.confirm()
+        await operator_tokens.store_ends(leader, self._server.settings.directory.keyring.keys)
         if (caller := access.caller_with(self._server, leader.situation().state, token)) is None:
             raise _unknown_token()
         on_admitted()

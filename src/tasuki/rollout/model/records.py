@@ -164,3 +164,11 @@ def unpack(packed: bytes) -> Fabric:
 @lru_cache(maxsize=4)
 def _difference(old: bytes, new: bytes) -> Difference:
     return difference(unpack(old), unpack(new))
+
+
+@dataclass(frozen=True, slots=True)
+class OperatorToken:
+    """`number` is that of the secrets which the token came with. Each rotation raises it."""
+
+    number: int
+    sha256: str

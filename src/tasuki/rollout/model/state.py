@@ -21,7 +21,7 @@ from tasuki.rollout.model.deployment_records import (
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import Machine, NodeMove, Topology
+from tasuki.rollout.model.records import Machine, NodeMove, OperatorToken, Topology
 from tasuki.rollout.model.refusal_records import TurnedDown
 from tasuki.rollout.model.retention import name_prefix, to_forget
 
@@ -228,7 +228,7 @@ class State:
     registers that were saved by a planned stop, or for lack of a standby. `strings` has, by deployment, the
     numbers of its controllers' strings, and `string_types` the types of the fields that have them: see
     `p4runtime/strings.py`. `steps` and `resting` are the schedule of the unfinished rollouts: see
-    `schedule.py`.
+    `schedule.py`. `operator_tokens` has, by a cluster's id, its oldest token that has not ended.
     """
 
     serial: int = 0
@@ -243,6 +243,7 @@ class State:
     hold_downs: dict[str, float] = field(default_factory=dict)
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
+    operator_tokens: dict[str, OperatorToken] = field(default_factory=dict)
     vni_owners: dict[str, VniOwners] = field(default_factory=dict)
     tallies: Tallies = field(default_factory=Tallies)
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict)

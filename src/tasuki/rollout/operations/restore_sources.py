@@ -24,6 +24,7 @@ class Source(enum.Enum):
     NEITHER = "what ends with the routes, or what the nodes report afresh"
     BY_RECORD = "some records are requests, and others are about the hardware: see `with_hardware`"
     CONTINUED = "what packets have done: `restoring.py` carries the backup's records on to the present"
+    LATER = "what only moves forward, so that the later of the two records holds"
 
 
 SOURCES = {
@@ -40,6 +41,7 @@ SOURCES = {
     "steps": Source.BACKUP,
     "resting": Source.BACKUP,
     "topologies": Source.REPLACED,
+    "operator_tokens": Source.LATER,
     "hold_downs": Source.NEITHER,
     "stops": Source.NEITHER,
     "machines": Source.BY_RECORD,
@@ -67,6 +69,9 @@ def with_hardware(
     givers = {Source.REPLACED: replaced, Source.NEITHER: State()}
     tables = {name: getattr(givers.get(SOURCES[name], saved), name).copy() for name in TABLES}
     state = State(saved.serial, **tables)
+    for cluster, token in replaced.operator_tokens.items():
+        if token.number >= saved.operator_tokens.get(cluster, token).number:
+            state.operator_tokens[cluster] = token
     state.machines = _machines(saved, replaced, fabric)
     state.maintenance = _maintenance(saved, replaced, running, fabric)
     state.nodes = Nodes()

@@ -178,7 +178,7 @@ async def get_metrics(
 ) -> Response:
     """Prometheus text. A tenant gets its own deployments' series, and no others."""
     server: ServerContext = request.app.state.server
-    if local and server.leader is None and access.is_operator(request):
+    if local and server.leader is None and await access.is_operator_to_a_follower(request):
         found = _own_metrics(server, leads=False)
     else:
         context = await access.admit(request)

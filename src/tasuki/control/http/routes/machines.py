@@ -13,6 +13,7 @@ from tasuki.addresses import host_and_port
 from tasuki.api.hardware import ROTATION_PATIENCE_S
 from tasuki.control import views
 from tasuki.control.health import presence_of
+from tasuki.control.http import operator_tokens
 from tasuki.control.http.access import Context, OperatorRoute, RequestContext
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Fabric
@@ -172,10 +173,9 @@ async def report_machine(name: str, said: api.MachineReport, context: Context) -
     if machines.is_news(situation.state, name, report):
         situation = replace(situation, state=await context.leader.change(hear))
     orders = await asyncio.to_thread(views.machine_orders, situation, name, said.edition)
-    is_rotating = len(said.known_secrets) > 1
-    return (
-        orders.model_copy(update={"known_secrets": _known_to_all(context, name)}) if is_rotating else orders
-    )
+    known = _known_to_all(context, name) if len(said.known_secrets) > 1 else ()
+    oldest = operator_tokens.stored_oldest(situation.state, context.directory.keyring.keys)
+    return orders.model_copy(update={"known_secrets": known, "oldest_token": oldest.number})
 
 
 def _known_to_all(context: RequestContext, reporter: str) -> tuple[str, ...]:
