@@ -11,4 +11,4 @@
 
 **Test.** `tests/cluster/test_giving_up.py` and `tests/rollout/test_stakes.py`.
 
-**Cost.** A script that gave holders up needs `--off`. The check is made with the request, so it does not foresee a later crash of another member.
+**Cost.** A script that gave holders up needs `--off`. The check was made only with the request, and [missed a later crash of another member](a-later-crash-let-allowed-drops-lose-a-register.md).

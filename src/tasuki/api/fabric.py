@@ -148,7 +148,7 @@ class MaintenanceRequest(Input):
     # alone to say that a switch is off. Turn it on unless you know that. See
     # journal/bugs/registers/allowed-drops-gave-up-a-paused-holder.md.
     keep_registers: bool = False
-    """Refuse the request if that word would give up a register's latest writes."""
+    """Never give up a register's writes, whatever fails later. The request is refused if it would at once."""
 
 
 class BlockedSwitch(Document):

@@ -162,5 +162,7 @@ def maintenance(situation: Situation, name: str) -> api.Maintenance:
         links=tuple(api.LinkEnds(a=a, b=b) for a, b in request.links),
         drained_links=tuple(api.LinkEnds(a=a, b=b) for a, b in progress.drained_links),
         links_blocked=reasons(progress.links_blocked),
-        registers_at_stake=reasons(registers_at_stake(situation, request.said_off)),
+        registers_at_stake=reasons(
+            registers_at_stake(situation, () if request.keep_registers else request.said_off)
+        ),
     )

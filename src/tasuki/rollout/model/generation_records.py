@@ -1,12 +1,12 @@
 """What is stored of each set of a deployment's routes."""
 
 import enum
-from collections.abc import Mapping, Sized
+from collections.abc import Iterator, Mapping, Sized
 from dataclasses import dataclass, field
 from functools import cached_property
 
 from tasuki.forwarding import Deliver, Run
-from tasuki.forwarding.terms import ReplicaSet
+from tasuki.forwarding.terms import NO_VOTE, ReplicaSet
 from tasuki.place import (
     Routing,
 )
@@ -143,3 +143,12 @@ class Generations(IndexedTable[int, Generation]):
         """List the generations with route entries on any of these nodes, oldest first."""
         numbers = set[int]().union(*(self.entries_by_node.get(node, ()) for node in nodes))
         return [self[number] for number in sorted(numbers)]
+
+
+def as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
+    """Yield the replica sets that have a register in custody, with no member newly written off."""
+    holders = generation.routing.holders.get(register) if generation else None
+    if generation and holders and register not in generation.stored_whole:
+        arbiter = generation.routing.arbiters.get(register)
+        yield ReplicaSet(holders, generation.number, arbiter, None if arbiter else NO_VOTE)
+    yield from generation.keepers.get(register, ()) if generation else ()

@@ -89,6 +89,8 @@ class Maintenance:
     """If it allows drops: its switches that were down when it was made, and have not answered since."""
     given_up: tuple[str, ...] = ()
     """The switches in `said_off` for which nothing waits any more. See `giving_up.py`."""
+    keep_registers: bool = False
+    """Whether a switch is waited for, rather than given up, while it has a register's cells or vote."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,7 +29,7 @@ from tasuki.place.model import SINGLE_FAILURE
 from tasuki.place.network import FAR
 from tasuki.rollout.counts.accounts import book_lost_registers
 from tasuki.rollout.model.deployment_records import Release
-from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.generation_records import Generation, Stage, as_stored
 from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
@@ -49,15 +49,6 @@ def replica_sets(situation: Situation, generation: Generation | None, register: 
     """List a register's replica sets since it was last confirmed, the newest first, as they are now."""
     newest_first = sorted(as_stored(generation, register), key=lambda each: -each.generation)
     return [_as_it_is_now(situation, register, each) for each in newest_first]
-
-
-def as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
-    """Yield the replica sets that have a register in custody, with no member newly written off."""
-    holders = generation.routing.holders.get(register) if generation else None
-    if generation and holders and register not in generation.stored_whole:
-        arbiter = generation.routing.arbiters.get(register)
-        yield ReplicaSet(holders, generation.number, arbiter, None if arbiter else NO_VOTE)
-    yield from generation.keepers.get(register, ()) if generation else ()
 
 
 def _as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> ReplicaSet:

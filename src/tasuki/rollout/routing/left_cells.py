@@ -8,7 +8,7 @@ custody, so it cannot undo a later stop, a restore or an edit.
 from collections.abc import Mapping
 
 from tasuki.forwarding.terms import Conclusion, LeftCopy, ReplicaSet, concluded
-from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.generation_records import Generation, as_stored
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import custody
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob
@@ -79,7 +79,7 @@ def _with_the_latest(copies: _ByNode) -> str:
 def _have_every_write(current: Generation, register: str, copies: _ByNode) -> bool:
     """Say whether left copies conclude each generation that is not older than the best of them."""
     latest = max(left.stamp for left in copies.values())
-    for replicas in custody.as_stored(current, register):
+    for replicas in as_stored(current, register):
         number = replicas.generation
         standings = {
             node: left.standings[number] for node, left in copies.items() if number in left.standings

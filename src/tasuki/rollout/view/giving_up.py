@@ -3,7 +3,8 @@
 Silence is never taken for death, and a machine without power has no supervisor to report a death. So the
 operator says it, by draining with `allow_drops` switches that are down. Each such switch is `said_off`, and
 once it has been silent for a minute it is `given_up`. The declaration covers that one silence: it ends for a
-switch that answers.
+switch that answers. A request with `keep_registers` gives up no node while a register is in its custody,
+since any other member may yet crash.
 
 The declaration may be wrong. So whatever relies on it first **fences** the node in each generation that it
 has: see `generations.py` and `custody.py`. A fenced switch that returns drops those routes, with the packets
@@ -14,6 +15,8 @@ from collections.abc import Iterable
 from dataclasses import replace
 from fnmatch import fnmatchcase
 
+from tasuki.p4 import is_added
+from tasuki.rollout.model.generation_records import as_stored
 from tasuki.rollout.model.records import Machine
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.view.situation import Situation, in_words
@@ -61,11 +64,26 @@ def advance(situation: Situation) -> None:
     for name, request in [(name, each) for name, each in state.maintenance.items() if each.said_off]:
         said_off = tuple(s for s in request.said_off if _has_stayed_silent(situation, s, request.said_off_s))
         given_up = tuple(s for s in said_off if s in request.given_up or seconds_to_go(situation, [s]) == 0)
+        if given_up and request.keep_registers:
+            awaited = _awaited_for_registers(situation)
+            given_up = tuple(switch for switch in given_up if switch not in awaited)
         if news := tuple(switch for switch in given_up if switch not in request.given_up):
             message = f"By the operator's word, nothing waits for {in_words(news)} any more."
             situation.record("given_up", message, switches=news)
         if (said_off, given_up) != (request.said_off, request.given_up):
             state.maintenance[name] = replace(request, said_off=said_off, given_up=given_up)
+
+
+def _awaited_for_registers(situation: Situation) -> set[str]:
+    """Return the living members of tenants' registers, and the switches that would take such a rack along."""
+    state, members = situation.state, set[str]()
+    for current in filter(None, map(state.current, state.deployments)):
+        for register in {*current.routing.holders, *current.keepers}:
+            if not is_added(register.partition(":")[2]):
+                members.update(*(replicas.members for replicas in as_stored(current, register)))
+    members.difference_update(situation.observed.dead)
+    racks, off = filter(None, map(situation.fabric.endpoints.get, members)), said_off(state)
+    return members.union(*(rack.switches for rack in racks if off.issuperset(rack.switches)))
 
 
 def _has_stayed_silent(situation: Situation, switch: str, since_s: float) -> bool:

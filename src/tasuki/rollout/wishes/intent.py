@@ -459,6 +459,7 @@ def request_maintenance(
     author: str,
     *,
     allow_drops: bool,
+    keep_registers: bool = False,
     links: Collection[tuple[str, str]] = (),
 ) -> State:
     situation = given.draft()
@@ -479,7 +480,9 @@ def request_maintenance(
     )
     created_s = before.created_s if before and is_a_repeat else situation.now_s
     claimed = tuple(sorted(_claimed_with_no_leave(state).intersection(switches))) if allow_drops else ()
-    request = Maintenance(tuple(dict.fromkeys(switches)), allow_drops, created_s, ends, claimed)
+    request = Maintenance(
+        tuple(dict.fromkeys(switches)), allow_drops, created_s, ends, claimed, keep_registers=keep_registers
+    )
     state.maintenance[name] = with_the_word(given, request)
     for deployment in given.state.deployments.values():
         if deployment.stuck:

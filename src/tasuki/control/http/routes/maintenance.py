@@ -63,6 +63,7 @@ def _requesting(name: str, wanted: api.MaintenanceRequest, context: Context) -> 
             tuple(wanted.switches),
             context.caller.name,
             allow_drops=wanted.allow_drops,
+            keep_registers=wanted.keep_registers,
             links=links,
         )
 
