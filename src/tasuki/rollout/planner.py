@@ -5,7 +5,6 @@ a crash is therefore the same as carrying on.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
 
 from tasuki.forwarding import Pipeline
 from tasuki.rollout.background.wanted_moves import forget_what_is_unstuck
@@ -27,7 +26,7 @@ from tasuki.rollout.routing.routes import Need
 from tasuki.rollout.routing.schedule import Schedule
 from tasuki.rollout.routing.sweeps import sweep
 from tasuki.rollout.view import clock, giving_up
-from tasuki.rollout.view.jobs import Procedure
+from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.walkthrough import unfinished
 
@@ -41,12 +40,13 @@ def step(given: Situation) -> Procedure[State]:
         return given.state
     situation.memory.orders.forget_unused(situation.now_s)
     clock.restart_future_timers(situation)
-    _take_in_reports(situation, before=given.state)
+    yield from _take_in_reports(situation, before=given.state)
     outages.end_for_those_back(situation)
     giving_up.advance(situation)
     links.advance(situation)
     switches.take_back_loaded(situation)
     for deployment in situation.in_focus():
+        yield ForSlice()
         with situation.containing_faults(deployment.id):
             generations.advance(situation, deployment)
             stopping.advance(situation, deployment)
@@ -60,7 +60,8 @@ def step(given: Situation) -> Procedure[State]:
 
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
     has_news = _has_urgent_news(given, situation.state)
-    repairs = {name: need for name, need in _needs(situation, only_repairs=True) if need is Need.REPAIR}
+    needs = yield from _needs(situation, only_repairs=True)
+    repairs = {name: need for name, need in needs.items() if need is Need.REPAIR}
     yield from routes.renew(situation, repairs)
     if has_failures:
         switches.advance(situation)
@@ -101,19 +102,21 @@ def _roll_out(situation: Situation, *, has_news: bool, has_laid_repairs: bool) -
     if not has_laid_repairs or not gives_way:
         situation = yield from claim(situation, claims)
         switches.advance(situation)
-    yield from routes.renew(situation, _needs_with_routes_at_hand(situation, only_flips=gives_way))
+    needs = yield from _needs_with_routes_at_hand(situation, only_flips=gives_way)
+    yield from routes.renew(situation, needs)
     if claims is Claims.ALL:
         memory.giving_way_since_s = None
     return situation
 
 
-def _take_in_reports(situation: Situation, before: State) -> None:
+def _take_in_reports(situation: Situation, before: State) -> Procedure[None]:
     observed, restarted = situation.observed, []
     stamp, arrival = situation.memory.taken_in or (None, 0)
     reporters = sorted(
         observed.reported_since(arrival) if stamp is before.tallies.stamp else observed.reports
     )
     for node in reporters:
+        yield ForSlice()
         report = observed.reports[node]
         tally, known = before.tallies.get(node), before.nodes.get(node)
         if tally and known and tally.sequence == report.sequence and tally.boot == report.boot == known.boot:
@@ -184,18 +187,20 @@ def _has_urgent_news(before: Situation, after: State) -> bool:
     return False
 
 
-def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tuple[str, Need]]:
-    """Yield the deployments that need new routes, and might get them.
+def _needs(situation: Situation, *, only_repairs: bool = False) -> Procedure[dict[str, Need]]:
+    """Find the deployments that need new routes, and might get them.
 
     The deployments with the oldest routes go first.
     """
     state = situation.state
     waiting = _first_versions_that_wait(situation) | restarts.awaiting_a_rack(situation)
+    needs = {}
     for deployment in sorted(
         situation.in_focus(), key=lambda each: getattr(state.newest(each.id), "number", 0)
     ):
         if deployment.id in waiting:
             continue
+        yield ForSlice()
         need = None
         with situation.containing_faults(deployment.id):
             if only_repairs and not routes.may_need_repair(situation, deployment):
@@ -206,7 +211,8 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Iterator[tupl
             elif not routes.is_worth_trying(situation, deployment):
                 need = None
         if need:
-            yield deployment.id, need
+            needs[deployment.id] = need
+    return needs
 
 
 def _may_wait(situation: Situation, *, has_news: bool) -> bool:
@@ -222,14 +228,14 @@ def _may_wait(situation: Situation, *, has_news: bool) -> bool:
     return has_paused and not memory.are_claims_put_off
 
 
-def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> dict[str, Need]:
+def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Procedure[dict[str, Need]]:
     """Order routes for the deployments that need them.
 
     Flips go first, since nobody waits for better routes.
     """
     state, policy, under_way = situation.state, situation.policy, situation.memory.orders.under_way()
     ready: dict[str, Need] = {}
-    needs = dict(_needs(situation))
+    needs = yield from _needs(situation)
     situation.memory.put_off = set(needs)
     for name, need in sorted(needs.items(), key=lambda each: not _is_awaited(state, each[0])):
         is_pressing = need is Need.DRAIN or _is_awaited(state, name)
@@ -239,7 +245,7 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> dic
         is_new = name not in situation.memory.orders
         if name in under_way or len(ready) >= most or (is_new and len(under_way) >= most):
             continue
-        if need is not Need.REPAIR and Router.order(situation, [state.deployments[name]]):
+        if need is not Need.REPAIR and (yield from Router.order(situation, [state.deployments[name]])):
             under_way.add(name)
         else:
             ready[name] = need

@@ -9,11 +9,15 @@ configs, and lets the requests in it be answered. So a new leader finds all that
 
 The one exception is a change to nothing but the nodes' counts. No config depends on the counts, so they may
 wait for a later save. Clients are shown the counts in `stored`, since a node may die with the leader.
+
+Its liveness rests on another: **work is cut into pieces, and a call returns once its time slice is over.**
+A piece is one request's decision, one deployment's share of a step, or a few nodes' configs. The caller's
+thread also writes the heartbeat, so a busy leader keeps its term, and one that hangs in a piece loses it.
 """
 
 import itertools
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
@@ -33,11 +37,25 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.operations import forecast, stopping, trial
 from tasuki.rollout.routing.configs import NodeConfigs, changed_nodes
 from tasuki.rollout.step_timing import StepTiming
-from tasuki.rollout.view.jobs import ForBlobs, ForCommit, ForCondition, ForJob, Job, Procedure, commit, until
+from tasuki.rollout.view.jobs import (
+    ForBlobs,
+    ForCommit,
+    ForCondition,
+    ForJob,
+    ForSlice,
+    Job,
+    Procedure,
+    Wait,
+    commit,
+    until,
+)
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.observed import Observed
+from tasuki.rollout.view.route_jobs import Routings
 from tasuki.rollout.view.route_orders import Order
 from tasuki.rollout.view.situation import Counted, Situation
+
+_CONFIGS_IN_A_PIECE = 16
 
 # What a client can ask for
 
@@ -135,7 +153,7 @@ class Saved:
 
 @dataclass(frozen=True, slots=True)
 class Tick:
-    """Time to work. Every other event is only noted, so this alone may take long."""
+    """Time to work. Other events decide nothing."""
 
 
 Input = Asked | Reported | Done | BlobsSaved | Saved | Tick
@@ -222,6 +240,10 @@ class _Write:
     """The reports whose counts it takes in, if it does."""
 
 
+def _never() -> bool:
+    return False
+
+
 class Reconciler:
     """One leader's term. Call `handle` with each event, and with a `Tick` by `next_tick_s` at the latest.
 
@@ -263,6 +285,11 @@ class Reconciler:
         self._unsaved_blobs: Counter[int] = Counter()
         self._deadlines_s: dict[int, float] = {}
         self._own_tickets = itertools.count(-1, -1)
+
+        self._is_slice_over: Callable[[], bool] = _never
+        self._round: Iterator[None] | None = None
+        self._announcement: Iterator[None] | None = None
+        self._decided: set[int] = set()  # The tickets that have yet to hear the outcome of their commit.
 
         self._write: _Write | None = None
         self._counts_saved_s = self._counted_s = -float("inf")
@@ -318,18 +345,29 @@ class Reconciler:
         return not self._may_write()
 
     @property
+    def owes_news_of_a_decision(self) -> bool:
+        """Whether nodes or requests have yet to hear of something that is decided."""
+        return bool(self._announcement or self._decided)
+
+    @property
     def next_tick_s(self) -> float:
+        if self._round or self._announcement:
+            return self._now_s
         if self._runnable or self._has_new_events or (self._ready_to_commit() and self._may_write()):
             return self._now_s
         soon_s = self._now_s + self.policy.tick_s
         return min(soon_s, self._timing.due_s(self.situation())) if self._may_plan() else soon_s
 
-    def handle(self, event: Input, now_s: float) -> list[Output]:
-        """Take in one event, and return what is to be done, in order."""
+    def handle(self, event: Input, now_s: float, is_slice_over: Callable[[], bool] = _never) -> list[Output]:
+        """Take in one event, and return what is to be done, in order.
+
+        `is_slice_over` is asked after each piece of work. Once it holds, the rest is left to later ticks.
+        """
+        self._is_slice_over = is_slice_over
         if now_s > self._now_s + self.policy.stall_s:  # The leader was paused, and reports are still unread.
             self._reports_trusted_s = now_s + self.policy.tick_s
         self._now_s = self._memory.clock_s = now_s
-        self._has_new_events = not isinstance(event, Tick)
+        self._has_new_events |= self._calls_for_a_round(event)
         match event:
             case Asked(ticket, request, guard):
                 if guard:
@@ -345,11 +383,19 @@ class Reconciler:
                 self._unsaved_blobs -= Counter([ticket])
             case Saved():
                 self._finish_write(is_saved=True)
+            case Tick() if self._announcement:
+                self._announcement = self._advance(self._announcement)
             case Tick():
-                self._work()
+                self._round = self._advance(self._round or self._work())
         self._report_faults()
         outputs, self._outputs = self._outputs, []
         return outputs
+
+    def _calls_for_a_round(self, event: Input) -> bool:
+        """Reports come before every tick. If each asked for another round, a long round would never rest."""
+        if isinstance(event, Reported) and self._round:
+            return event.observed.pressing_news != self._observed.pressing_news
+        return not isinstance(event, Tick)
 
     def _serve(self, request: Request) -> Procedure[object]:
         match request:
@@ -371,8 +417,20 @@ class Reconciler:
             case Stop(author):
                 return stopping.stop(self.situation, author)
 
-    def _work(self) -> None:
-        """Run what can run, then either decide the requests that wait or take a step of the planner."""
+    def _advance(self, pieces: Iterator[None]) -> Iterator[None] | None:
+        """Do pieces of work until the slice is over, and return any that are left."""
+        for _ in pieces:
+            if self._is_slice_over():
+                return pieces
+        return None
+
+    def _work(self) -> Iterator[None]:
+        """Do one round: run what can run, then either decide the requests that wait or begin a step.
+
+        Events come in between its pieces. A round that began during a save decides nothing, since the
+        procedures in that save must go on first.
+        """
+        self._has_new_events, was_saving = False, self._write is not None
         self._give_way_to_repairs()
         self._give_way_to_commits()
         is_step_due = self._may_plan() and self._timing.due_s(self.situation()) <= self._now_s
@@ -380,7 +438,8 @@ class Reconciler:
             with self.situation().containing_faults(None):
                 for procedure in self._upkeep.due():
                     self._start(next(self._own_tickets), procedure)
-        self._run_procedures()
+                    yield
+        yield from self._run_procedures()
         self._turn_away_overdue_requests()
         self._save_counts_during_a_step()
         # A decision may take long, and these outputs should not wait for it. But it is put off only once.
@@ -388,26 +447,27 @@ class Reconciler:
         self._has_put_off = bool(self._outputs) and not self._has_put_off
         if self._has_put_off:
             self._has_new_events = True
-        elif self._ready_to_commit() and self._may_write() and not is_planners_turn:
-            self._commit_all()
-        elif is_step_due:
+        elif self._ready_to_commit() and self._may_write() and not (is_planners_turn or was_saving):
+            yield from self._commit_waiting()
+        elif is_step_due and self._may_plan():
             self._step_ticket = next(self._own_tickets)
             self._start(self._step_ticket, self._plan())
-            self._run_procedures()
+            yield from self._run_procedures()
         for order in self._memory.orders.take_unsent():
             self._procedures[ticket := next(self._own_tickets)] = self._fetch(order)
             self._resume(ticket, None)
 
     def _fetch(self, order: Order) -> Procedure[None]:
         try:
-            answers: Mapping[str, Routing] = yield ForJob(order.batch)
-            order.routing = answers.get(order.job.deployment)
+            answers: Routings = yield ForJob(order.batch)
+            if isinstance(answer := answers.get(order.job.deployment), Routing):
+                order.routing = answer
         finally:
             order.answered_s = self._now_s
             self._timing.note_routes()
 
     def _give_way_to_repairs(self) -> None:
-        """Drop a step that began with nothing to repair and now waits for a worker, if something has failed.
+        """Drop a step that began with nothing to repair and has not ended yet, if something has failed.
 
         The planner is level-triggered, so the next step does all that this step would have done.
         """
@@ -452,9 +512,9 @@ class Reconciler:
 
         A request whose decision is already being saved goes on, and gets its real answer.
         """
-        being_saved = self._write.outcomes if self._write else {}
         for ticket, deadline_s in list(self._deadlines_s.items()):
-            if self._now_s > deadline_s and ticket not in being_saved and ticket not in self._runnable:
+            if self._now_s > deadline_s and ticket not in self._decided:
+                self._runnable.pop(ticket, None)
                 self._sleeping.pop(ticket, None)
                 self._committing.pop(ticket, None)
                 self._procedures[ticket].close()
@@ -476,12 +536,15 @@ class Reconciler:
         self._procedures[ticket] = procedure
         self._runnable[ticket] = None
 
-    def _run_procedures(self) -> None:
+    def _run_procedures(self) -> Iterator[None]:
         """Resume the procedures whose outcome has come, and then any that can wake, in order of arrival."""
         runnable, self._runnable = self._runnable, {}
         for ticket, outcome in runnable.items():
+            self._decided.discard(ticket)
             self._resume(ticket, outcome)
+            yield
         for ticket, wait in list(self._sleeping.items()):
+            yield
             try:
                 outcome = None
                 if not wait.holds():
@@ -497,6 +560,8 @@ class Reconciler:
         procedure = self._procedures[ticket]
         try:
             wait = procedure.throw(outcome) if isinstance(outcome, Exception) else procedure.send(outcome)
+            while isinstance(wait, ForSlice) and not self._is_slice_over():
+                wait = procedure.send(None)
         except StopIteration as stop:
             self._end(ticket, stop.value)
         except Exception as error:
@@ -506,7 +571,7 @@ class Reconciler:
         else:
             self._begin_wait(ticket, wait)
 
-    def _begin_wait(self, ticket: int, wait: ForJob | ForBlobs | ForCommit | ForCondition) -> None:
+    def _begin_wait(self, ticket: int, wait: Wait) -> None:
         match wait:
             case ForJob(job, tenant):
                 self._outputs.append(Solve(ticket, job, tenant))
@@ -518,6 +583,8 @@ class Reconciler:
                 self._sleeping[ticket] = wait
             case ForCommit():
                 self._committing[ticket] = wait
+            case ForSlice():
+                self._runnable[ticket] = None
 
     def _end(self, ticket: int, outcome: object) -> None:
         del self._procedures[ticket]
@@ -564,7 +631,7 @@ class Reconciler:
         return Counted(until_s, basis=replace(reports, state=state, memory=Memory()))
 
     def _save_counts_during_a_step(self) -> None:
-        """Keep the counts that clients are shown from ageing while the planner waits for a worker.
+        """Keep the counts that clients are shown from ageing during a long step.
 
         This takes no serial, since the step is giving serials out.
         """
@@ -586,11 +653,15 @@ class Reconciler:
     def _are_counts_due(self) -> bool:
         return not 0 <= self._now_s - self._counts_saved_s < self.policy.save_counts_every_s
 
-    def _commit_all(self) -> None:
-        """Decide every request that waits, each on the state that the last one left, and save them as one."""
-        committing = {ticket: self._committing.pop(ticket) for ticket in self._ready_to_commit()}
-        write = _Write(self.state)
-        for ticket, wait in committing.items():
+    def _commit_waiting(self) -> Iterator[None]:
+        """Decide the requests that wait, each on the state that the last one left, and save them as one.
+
+        If deciding takes long, the later requests are left to the next save.
+        """
+        write, until_s = _Write(self.state), self._now_s + self.policy.slow_step_s
+        for ticket in self._ready_to_commit():
+            wait = self._committing.pop(ticket)
+            self._decided.add(ticket)
             try:
                 if self.frozen:
                     raise UnavailableError(self.frozen)
@@ -603,7 +674,10 @@ class Reconciler:
                 write.outcomes[ticket] = decision
                 if isinstance(decision, State):
                     write.state = decision
-        self._timing.note_commits(self.situation(), len(committing))
+            yield
+            if self._now_s > until_s:
+                break
+        self._timing.note_commits(self.situation(), len(write.outcomes))
         self._begin_write(write)
 
     def _begin_write(self, write: _Write) -> None:
@@ -633,15 +707,22 @@ class Reconciler:
             self._counts_stored = self._counts_in_force
         if is_saved:
             self._durable, self._counts_saved_s = write.state, self._now_s
-        if self._observed.is_complete and not self.frozen:
+        self._announcement = self._advance(self._announce(before, write))
+
+    def _announce(self, before: State, write: _Write) -> Iterator[None]:
+        """Send the configs of the state in force, all together. No round goes on until they are sent."""
+        configs: dict[str, NodeConfig] = {}
+        may_tell = self._observed.is_complete and not self.frozen
+        if may_tell:
             fabric = self.network.fabric
-            nodes = changed_nodes(before, self.state) if self._has_told_all else fabric.neighbours
-            self._has_told_all = True
-            if nodes:
-                configs = self._configs.of(self.state, sorted(nodes))
-                self._outputs.append(Send(configs, is_urgent=bool(self._observed.troubled)))
-        else:
-            self._has_told_all = False
+            nodes = sorted(changed_nodes(before, self.state) if self._has_told_all else fabric.neighbours)
+            yield from self._configs.prepare(self.state, nodes)
+            for first in range(0, len(nodes), _CONFIGS_IN_A_PIECE):
+                configs.update(self._configs.of(self.state, nodes[first : first + _CONFIGS_IN_A_PIECE]))
+                yield
+        self._has_told_all = may_tell and not self.frozen
+        if configs and self._has_told_all:
+            self._outputs.append(Send(configs, is_urgent=bool(self._observed.troubled)))
         if write.planned:
             self._outputs.append(replace(write.planned, counted_s=self._counted_s))
         self._runnable.update(write.outcomes)

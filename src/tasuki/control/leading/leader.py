@@ -24,6 +24,7 @@ from tasuki.control.compiling.request import Request, read_request, read_sent_re
 from tasuki.control.domain import Fleet
 from tasuki.control.leading.churn import Churn
 from tasuki.control.leading.repeats import Compilations, KeptCompilations
+from tasuki.control.leading.slices import Slices
 from tasuki.control.leading.timings import EditTimings
 from tasuki.control.leading.watches import Watches
 from tasuki.control.persistence import ledger
@@ -43,7 +44,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.p4 import FAN_OUT_TABLES
 from tasuki.p4runtime.idle import IdleWatch
-from tasuki.place import Network, Routing
+from tasuki.place import Network
 from tasuki.rollout import (
     DEFAULT_POLICY,
     CallJob,
@@ -65,6 +66,7 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.focus import changing
+from tasuki.rollout.view.route_jobs import Routings
 from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import Kept
@@ -177,6 +179,8 @@ class Leader:
         self._tried_to_repair: frozenset[int] = frozenset()
         self._inbox: list[reconciler.Input] = []
         self._woken = asyncio.Event()
+        self._slices = Slices()
+        self._routing_here = {is_ordered: asyncio.Lock() for is_ordered in (False, True)}
         self._tickets: dict[int, _Ticket] = {}
         self._ticket_numbers = itertools.count(1)
         self._tasks = asyncio.TaskGroup()
@@ -364,8 +368,9 @@ class Leader:
         self._observe()
         events, self._inbox = [*self._inbox, reconciler.Reported(self._observed)], []
         was_frozen, was_stored = machine.frozen, machine.stored
+        is_slice_over = self._slices.begin()
         for event in events:
-            self._carry_out(machine.handle(event, self._now_s()))
+            self._carry_out(machine.handle(event, self._now_s(), is_slice_over))
         if machine.stored is not was_stored:
             self.watches.review()
             await asyncio.sleep(0)  # The event loop writes the configs out only between two tasks.
@@ -375,8 +380,8 @@ class Leader:
             log.error("frozen: the store is behind the nodes", why=machine.frozen)
 
         began_s = time.monotonic()
-        self._carry_out(machine.handle(reconciler.Tick(), self._now_s()))
-        if machine.is_superseded:
+        self._carry_out(machine.handle(reconciler.Tick(), self._now_s(), is_slice_over))
+        if machine.is_superseded and not machine.owes_news_of_a_decision:
             raise FabricChangedError
         # A request or a save takes many turns of the event loop, and must not wait for a tick at each.
         await asyncio.sleep(min(time.monotonic() - began_s, LONGEST_BREATH_S))
@@ -489,12 +494,16 @@ class Leader:
             )
         return found
 
-    async def _route_here(self, ticket: int, batch: RouteBatch) -> dict[str, Routing]:
-        """Route in a thread. Stop if the step is dropped, since the repair that drops it needs the GIL."""
-        routings: dict[str, Routing] = {}
+    async def _route_here(self, ticket: int, batch: RouteBatch) -> Routings:
+        """Route in a thread. Stop if the step is dropped, since the repair that drops it needs the GIL.
+
+        Each busy thread delays every turn of the event loop, so orders share one thread, and steps another.
+        """
+        routings: Routings = {}
         for job in batch.jobs:
-            if self._reconciler.is_under_way(ticket):
-                routings |= await asyncio.to_thread(RouteBatch(batch.charges, (job,)).run, self.network)
+            async with self._routing_here[batch.is_ordered]:
+                if self._reconciler.is_under_way(ticket):
+                    routings |= await asyncio.to_thread(RouteBatch(batch.charges, (job,)).run, self.network)
         return routings
 
     async def _compile(

@@ -31,10 +31,13 @@ from tasuki.control.pool.worker import OnInterim, Worker, WorkerLostError, Worke
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Fabric
 from tasuki.memo import Memos
-from tasuki.place import Network, NoRoom, RoomMade, Routing
+from tasuki.place import Network, NoRoom, RoomMade
 from tasuki.rollout import DEFAULT_POLICY, RoomJob, RouteBatch, RouteJob, Situation, SituationJob
+from tasuki.rollout.view.route_jobs import Routings
 
 LONGEST_ROUTING_S = 5.0
+"""For one portion of jobs. A router that keeps finishing portions is waited for, however many there are."""
+_ROUTE_JOBS_IN_A_PORTION = 8
 MOST_ROUTERS = 8
 SWITCHES_FOR_A_ROUTER = 20
 """On a very small fabric routes are found sooner than they could be sent."""
@@ -91,7 +94,8 @@ class Workers:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._splitting = {is_urgent: asyncio.Semaphore(self.splitters) for is_urgent in (False, True)}
         self._routing = asyncio.Semaphore(self._routers)
-        self._ordered_routes = 0
+        self._ordering = asyncio.Semaphore(max(1, self._routers))
+        self._ordered_routes = self._busy_routers = 0
         self._placing = asyncio.Semaphore(self.placers)
         self._shares: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
@@ -200,30 +204,39 @@ class Workers:
         """
         return await self.run(partial(_make_room, job), tenant, is_long=True)
 
-    async def route(self, batch: RouteBatch) -> dict[str, Routing] | None:
+    async def route(self, batch: RouteBatch) -> Routings | None:
         """Divide a batch among the routers. Return None if no router is idle or soon will be.
 
-        Jobs that the routers do not finish in time are left out of the result.
+        The jobs of a router that dies or stalls are left out of the result. Ordered batches queue apart, with
+        no time limit, so that a repair waits behind one of them at most.
         """
-        self.start_routers()
-        count = min(self.idle_routers + self._ordered_routes, self._routers, len(batch.jobs))
-        if not count:
-            return None
-        shares = []
-        for index in range(count):
-            shares.append(
-                self._background(self._route_in_turn(replace(batch, jobs=batch.jobs[index::count])))
-            )
-        finished, _ = await asyncio.wait(shares, timeout=LONGEST_ROUTING_S)
-        answers = [share.result() for share in finished if not share.exception()]
-        if len(answers) < len(shares):
-            log.warning("routers failed", failed=len(shares) - len(answers))
+        async with self._ordering if batch.is_ordered else contextlib.nullcontext():
+            self.start_routers()
+            worth_awaiting = self._busy_routers if batch.is_ordered else self._ordered_routes
+            count = min(self.idle_routers + worth_awaiting, self._routers, len(batch.jobs))
+            if not count:
+                return None
+            shares = [replace(batch, jobs=batch.jobs[index::count]) for index in range(count)]
+            answers = await asyncio.gather(*map(self._route_share, shares))
         return {name: routing for answer in answers for name, routing in answer.items()}
 
-    async def _route_in_turn(self, batch: RouteBatch) -> dict[str, Routing]:
+    async def _route_share(self, share: RouteBatch) -> Routings:
+        routings: Routings = {}
+        for first in range(0, len(share.jobs), _ROUTE_JOBS_IN_A_PORTION):
+            portion = replace(share, jobs=share.jobs[first : first + _ROUTE_JOBS_IN_A_PORTION])
+            try:
+                async with asyncio.timeout(LONGEST_ROUTING_S):
+                    routings |= await asyncio.shield(self._background(self._route_in_turn(portion)))
+            except Exception as error:
+                log.warning("routers failed", jobs_left=len(share.jobs) - first, exc_info=error)
+                break
+        return routings
+
+    async def _route_in_turn(self, batch: RouteBatch) -> Routings:
         async with self._routing:
             member = self._take("route")
             self._ordered_routes += batch.is_ordered
+            self._busy_routers += 1
             try:
                 changes = member.sent.update_charges_to(batch.charges)
                 return await self._run_on(member, partial(_route, changes, batch.jobs))
@@ -232,6 +245,7 @@ class Workers:
                 raise
             finally:
                 self._ordered_routes -= batch.is_ordered
+                self._busy_routers -= 1
 
     async def _in_turn(
         self, name: str, turns: list[asyncio.Semaphore], work: Callable[[], Awaitable[Result]]
@@ -392,5 +406,5 @@ def _make_room(job: RoomJob) -> RoomMade | NoRoom:
     return job.run(_network())
 
 
-def _route(changes: Changes, jobs: tuple[RouteJob, ...]) -> dict[str, Routing]:
+def _route(changes: Changes, jobs: tuple[RouteJob, ...]) -> Routings:
     return RouteBatch(_mirror().charges_after(changes), jobs).run(_network())

@@ -36,7 +36,7 @@ from tasuki.rollout.routing.flips import lent_releases
 from tasuki.rollout.routing.router import Router, route_job
 from tasuki.rollout.view.budget import generations_to_reprogram
 from tasuki.rollout.view.giving_up import said_off
-from tasuki.rollout.view.jobs import Procedure, in_worker
+from tasuki.rollout.view.jobs import ForSlice, Procedure, in_worker
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import fairness
 
@@ -52,6 +52,9 @@ def _unloaded(
 
 _FEW_SWITCHES = 8
 """For this many switches, bisection takes about as many attempts as trying each switch alone."""
+
+MOST_DETOURS_IN_A_CLAIM = 128
+"""Nothing is committed while a step lasts, so switches that would detour more deployments go in turns."""
 
 
 class Claims(enum.Enum):
@@ -89,7 +92,7 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         # that moment is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
-    to_drain = _least_decided(situation, to_drain)
+    to_drain = _first_portion(state, _least_decided(situation, to_drain))
     if to_drain and lent_releases(situation):
         # Detours for maintenance last long, so they must not start from borrowed room. The room is soon given
         # back.
@@ -129,7 +132,18 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         if not (to_restart := restarts.to_claim(situation)):
             return (yield from _collect(situation, claims))
         to_load = _due(situation, to_restart)
-    return (yield from _claim_harmless(situation, to_load, claims))
+    return (yield from _claim_harmless(situation, _first_portion(situation.state, to_load), claims))
+
+
+def _first_portion(state: State, switches: list[str]) -> list[str]:
+    """Keep as many switches as one step may claim. The first goes however many deployments cross it."""
+    portion, detouring = [], set[str]()
+    for switch in switches:
+        added = {each.deployment for each in state.generations.on(switch)} - detouring
+        if not (added and detouring) or len(detouring) + len(added) <= MOST_DETOURS_IN_A_CLAIM:
+            portion.append(switch)
+            detouring |= added
+    return portion
 
 
 def _longest_awaited_first(state: State, switches: list[str]) -> list[str]:
@@ -247,6 +261,7 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     returning = set(situation.reprogramming())
     needs, maintained = needs_by_switch(situation, switches), situation.state.under_maintenance()
     for switch in switches:
+        yield ForSlice()
         unmet = [need for need in needs.get(switch, ()) if need.one_of - away == {switch}]
         if not unmet:
             chosen.append(switch)
@@ -256,7 +271,7 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
         elif any(returning.isdisjoint(need.one_of) for need in unmet):
             mark_blocked(situation, switch, tuple(need.reason for need in unmet))
     if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
-        chosen = _with_detours_at_hand(situation, chosen)
+        chosen = yield from _with_detours_at_hand(situation, chosen)
     elif claims is not Claims.ALL:
         return situation
     has_just_failed = situation.now_s < situation.memory.slow_to_fail_s + situation.policy.wait_for_rest_s
@@ -269,7 +284,7 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     return (yield from _claim_sifted(situation, chosen))
 
 
-def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str]:
+def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedure[list[str]]:
     """Order the detours round these switches, and keep the switches whose detours are all at hand.
 
     Switches that become due together go together, so that a deployment detours once. No switch joins a wave
@@ -280,6 +295,7 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str
     detouring = {each.id for wave in waves for each in deployments_crossing(state, wave)}
     waiting, new_wave = set(), []
     for switch in sorted(set(switches).difference(*waves)):
+        yield ForSlice()
         crossing = {each.id for each in deployments_crossing(state, [switch])}
         if not crossing.isdisjoint(detouring):
             waiting.add(switch)
@@ -290,7 +306,7 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> list[str
         trial = situation.draft()
         for switch in wave:
             trial.transition(switch, Cause.CLAIMED)
-        if Router.order(trial, deployments_crossing(trial.state, wave)):
+        if (yield from Router.order(trial, deployments_crossing(trial.state, wave))):
             orders.waves.append(wave)
             waiting.update(wave)
     return [switch for switch in switches if switch not in waiting]
@@ -302,6 +318,7 @@ def _claim_sifted(given: Situation, switches: list[str]) -> Procedure[Situation]
     if len(switches) > 1:
         jobs = []
         for deployment in deployments_crossing(given.state, switches):
+            yield ForSlice()
             with given.containing_faults(deployment.id):
                 if release := given.state.release(given.state.generations_of(deployment.id)[-1].release):
                     jobs.append(route_job(given, deployment, release))

@@ -13,7 +13,7 @@ from tasuki.rollout.routing import buffering, custody, standbys
 from tasuki.rollout.routing.harms import harm, needless_harm, newly_stranded
 from tasuki.rollout.routing.router import Router, unreserved_entries
 from tasuki.rollout.routing.routes import install, record_detour
-from tasuki.rollout.view.jobs import Procedure
+from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
 
 
@@ -56,6 +56,7 @@ def try_claiming(
     crossing = sorted(deployments_crossing(state, switches), key=lambda deployment: deployment.id != first)
     router = yield from Router.prepared(trial, crossing, lenders, step=step)
     for deployment in crossing:
+        yield ForSlice()
         message = f"{deployment.name} cannot be routed, by a fault of the leader's. Its log has the details."
         reasons: tuple[Reason, ...] = (Reason("internal", message, subjects=(deployment.name,)),)
         with trial.containing_faults(deployment.id):

@@ -1,7 +1,7 @@
 """What each node should hold, derived from the stored state alone."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Fabric, Port
@@ -60,6 +60,15 @@ class NodeConfigs:
                 ),
             )
         return configs
+
+    def prepare(self, state: State, nodes: Iterable[str]) -> Iterator[None]:
+        """Work out the new shares of these nodes, which is most of the work of `of`. Yields after each."""
+        self._forget_outdated_shares(state)
+        for node in nodes:
+            for number in state.generations.entries_by_node.get(node, {}).keys() - self._shares[node].keys():
+                if _is_on_all_its_nodes(generation := state.generations[number]) and state.node(node).boot:
+                    self._work_out(state, generation, node)
+                    yield
 
     def _forget_outdated_shares(self, state: State) -> None:
         """A share outlasts its commit as it is, since no node installs a committed generation."""

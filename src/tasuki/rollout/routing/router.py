@@ -35,8 +35,8 @@ from tasuki.rollout.routing.harms import (
 )
 from tasuki.rollout.routing.sweeps import unswept_nodes
 from tasuki.rollout.view.giving_up import is_given_up, is_gone
-from tasuki.rollout.view.jobs import ForJob, Procedure
-from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob
+from tasuki.rollout.view.jobs import ForJob, ForSlice, Procedure
+from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob, Routings
 from tasuki.rollout.view.situation import Situation
 
 MOST_BYTECODE_PPS = 10_000
@@ -79,7 +79,7 @@ class Router:
         self._step = step
         self._may_wait = may_wait
         self._batch = RouteBatch({}, ())
-        self._answers: Mapping[str, Routing] = {}
+        self._answers: Routings = {}
         self._avoided: dict[str, frozenset[str]] = {}  # What was away when the routes were ordered.
 
     @staticmethod
@@ -98,26 +98,27 @@ class Router:
         schedule's routes `may_wait` for passing detours to leave them.
         """
         router = Router(lenders | _still_lent(situation, deployments), step, may_wait=may_wait)
-        jobs = [
-            job for _, job in router._jobs(situation, deployments) if not situation.memory.orders.serving(job)
-        ]
+        wanted = yield from router._jobs(situation, deployments)
+        jobs = [job for _, job in wanted if not situation.memory.orders.serving(job)]
         if jobs:
             router._batch = RouteBatch(charges_of(situation.state, router._lenders), tuple(jobs))
             router._answers = yield ForJob(router._batch)
         return router
 
     @staticmethod
-    def order(situation: Situation, deployments: Sequence[Deployment]) -> bool:
+    def order(situation: Situation, deployments: Sequence[Deployment]) -> Procedure[bool]:
         """Order what `prepared` would wait for. Say whether these deployments should await that."""
         router = Router(_still_lent(situation, deployments), (), may_wait=False)
-        jobs, charges = router._jobs(situation, deployments), charges_of(situation.state, router._lenders)
+        jobs = yield from router._jobs(situation, deployments)
+        charges = charges_of(situation.state, router._lenders)
         return situation.memory.orders.order_lacking(jobs, charges, situation.inevitable_failures)
 
     def _jobs(
         self, situation: Situation, deployments: Sequence[Deployment]
-    ) -> list[tuple[Release, RouteJob]]:
+    ) -> Procedure[list[tuple[Release, RouteJob]]]:
         jobs = []
         for deployment in deployments:
+            yield ForSlice()
             with situation.containing_faults(deployment.id):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     job = route_job(situation, deployment, release)
@@ -301,14 +302,20 @@ class Router:
         fits = partial(
             still_fits, deployment=job.deployment, capacity_mbps=situation.fabric.capacity_mbps, now=charges
         )
-        if ahead and job in self._batch.jobs and fits(ahead, before=self._batch.charges):
-            return ahead
+        if ahead and job in self._batch.jobs and fits(_routing(ahead), before=self._batch.charges):
+            return _routing(ahead)
         order = situation.memory.orders.serving(job)
         if order and order.routing and fits(order.routing, before=order.charges):
             self._avoided[job.deployment] = order.job.outage.nodes | order.job.outage.draining
             return order.routing
-        answers: Mapping[str, Routing] = yield ForJob(RouteBatch(charges, (job,)))
-        return answers.get(job.deployment) or job.run(situation.network, charges)
+        answers: Routings = yield ForJob(RouteBatch(charges, (job,)))
+        return _routing(answers[job.deployment])
+
+
+def _routing(answer: Routing | Exception) -> Routing:
+    if isinstance(answer, Exception):
+        raise answer
+    return answer
 
 
 def _with_fewer_entries(job: RouteJob, routing: Routing, full: Set[str]) -> RouteJob | None:

@@ -24,7 +24,7 @@ from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_s
 from tasuki.rollout.routing.phases import note_detour
 from tasuki.rollout.routing.router import Router, route_job, usual_nodes
 from tasuki.rollout.view.giving_up import is_gone
-from tasuki.rollout.view.jobs import Procedure
+from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.misfits import is_outdated
 from tasuki.rollout.view.situation import Situation, in_words
 
@@ -191,6 +191,7 @@ def renew(situation: Situation, needs: Mapping[str, Need]) -> Procedure[None]:
     deployments = [situation.state.deployments[name] for name in needs]
     router = yield from Router.prepared(situation, deployments, may_wait=True)
     for deployment in deployments:
+        yield ForSlice()
         with situation.containing_faults(deployment.id):
             if needs[deployment.id] is Need.DRAIN:
                 yield from _detour_ahead_of_a_drain(situation, router, deployment)

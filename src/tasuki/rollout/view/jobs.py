@@ -223,7 +223,16 @@ class ForCondition:
     holds: Callable[[], bool]
 
 
-Procedure = Generator[ForJob | ForBlobs | ForCommit | ForCondition, Any, Outcome]
+@dataclass(frozen=True, slots=True)
+class ForSlice:
+    """Wait for the leader's next time slice, if the present one is used up.
+
+    A loop over deployments or nodes yields this for each, so that heartbeats and reads go on meanwhile.
+    """
+
+
+Wait = ForJob | ForBlobs | ForCommit | ForCondition | ForSlice
+Procedure = Generator[Wait, Any, Outcome]
 
 
 def commit(decide: Callable[[Situation], Decision]) -> Procedure[Decision]:
@@ -253,4 +262,4 @@ def run_here(procedure: Procedure[Outcome], network: Network) -> Outcome:
         except StopIteration as stop:
             result: Outcome = stop.value
             return result
-        outcome = wait.job.run(network)
+        outcome = None if isinstance(wait, ForSlice) else wait.job.run(network)

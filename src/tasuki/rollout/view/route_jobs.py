@@ -1,6 +1,6 @@
 """What a worker is given to find a deployment's routes."""
 
-import contextlib
+import traceback
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -19,6 +19,9 @@ from tasuki.place import (
     spread,
 )
 from tasuki.rollout.model.sums import Charges, others_of
+
+Routings = dict[str, Routing | Exception]
+"""By deployment, its routes or the bug that their search ran into."""
 
 
 @dataclass(frozen=True, slots=True, weakref_slot=True)
@@ -77,16 +80,19 @@ class RouteJob:
 class RouteBatch:
     """Route several deployments side by side, each as if it were the only one to change.
 
-    Unless it `is_ordered`, the planner waits for it, and routes by itself any deployment that it leaves out.
+    Unless it `is_ordered`, the planner waits for it.
     """
 
     charges: Charges
     jobs: tuple[RouteJob, ...]
     is_ordered: bool = False
 
-    def run(self, network: Network) -> dict[str, Routing]:
-        routings = {}
+    def run(self, network: Network) -> Routings:
+        routings: Routings = {}
         for job in self.jobs:
-            with contextlib.suppress(Exception):  # The planner will meet that bug too, and contain it.
+            try:
                 routings[job.deployment] = job.run(network, self.charges)
+            except Exception as error:
+                error.add_note(f"While routing:\n{traceback.format_exc()}")  # Pickling drops tracebacks.
+                routings[job.deployment] = error
         return routings

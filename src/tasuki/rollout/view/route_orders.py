@@ -20,7 +20,7 @@ from tasuki.rollout.view.route_jobs import RouteBatch, RouteJob
 
 _MOST_ORDERS = 3
 _KEPT_S = 2.0
-"""An answer that no step has used for this long is no longer wanted."""
+"""An answer that no step has used for this long is no longer wanted, unless its wave awaits others."""
 
 
 @dataclass(slots=True)
@@ -32,6 +32,8 @@ class Order:
     charges: Mapping[str, Occupancy]
     number: int
     inevitable_failures: frozenset[str]
+    wave: frozenset[str]
+    """The deployments whose routes are needed for the same decision."""
     answered_s: float = math.inf
     routing: Routing | None = None
 
@@ -80,6 +82,7 @@ class RouteOrders:
     def __init__(self) -> None:
         self._orders: dict[str, Order] = {}
         self._unsent: list[Order] = []
+        self._looked_s = -math.inf
         self.is_open = True
         self.waves: list[list[str]] = []
 
@@ -109,10 +112,18 @@ class RouteOrders:
         answered = [order for _, _, order in lacking if order and not order.is_under_way]
         if not self.is_open or any(order.is_in_vain or order.number >= _MOST_ORDERS for order in answered):
             return False
+        wave = frozenset(job.deployment for _, job in jobs)
+        for name in wave & self._orders.keys():
+            self._orders[name].wave = wave
         for release, job, earlier in lacking:
             if earlier is None or not earlier.is_under_way:
                 self._orders[job.deployment] = Order(
-                    release, job, charges, earlier.number + 1 if earlier else 1, inevitable_failures(release)
+                    release,
+                    job,
+                    charges,
+                    earlier.number + 1 if earlier else 1,
+                    inevitable_failures(release),
+                    wave,
                 )
                 self._unsent.append(self._orders[job.deployment])
         return bool(lacking)
@@ -130,4 +141,7 @@ class RouteOrders:
             self._orders.pop(deployment, None)
 
     def forget_unused(self, now_s: float) -> None:
-        self.forget([name for name, order in self._orders.items() if now_s > order.answered_s + _KEPT_S])
+        """Forget the old answers that an earlier step could have used, as the rest of their wave had come."""
+        stale_s, self._looked_s = min(self._looked_s, now_s - _KEPT_S), now_s
+        fresh = {name for name, order in self._orders.items() if order.answered_s >= stale_s}
+        self.forget([name for name, order in self._orders.items() if fresh.isdisjoint(order.wave)])

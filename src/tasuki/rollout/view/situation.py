@@ -14,11 +14,11 @@ from tasuki.forwarding import Phase, Progress
 from tasuki.place import Network, Outage
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation
-from tasuki.rollout.model.indexed import known_while
+from tasuki.rollout.model.indexed import IndexedTable, known_while
 from tasuki.rollout.model.lifecycle import AdminState, Cause, next_state
 from tasuki.rollout.model.policy import DEFAULT_POLICY, Policy
 from tasuki.rollout.model.run_states import RunCause, next_run_state
-from tasuki.rollout.model.state import Event, State, link_ends
+from tasuki.rollout.model.state import TABLES, Event, State, link_ends
 from tasuki.rollout.view.memory import Memory, Setback
 from tasuki.rollout.view.observed import (
     Observed,
@@ -270,10 +270,17 @@ class Situation:
 
     @contextlib.contextmanager
     def containing_faults(self, deployment: str | None) -> Iterator[None]:
-        """Catch a bug that one deployment runs into, so that it stops the work for that deployment only."""
+        """Catch a bug that one deployment runs into, so that it stops the work for that deployment only.
+
+        What the block has written to the draft is undone, or half a decision would be stored.
+        """
+        before = {name: _snapshot(getattr(self.state, name)) for name in TABLES}
         try:
             yield
         except Exception as error:
+            for name, table in before.items():
+                if getattr(self.state, name) != table:
+                    setattr(self.state, name, table.copy())
             self.memory.faults.append((deployment, error))
 
     # Changing a draft
@@ -306,6 +313,10 @@ class Situation:
 
     def record(self, kind: str, message: str, **details: Any) -> None:
         self.state.record(Event(self.now_s, kind, message, **details))
+
+
+def _snapshot(table: dict[Any, Any]) -> dict[Any, Any]:
+    return table.snapshot if isinstance(table, IndexedTable) else table.copy()
 
 
 def in_words(switches: Collection[str]) -> str:
