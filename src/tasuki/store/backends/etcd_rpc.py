@@ -1,8 +1,10 @@
 """Calls to one etcd member, with aetcd's messages over grpclib. Each call works on etcd 3.4 to 3.6."""
 
 import asyncio
+import contextlib
 import re
 import ssl
+from collections.abc import AsyncIterator
 from typing import Any
 
 import httpx
@@ -19,6 +21,30 @@ from tasuki.store.backends.interface import TlsFiles
 messages: Any = rpc_pb2
 
 _QUOTA = re.compile(r"^etcd_server_quota_backend_bytes (\d\S*)$", re.MULTILINE)
+_LISTEN_S = 0.05
+
+
+@contextlib.asynccontextmanager
+async def _timeout_while_listening(timeout_s: float) -> AsyncIterator[None]:
+    """Time out as `asyncio.timeout` does, but do not count the time by which this event loop runs late.
+
+    A busy leader would otherwise close the connection to a member whose answer it has only not read yet.
+    """
+    loop = asyncio.get_running_loop()
+
+    def count_down(left_s: float) -> None:
+        nonlocal timer
+        if left_s > 0:
+            timer = loop.call_later(min(left_s, _LISTEN_S), count_down, left_s - _LISTEN_S)
+        else:
+            timeout.reschedule(0)
+
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_soon(count_down, timeout_s)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 class EtcdConnection:
@@ -35,7 +61,7 @@ class EtcdConnection:
         reply_type = getattr(messages, type(request).__name__.replace("Request", "Response"))
         stub = UnaryUnaryMethod(self._channel, f"/etcdserverpb.{method}", type(request), reply_type)
         try:
-            async with asyncio.timeout(timeout_s):
+            async with _timeout_while_listening(timeout_s):
                 return await stub(request)
         except GRPCError as error:
             raise UnavailableError(f"etcd at {self._address} answered: {error.message}.") from error
