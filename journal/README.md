@@ -168,6 +168,7 @@ One that is *superseded in part* says at its top by what.
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
 - [Send only what has changed, and only what is awaited](decisions/a-thin-southbound.md)
+- [The reconciler works in time slices](decisions/the-reconciler-works-in-time-slices.md)
 - [The cost of a generation](decisions/the-cost-of-a-generation.md)
 - [Replace a leader sooner if its whole machine is silent](decisions/a-leader-whose-machine-is-silent.md)
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
