@@ -41,6 +41,7 @@ from tasuki.rollout.view.jobs import (
     Compiled,
     CompileJob,
     ForJob,
+    ForSlice,
     Outcome,
     Procedure,
     commit,
@@ -261,7 +262,9 @@ def _run_with(splits: _Splits, procedure: Procedure[Outcome], network: Network) 
         except StopIteration as stop:
             result: Outcome = stop.value
             return result
-        if not isinstance(job := wait.job, CompileJob):
+        if isinstance(wait, ForSlice):
+            outcome = None
+        elif not isinstance(job := wait.job, CompileJob):
             outcome = job.run(network)
         elif (outcome := next((split for asked, split in splits if asked == job), None)) is None:
             return job
