@@ -31,6 +31,7 @@ async def _timeout_while_listening(timeout_s: float) -> AsyncIterator[None]:
     A busy leader would otherwise close the connection to a member whose answer it has only not read yet.
     """
     loop = asyncio.get_running_loop()
+    timer: asyncio.Handle
 
     def count_down(left_s: float) -> None:
         nonlocal timer
