@@ -15,3 +15,7 @@ next compaction. Keys count too.
 
 **Cost.** A tenant writes 8 MiB of padded rows a second. One that does so without pause still has about a gigabyte of its
 switches, as with groups.
+
+**Still open.** That gigabyte is the promised rate of writes times the time for which old rows are kept for packets on their way. A lower rate would weaken a promise, and a shorter
+time would drop packets that wait for a route. A switch would have to free a row as soon as no packet with its revision is left anywhere. That has not been tried.
+`test_a_tenants_history…` is expected to fail. It works the bytes out from the rate, and measures no switch.
