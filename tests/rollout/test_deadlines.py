@@ -260,3 +260,38 @@ def test_a_third_fabric_replaces_a_change_that_is_blocked():
     cluster.change_to(with_links("wm9 me9 we9"))
     assert not cluster.leader.state.maintenance
     assert all(packet.delivered for packet in cluster.promises.packets[:-5])
+
+
+def test_a_third_fabric_replaces_a_change_that_is_overdue():
+    cluster = TwoMachines()
+    cluster.lose_m1()
+    first = cluster.fabric
+    switches = {**first.switches, "new": replace(first.switches["z-spine"], name="new")}
+    links = (*first.links, Link("new", "w-leaf1", 1000))
+    assert not cluster.ask_for(replace(first, switches=switches, links=links)).reasons
+    idle(cluster, 5)
+    skip(cluster, 45)
+    assert [reason.code for reason in deadlines.of_the_change(cluster.situation).reasons] == ["overdue"]
+    third, homes = replace(first, mtu_bytes=9000), {name: cluster.homes[name] for name in first.neighbours}
+    topology = changes.begin(cluster.situation, third, "operator", homes, deadlines.of_the_change).topology
+    assert topology.wanted.mtu_bytes == 9000
+    assert "new" not in topology.homes
+
+
+def test_the_raised_mtu_of_a_replaced_change_is_not_shown_for_a_rack_that_is_cut_off():
+    def with_links(links: str) -> Fabric:
+        return replace(fabric(f"wn9 ne9 {links}", "mn", from_rack="w", to_rack="e"), mtu_bytes=9000)
+
+    cluster = Moving(replace(with_links("wm9 me9 we1"), mtu_bytes=2000))
+    deploy_on(cluster, "a", "m", blocks=9)
+    assert not cluster.ask_for(with_links("we9")).reasons
+    rack = min(cluster.fabric.endpoints)
+    cut_off(cluster, {rack})
+    cluster.fail_node("n", "kill", 1000)
+    cluster.until(lambda: (wait := changes.waiting_for(cluster.situation)) and wait.reasons)
+    idle(cluster, 5)
+    assert not cluster.ask_for(with_links("wm9 me9 we9")).reasons
+    idle(cluster, 15)
+    assert changes.safe_mtu_bytes(cluster.situation, [rack]) == 2000
+    heal(cluster)
+    cluster.until(lambda: changes.safe_mtu_bytes(cluster.situation, [rack]) == 9000)

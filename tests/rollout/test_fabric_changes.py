@@ -10,7 +10,7 @@ from tasuki.fabric import Endpoint, Fabric
 from tasuki.rollout import AdminState, CallJob, RouteBatch, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines, restarts
 from tasuki.rollout.model.records import RESTART, Machine, Step, unpack
-from tasuki.rollout.operations import trial
+from tasuki.rollout.operations import deadlines, trial
 from tasuki.rollout.operations.trial import Verdict
 from tasuki.rollout.routing import custody
 from tasuki.rollout.view.jobs import run_here
@@ -247,7 +247,9 @@ def test_a_failure_that_has_just_cut_a_deployment_off_gets_no_change_refused(clu
         cluster.wait(1)
     wanted = replace(cluster.fabric, mtu_bytes=9000)
     homes = {name: cluster.homes[name] for name in wanted.neighbours}
-    decide = partial(changes.begin, wanted=wanted, author="operator", homes=homes)
+    decide = partial(
+        changes.begin, wanted=wanted, author="operator", homes=homes, wait_of=deadlines.of_the_change
+    )
     trying = trial.try_and_commit(lambda: cluster.situation, None, decide, dry=True)
     assert not run_here(trying, cluster.network).reasons
 

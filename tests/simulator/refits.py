@@ -16,6 +16,7 @@ from tasuki.place import Network
 from tasuki.rollout import State, maintenance_progress, reconciler
 from tasuki.rollout.hardware import changes, machines
 from tasuki.rollout.model.records import Home, unpack
+from tasuki.rollout.operations import deadlines
 from tasuki.rollout.operations.trial import Verdict
 from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
@@ -159,7 +160,11 @@ class RefittingWorld(World):
 
     def apply(self, wanted: Fabric) -> int:
         homes = {name: self.homes[name] for name in self.fabric.neighbours}
-        return self.refit(partial(changes.begin, wanted=wanted, author="operator", homes=homes))
+        return self.refit(
+            partial(
+                changes.begin, wanted=wanted, author="operator", homes=homes, wait_of=deadlines.of_the_change
+            )
+        )
 
     def _judge_verdict(self, answer: object) -> None:
         self.note(f"the operator is told: {answer}")

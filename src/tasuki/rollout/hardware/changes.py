@@ -13,7 +13,7 @@ A reconciler has one fabric for all its life. Whatever changes the planner's fab
 topology's `revision`, which ends the leader's term. The next term begins on the new fabric.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from itertools import pairwise
 from typing import Any
@@ -94,18 +94,24 @@ def forget_lost_detours(state: State, fabric: Fabric) -> None:
 # Asking for one
 
 
-def begin(given: Situation, wanted: Fabric, author: str, homes: Mapping[str, Home]) -> State | Refusal:
+def begin(
+    given: Situation,
+    wanted: Fabric,
+    author: str,
+    homes: Mapping[str, Home],
+    wait_of: Callable[[Situation], Wait | None],
+) -> State | Refusal:
     """Make a fabric the wanted one. To ask for the present one during a change is to go back to it.
 
     Any other fabric may replace a change that is blocked, since its undo may be blocked as well.
-    `homes` says where the present nodes run.
+    `homes` says where the present nodes run. `wait_of` gives the wait of a change as the operator sees it.
     """
     situation, topology = given.draft(), topology_of(given)
     present = unpack(topology.present)
     if wanted == topology.wanted:
         return situation.state
     if topology.change and wanted != present:
-        wait = waiting_for(given)
+        wait = wait_of(given)
         if topology.change.has_remodelled or not (wait and wait.reasons):
             raise ConflictError(
                 "Another change is under way. Wait for it, or apply the present fabric to undo it."
@@ -143,8 +149,16 @@ def _abandon(situation: Situation, topology: Topology) -> Topology:
     """End a change where it stands: with every part of both fabrics, and the old models."""
     if RETIREMENT in situation.state.maintenance:
         intent.set_maintenance(situation, RETIREMENT, None)
-    update(situation, revise=True, present=pack(topology.cabled()), change=None)
+    reached = topology.cabled()
+    homes = {name: home for name, home in topology.homes.items() if name in reached.neighbours}
+    _end_change(situation, reached.endpoints, present=pack(reached), homes=homes)
     return topology_of(situation)
+
+
+def _end_change(situation: Situation, racks: Iterable[str], **changes: Any) -> None:
+    """Store the topology that a change leaves, and the MTU of each rack that has not heard of that."""
+    unheard = {rack: safe_mtu_bytes(situation, [rack]) for rack in racks if not situation.up(rack)}
+    update(situation, revise=True, change=None, ended_s=situation.now_s, unheard_mtu_bytes=unheard, **changes)
 
 
 def _in_use(state: State) -> Iterator[Release]:
@@ -434,17 +448,12 @@ def _finish(situation: Situation, topology: Topology, change: FabricChange) -> N
     for name, tenant in state.tenants.items():
         if tenant.endpoints and not retired.isdisjoint(tenant.endpoints):
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints - retired)
-    update(
+    _end_change(
         situation,
-        revise=True,
+        wanted.endpoints,
         present=change.wanted,
-        change=None,
         drained_links=topology.drained_links & links,
         homes={name: home for name, home in topology.homes.items() if name not in retired},
-        ended_s=situation.now_s,
-        unheard_mtu_bytes={
-            rack: safe_mtu_bytes(situation, [rack]) for rack in wanted.endpoints if not situation.up(rack)
-        },
     )
     message = f"The fabric has changed: {change.summary}."
     situation.record("fabric_changed", message, author=change.author)

@@ -14,6 +14,7 @@ from tasuki.fabric import load_fabric
 from tasuki.rollout import reconciler
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.model.records import Home, unpack
+from tasuki.rollout.operations import deadlines
 from tasuki.rollout.wishes import repeats
 
 
@@ -60,7 +61,9 @@ async def _refit(context: RequestContext, body: bytes, *, is_dry_run: bool) -> a
         raise InputError(f"The fabric names a node {taken[0]}, which is the name of a control process.")
     nodes = {name: directory.nodes[name] for name in context.situation.fabric.neighbours}
     homes = {name: Home(each.machine, each.device_id) for name, each in nodes.items()}
-    decide = partial(changes.begin, wanted=wanted, author=context.caller.name, homes=homes)
+    decide = partial(
+        changes.begin, wanted=wanted, author=context.caller.name, homes=homes, wait_of=deadlines.of_the_change
+    )
     keyed = None if is_dry_run else context.keyed
     verdict = await context.leader.ask(reconciler.Refit(partial(repeats.once, keyed, decide), is_dry_run))
     old = unpack(topology.present) if wanted == topology.wanted else topology.wanted
