@@ -275,3 +275,11 @@ def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again
     assert [each.code for each in again.build.chain.warnings] == ["later_clones_dropped"]
     assert again.build.was_misread and not old.was_misread
     assert compiled(document, again).build.programs == again.build.programs
+
+
+def test_earlier_splits_of_a_program_with_an_assertion_are_known_to_be_wrong():
+    document = json.loads(json.dumps(deployment(10)))
+    port = {"type": "field", "value": ["standard_metadata", "ingress_port"]}
+    for action in document["program"]["actions"]:
+        action["primitives"].insert(0, {"op": "assert", "parameters": [port]})
+    assert compiled(document).build.was_misread

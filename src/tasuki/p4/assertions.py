@@ -33,6 +33,11 @@ def rewrite_assertions(program: Program) -> Program:
     )
 
 
+def checks_assertions(program: Program) -> bool:
+    """Say whether a program has been rewritten to drop the packets whose assertions fail."""
+    return _HEADER in program.headers
+
+
 def _is_assertion(step: object) -> bool:
     return isinstance(step, Assign) and step.target == ASSERTION_FAILED
 

@@ -41,6 +41,7 @@ from tasuki.p4 import (
     unused_rows,
     unused_tables,
 )
+from tasuki.p4.assertions import checks_assertions
 from tasuki.p4.limits import words
 from tasuki.p4.presets import as_given, write_presets
 from tasuki.p4.runtime import load_presets
@@ -354,6 +355,8 @@ def _split(
 
 def _was_misread(program: Program, sharding: Sharding) -> bool:
     """Say whether earlier compilers are known to give a program another meaning than it has."""
+    if checks_assertions(program):
+        return True
     for table in program.tables().values():
         has_odd_prefixes = any(key.kind == "lpm" and program.bits(key.field) % 8 for key in table.keys)
         if table.initial_entries or (table.const_entries and has_odd_prefixes):
