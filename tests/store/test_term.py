@@ -593,3 +593,23 @@ async def test_a_restore_takes_no_room_for_the_values_that_stay(store):
     await restore(store, copy)
     assert sum(map(len, (await store.scan(KeyRange.under("ledger/"))).values())) < 210_000
     assert await ledger_of(store) == copy.values
+
+
+async def test_a_value_is_replaced_again_and_again_in_a_store_that_has_room_for_only_two_copies(store):
+    class Small:
+        def __getattr__(self, name):
+            return getattr(store, name)
+
+        async def usage(self):
+            return Usage(used_bytes=0, capacity_bytes=5 << 19)
+
+    async with leading(Small()) as term:
+        await until(lambda: term.usage)
+        await term.commit({"stays": b"", "goes": b"", "large": noise(1 << 20)})
+        for mark in (b"a", b"b", b"c"):
+            large = mark + noise(1 << 20)
+            await asyncio.gather(term.commit({"large": large, "goes": None}), term.commit({"next": mark}))
+            assert sum(map(len, (await store.scan(KeyRange.under("ledger/"))).values())) < 1_100_000
+            expected = {"stays": b"", "large": large, "next": mark}
+            assert (await read_store(store)).values == await term.load() == expected
+    assert await ledger_of(store) == expected

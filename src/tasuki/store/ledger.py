@@ -2,6 +2,7 @@
 
 Commit *n* is the record `ledger/n.changes`. Now and then the whole map after commit *n* is saved as
 `ledger/n.whole`, and everything before that is deleted. A record appears in one step, so a commit does.
+If room is short, a commit that replaces large values is saved only as `ledger/n.whole`.
 
 A commit of many megabytes can be *staged*, so that other commits need not wait for it. Its values are first
 committed a few at a time, under keys that no reader sees. One small commit then renames them all.
@@ -12,7 +13,7 @@ import itertools
 import math
 import time
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 from zstandard import ZstdError
@@ -60,6 +61,11 @@ class Replay:
                 self.values[key] = value
                 self.recorded_bytes += len(value)
 
+    def start_log(self, whole_bytes: int) -> None:
+        """Count the room anew from a checkpoint of this size."""
+        self.whole_bytes, self.log_bytes = whole_bytes, 0
+        self.recorded_bytes, self.replaced_bytes = self.recorded_bytes - self.replaced_bytes, 0
+
     @property
     def garbage_bytes(self) -> int:
         """Estimate the room that a checkpoint would free."""
@@ -104,7 +110,9 @@ class Ledger:
         self._state = state
         self.checkpointed_s = -math.inf
         """When the last checkpoint ended, by the monotonic clock. It is infinite during one."""
-        self._turn, self._staging = asyncio.Lock(), asyncio.Lock()
+        self.room_bytes = math.inf
+        """The most that all its records together can take."""
+        self._turn, self._staging, self._checkpointing = asyncio.Lock(), asyncio.Lock(), asyncio.Lock()
 
     @classmethod
     async def read(cls, fence: Fence) -> "Ledger":
@@ -136,10 +144,33 @@ class Ledger:
     async def commit(self, changes: _Recorded) -> None:
         async with self._turn:
             packed = await records.compress(msgspec.msgpack.encode(changes))
+            is_tight = self._would_crowd_its_checkpoint(changes, len(packed))
+            if is_tight and await self._commit_as_a_checkpoint(changes):
+                return
             size = await self._save(_name(self._state.number + 1, "changes"), packed)
             self._state.apply(changes)
             self._state.number += 1
             self._state.log_bytes += size + _RECORD_OVERHEAD_BYTES
+
+    def _would_crowd_its_checkpoint(self, changes: _Recorded, size_bytes: int) -> bool:
+        """Say whether large old values, their replacements and a checkpoint would leave little to spare."""
+        peak_bytes = self.stored_bytes + size_bytes + self.checkpoint_bytes
+        if size_bytes < _LEAST_LOG_BYTES or self.room_bytes - peak_bytes >= size_bytes:
+            return False
+        return sum(len(self._state.values.get(key, b"")) for key in changes) >= _LEAST_LOG_BYTES
+
+    async def _commit_as_a_checkpoint(self, changes: _Recorded) -> bool:
+        """Save the whole map as it is after a commit, in place of that commit. Return whether it fitted."""
+        async with self._checkpointing:
+            after = replace(self._state, values=dict(self._state.values), number=self._state.number + 1)
+            after.apply(changes)
+            packed = await records.compress_pieces(_encoded(after.values))
+            if self.stored_bytes + len(packed) > self.room_bytes:
+                return False
+            after.start_log(len(packed))
+            await self._save_whole(after.number, packed)
+            self._state = after
+            return True
 
     @property
     def checkpoint_bytes(self) -> int:
@@ -161,14 +192,18 @@ class Ledger:
         state, needed_bytes = self._state, self.checkpoint_bytes
         is_log_long = state.log_bytes >= max(_LEAST_LOG_BYTES, state.whole_bytes)
         is_wasteful = state.garbage_bytes >= max(_LEAST_LOG_BYTES, min(needed_bytes, most_garbage_bytes))
-        if not (is_log_long or is_wasteful) or needed_bytes > free_bytes:
+        if not (is_log_long or is_wasteful) or needed_bytes > free_bytes or self._checkpointing.locked():
             return
-        self.checkpointed_s = math.inf
-        name, state.whole_bytes, state.log_bytes = _name(state.number, "whole"), needed_bytes, 0
-        state.recorded_bytes, state.replaced_bytes = state.recorded_bytes - state.replaced_bytes, 0
-        state.whole_bytes = await self._save(
-            name, await records.compress_pieces(_encoded(dict(state.values)))
-        )
+        async with self._checkpointing:
+            self.checkpointed_s, number = math.inf, state.number
+            state.start_log(needed_bytes)
+            packed = await records.compress_pieces(_encoded(dict(state.values)))
+            await self._save_whole(number, packed)
+            state.whole_bytes = len(packed)
+
+    async def _save_whole(self, number: int, packed: bytes) -> None:
+        name = _name(number, "whole")
+        await self._save(name, packed)
         await self._fence.write(Write(deletes=[KeyRange(PREFIX, name)]))
         self.checkpointed_s = time.monotonic()
 

@@ -125,6 +125,17 @@ class Term:
         return max(0, needed_bytes - replaced_bytes)
 
     @property
+    def used_bytes(self) -> int:
+        """The store's use, with the commits that `usage` does not show yet."""
+        measured_bytes = self.usage.used_bytes if self.usage else 0
+        return max(measured_bytes, self._blobs.total_bytes + self._ledger.stored_bytes)
+
+    @property
+    def live_bytes(self) -> int:
+        """The room that one copy of the ledger's present values takes."""
+        return self._ledger.checkpoint_bytes
+
+    @property
     def peak_bytes(self) -> int:
         """The store's use during the next checkpoint, with the commits that `usage` does not show yet."""
         measured_bytes = self.usage.used_bytes + self.checkpoint_bytes if self.usage else 0
@@ -205,6 +216,7 @@ class Term:
     async def _measure(self) -> None:
         with suppress(UnavailableError):
             self.usage = await self._store.usage()
+            self._ledger.room_bytes = self.usage.capacity_bytes - self._blobs.total_bytes
 
     async def _repeat(self, period_s: float, chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
         while not self._fence.ended.is_set():
