@@ -10,7 +10,7 @@ from h2.connection import H2Connection
 
 from tasuki.grpc_channel import GrpcChannel
 from tasuki.wire.directory import Address
-from tasuki.wire.p4runtime import calls, connect, relay, service
+from tasuki.wire.p4runtime import calls, connect, relay, service, stalls
 from tests.support.waiting import PATIENCE_S
 
 OVER_A_WINDOW = bytes(300 << 10)
@@ -178,3 +178,30 @@ async def test_a_call_that_is_cancelled_before_it_begins_leaves_nothing_behind()
         await asyncio.wait_for(leader.probes.get(), PATIENCE_S)
         await asyncio.sleep(0.1)
         assert list(leader.connections[0]._http2.processor.streams) == [stream]
+
+
+async def test_the_requests_of_a_silent_sender_keep_their_turns_for_one_wait_in_all(monkeypatch):
+    monkeypatch.setattr(stalls, "LOOK_EVERY_S", 0.01)
+    turn, outcomes = asyncio.Lock(), asyncio.Queue()
+
+    class TakingTurns(Leader):
+        async def _serve(self, method, call):
+            if method is not service.WRITE:
+                return await super()._serve(method, call)
+            async with turn:
+                with pytest.raises(GRPCError) as ended:
+                    await calls.receive_request(call)
+                monkeypatch.setattr(stalls, "LOOK_EVERY_S", PATIENCE_S)
+                outcomes.put_nowait(ended.value.status)
+                raise ended.value
+
+    async with channel_to(TakingTurns(), relayed=False) as channel, contextlib.AsyncExitStack() as opened:
+        async with turn:
+            for _ in range(5):
+                request = channel.request(service.WRITE.path, service.WRITE.cardinality, bytes, bytes)
+                stream = await opened.enter_async_context(request)
+                await stream.send_request()
+                await stream._stream.send_data(b"\0\0\0\0\x09half")
+            await ask(channel, service.CAPABILITIES)
+        assert [await outcomes.get() for _ in range(5)] == [Status.UNAVAILABLE] * 5
+        opened.pop_all()

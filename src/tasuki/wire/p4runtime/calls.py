@@ -20,6 +20,7 @@ from tasuki.grpc_connection import SharedConnection
 from tasuki.wire.http2 import FrameGate
 from tasuki.wire.p4runtime import service
 from tasuki.wire.p4runtime.service import Method
+from tasuki.wire.p4runtime.stalls import unless_stalled
 
 # A call's metadata, beside its `authorization`.
 DEPLOYMENT = "tasuki-deployment"
@@ -267,7 +268,7 @@ def _require_size(size_bytes: int, largest_bytes: int) -> None:
 
 async def receive_request(call: Call) -> bytes:
     try:
-        async with asyncio.timeout(REQUEST_TIMEOUT_S):
+        async with asyncio.timeout(REQUEST_TIMEOUT_S), unless_stalled(call._stream):
             request = await receive(call)
     except TimeoutError:
         late = f"The whole request must arrive within {REQUEST_TIMEOUT_S:.0f} s."
