@@ -242,7 +242,9 @@ class Closing:
         return bool(hops) and vertex.duty is not Duty.PASS and all(hop.node in suspects for hop in willing)
 
     def _may_never_run(self, vertex: Vertex) -> bool:
-        """Whether an owner awaits its cells or a vote beside a failure. It then refuses until it runs."""
+        """Whether an owner awaits cells, a vote or a receipt beside a failure. It refuses until it runs."""
+        if vertex.duty is Duty.RUN:
+            return self._is_overdue(vertex)
         action, generation = vertex.entry.action, vertex.generation
         if not (isinstance(action, Run) and vertex.duty is Duty.HOLD) or action.standby or action.is_resumed:
             return False
