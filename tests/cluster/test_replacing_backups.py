@@ -1,6 +1,7 @@
 """A backup replaces no file that is better than itself."""
 
 import asyncio
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
@@ -10,6 +11,7 @@ from tasuki.forwarding import Page
 from tasuki.store import Backup, read_backup, write_backup
 from tests.cluster.test_backups import store
 from tests.cluster.test_planned_stop import with_a_written_register
+from tests.support.waiting import eventually
 
 
 async def test_two_writers_of_one_file_leave_one_whole_backup(tmp_path):
@@ -48,3 +50,20 @@ def test_a_backup_with_no_leader_replaces_no_file_whose_cells_the_store_lacks(tm
     asyncio.run(write_backup(better, file))
     assert "was not replaced" in store(rig, "backup", file).stderr
     assert read_backup(file) == better
+
+
+def test_a_backup_that_reaches_only_the_standby_warns(tmp_path):
+    with with_a_written_register(tmp_path) as (_, rig):
+        store(rig, "backup", file := tmp_path / "file").check_returncode()
+        before = recovery.state_of(read_backup(file))
+        [routing] = (before.current(each).routing for each in before.deployments)
+        [(register, (owner, _))] = routing.holders.items()
+        silent = owner, routing.arbiters[register]
+        rig.cluster.signal(signal.SIGSTOP, *silent)
+        try:
+            eventually(lambda: rig.client.cluster().switches.get("down") == 2)
+            done = store(rig, "backup", file)
+        finally:
+            rig.cluster.signal(signal.SIGCONT, *silent)
+    assert "could not all be stored" in done.stderr
+    assert recovery.state_of(read_backup(file)).saved_cells == before.saved_cells

@@ -29,9 +29,11 @@ async def store_all_registers(leader: Leader) -> list[str]:
     async def store(deployment: str) -> bool:
         stored: set[str] = set()
         with contextlib.suppress(QuotaError):
-            for _ in range(_TRIES):
+            for tries_left in reversed(range(_TRIES)):
                 async with turn:
-                    if await _store_the_rest(leader, deployment, stored, take_room):
+                    if await _store_the_rest(
+                        leader, deployment, stored, take_room, is_last_try=not tries_left
+                    ):
                         return True
                 await asyncio.sleep(_TRY_AGAIN_AFTER_S)
         return False
@@ -42,9 +44,12 @@ async def store_all_registers(leader: Leader) -> list[str]:
 
 
 async def _store_the_rest(
-    leader: Leader, deployment: str, stored: set[str], take_room: Callable[[int], None]
+    leader: Leader, deployment: str, stored: set[str], take_room: Callable[[int], None], *, is_last_try: bool
 ) -> bool:
-    """Store the registers that are not yet `stored`, and add them. Say whether none is left."""
+    """Store the registers that are not yet `stored`, and add them. Say whether none is left.
+
+    A register counts only if all of its sources have answered. The last try also saves what fewer had.
+    """
     situation = leader.situation()
     if (current := situation.state.current(deployment)) is None:
         return True
@@ -52,13 +57,26 @@ async def _store_the_rest(
     sources = {each: custody.with_latest_writes(situation, current, each) for each in sorted(rest)}
     in_reach = {each: tuple(filter(situation.up, switches)) for each, switches in sources.items()}
     found = await read_cells(leader.fleet, in_reach)
-    found = {each: read for each, read in found.items() if read.answered}
+    whole = {each for each, read in found.items() if read.answered.issuperset(sources[each])}
+    found = {
+        each: read
+        for each, read in found.items()
+        if read.answered and (each in whole or (is_last_try and _is_no_older(situation, each, read)))
+    }
     if found:
         take_room(sum(len(page.packed) for each in found.values() for page in each.pages))
         await leader.change(partial(_with_cells, read_in=current, found=found))
         if (latest := leader.state.current(deployment)) and latest.number == current.number:
-            stored.update(found)
+            stored.update(whole.intersection(found))
     return rest <= stored
+
+
+def _is_no_older(situation: Situation, register: str, read: CellsRead) -> bool:
+    """Say whether a copy has all that the store's has. Within a term, only the running holder is sure to."""
+    saved = situation.state.saved_cells.get(register)
+    holdings = (custody.holding_of(situation, node, register) for node in read.answered)
+    is_running = any(each.is_running for holding in holdings for each in holding.standings.values())
+    return is_running or not saved or saved[0].term < read.term
 
 
 def _with_cells(given: Situation, read_in: Generation, found: Mapping[str, CellsRead]) -> State:
