@@ -9,6 +9,7 @@ import pytest
 
 from tasuki.cluster import StateFolder, running_machine
 from tasuki.cluster.state import Role
+from tests.cluster.test_backups import store
 from tests.cluster.test_old_state import FRAME
 from tests.cluster.test_planned_stop import with_a_written_register
 from tests.support.cluster import FABRIC, Rig, running_rig
@@ -88,3 +89,21 @@ def test_machines_that_are_shut_down_with_no_stop_keep_every_register(tmp_path):
         machines = [stack.enter_context(running_machine(tmp_path / "file", m, tmp_path / m)) for m in "abc"]
         rig = Rig(machines[0], stack.enter_context(patient_client(machines[0])))
         assert cells_and_losses(rig) == ({3: 7}, 0)
+
+
+@pytest.mark.parametrize(
+    ("restores", "is_edited", "cells"), [(1, False, {3: 7}), (2, False, {3: 7}), (1, True, {})]
+)
+def test_a_restore_keeps_the_left_cells_of_an_unchanged_deployment(tmp_path, restores, is_edited, cells):
+    with with_a_written_register(tmp_path) as (_, rig):
+        rig.deploy("later", 200)
+        store(rig, "backup", tmp_path / "file").check_returncode()
+        if is_edited:
+            rig.deploy("later", 200, mark=9)
+        rig.send(200, FRAME)
+        eventually(lambda: rig.client.registers("later")[0].cells)
+        rig.cluster.stop("orchestrator-0")
+    for _ in range(restores):
+        store(rig, "restore", tmp_path / "file", "--yes").check_returncode()
+    with running_rig(tmp_path / "state") as rig:
+        assert cells_and_losses(rig, "later")[0] == cells

@@ -74,6 +74,8 @@ class Generation:
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
     stored_whole: frozenset[str] = frozenset()
     """The registers whose members have ended, and left every write to the store. See `left_cells.py`."""
+    ended_by_restore: Mapping[str, frozenset[int]] = field(default_factory=dict)
+    """By register: the generations that a restore has ended, and whose left cells are still of use."""
     fenced: frozenset[str] = frozenset()
     """The switches that the operator has given up. A switch that returns is to drop these routes."""
     awaits_machine_code: bool = False

@@ -21,7 +21,7 @@ from tasuki.rollout.counts import accounts, counters
 from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.model.count_records import Tally, Totals
 from tasuki.rollout.model.deployment_records import Deployment, Release
-from tasuki.rollout.model.generation_records import Generation, Generations, Stage
+from tasuki.rollout.model.generation_records import Generation, Generations, Stage, as_stored
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import Event, State, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
@@ -64,6 +64,8 @@ def restored(
     _book_unsaved_registers(situation, latest if is_its_past else None)
     for deployment in saved.deployments.values():
         _take_back(situation, deployment, latest, running)
+        if latest and is_its_past and _has_same_versions(deployment, saved, latest):
+            _await_left_cells(situation, deployment.id, in_switches(saved, deployment.id), latest)
     forget_lost_detours(state, fabric)
     state = with_hardware(state, replaced, fabric, latest=latest, running=running)
     situation = replace(situation, state=state)
@@ -101,6 +103,18 @@ def _take_back(situation: Situation, deployment: Deployment, latest: State | Non
         state.generations[empty.number] = empty
     situation.change_run_state(deployment, RunCause.RESTORE)
     situation.update_deployment(deployment, stuck=())
+
+
+def _await_left_cells(situation: Situation, deployment: str, registers: set[str], latest: State) -> None:
+    """Have registers go on with any cells that a stop with no leader has left on the nodes' disks."""
+    empty, replaced = situation.state.current(deployment), latest.current(deployment)
+    if empty and replaced:
+        ended = {
+            register: frozenset(each.generation for each in as_stored(replaced, register))
+            | replaced.ended_by_restore.get(register, frozenset())
+            for register in sorted(registers)
+        }
+        situation.update_generation(empty, ended_by_restore=ended)
 
 
 def _keep_routes_that_the_backup_lacks(situation: Situation, latest: State) -> None:
@@ -293,7 +307,7 @@ def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
     state = situation.state
     for name, deployment in state.deployments.items():
         lost, current = in_switches(state, name), state.current(name)
-        doubtful = _registers(state, deployment) - lost
+        doubtful = registers_of(state, deployment) - lost
         outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}
         if latest and _has_same_versions(deployment, state, latest):
             state.saved_cells.update(
@@ -313,7 +327,7 @@ def _has_same_versions(deployment: Deployment, saved: State, latest: State) -> b
     return versions == {each.version for each in saved.releases_of(deployment)}
 
 
-def _registers(state: State, deployment: Deployment) -> set[str]:
+def registers_of(state: State, deployment: Deployment) -> set[str]:
     """Return the tenant's registers in each version that has served or could."""
     releases = state.releases_of(deployment)
     return {each.id for release in releases for each in release.build.registers if not is_added(each.name)}

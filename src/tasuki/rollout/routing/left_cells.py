@@ -2,7 +2,7 @@
 
 A left copy is the last state of a member whose process has ended. So it stays true however old the disk is,
 and `terms.py` judges it like any member that is over. It counts only for a generation that is still in
-custody, so it cannot undo a later stop, a restore or an edit.
+custody, or whose cells a restore was to keep. So it cannot undo a later stop, a restore or an edit.
 """
 
 from collections.abc import Mapping
@@ -39,7 +39,11 @@ def take_up(situation: Situation) -> Procedure[bool]:
             return False
         custody.save_unless_older(situation.state, register, read)
         current = situation.state.current(owner_of(register))
-        if current and _have_every_write(current, register, wanted[register]):
+        if (
+            current
+            and register not in current.ended_by_restore
+            and _have_every_write(current, register, wanted[register])
+        ):
             keepers = {each: kept for each, kept in current.keepers.items() if each != register}
             situation.update_generation(
                 current, keepers=keepers, stored_whole=current.stored_whole | {register}
@@ -56,10 +60,12 @@ def _wanted(situation: Situation) -> dict[str, _ByNode]:
                 offered[register][node] = holding.left
     wanted = {}
     for register, copies in offered.items():
-        sets = custody.replica_sets(situation, situation.state.current(owner_of(register)), register)
-        numbers = {each.generation for each in sets}
+        current = situation.state.current(owner_of(register))
+        sets = custody.replica_sets(situation, current, register)
+        ended = current.ended_by_restore.get(register, ()) if current else ()
+        numbers = {each.generation for each in sets}.union(ended)
         of_members = {node: left for node, left in copies.items() if not numbers.isdisjoint(left.standings)}
-        if of_members and any(_count_living(situation, register, each) < 2 for each in sets):
+        if of_members and (ended or any(_count_living(situation, register, each) < 2 for each in sets)):
             wanted[register] = of_members
     return wanted
 
