@@ -30,7 +30,7 @@ def test_the_answer_and_the_status_name_the_machine_that_has_every_copy():
     cluster.settle()
     assert single_failures(receipt.warnings) == {"machine a"}
     # A rack of the other machine is the standby, so flows also need the owner and the way to that rack.
-    assert fatal(cluster) == {"machine a", "domain y", "switch y-spine", "switch w-leaf1"}
+    assert fatal(cluster) == {"machine a", "domain y", "switch y-spine", "switch w-leaf1", "rack w-rack"}
 
 
 def test_the_status_names_the_copy_that_a_drain_leaves_alone():

@@ -299,3 +299,11 @@ def test_a_store_of_schema_5_opens_although_its_routes_have_votes_and_learners()
     stored[key] = msgpack.encode(generation | {"keepers": {REGISTER: [learner, keeper]}})
     opened = ledger.load_state(schema.migrated(stored | {schema.VERSION_KEY: b"5"}))
     assert opened.current("a").keepers == {REGISTER: (ReplicaSet(("d", "g"), 8),)}
+
+
+def test_a_rack_that_is_the_standby_is_named_as_a_single_failure():
+    cluster = counting_on(two_hosts())
+    cluster.change(intent.request_maintenance, "m", ("d",), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state("d") is AdminState.DRAINED)
+    _, rack = holders(cluster)
+    assert {label for label in warned_of(cluster) if label.startswith("rack ")} == {f"rack {rack}"}

@@ -78,11 +78,11 @@ class Cabling:
     endpoints: frozenset[str]
 
 
-RiskKind = Literal["machine", "domain", "switch"]
+RiskKind = Literal["machine", "domain", "switch", "rack"]
 
 
 class RiskGroup(NamedTuple):
-    """The nodes that one failure takes out together. Only a machine has endpoints among them."""
+    """The nodes that one failure takes out together. Only a machine or a rack has endpoints among them."""
 
     kind: RiskKind
     name: str

@@ -104,7 +104,7 @@ def single_points(view: View, chain: Chain, failures: Failures) -> Iterator[Reas
 
 
 def single_failures(chain: Chain, failures: Failures) -> Iterator[Reason]:
-    """Names each machine, domain and switch that some flow cannot do without, though it has spare copies."""
+    """Names each machine, domain, switch and rack that some flow cannot do without, despite spare copies."""
     if failures.fatal and chain.service.copies > 1:
         labels = tuple(sorted(group.label for group in failures.fatal))
         message = f"Flows of {chain.name} would stop if any one of these failed: {', '.join(labels)}."

@@ -429,7 +429,16 @@ class _Draft:
         fabric = self._view.network.fabric
         stopping = {group for found in self._replications if found for group in found.exposure(fabric).stop}
         failures = try_failures(self._view, graph, self._traffic, entrances, stopping)
-        return replace(failures, fatal=failures.fatal.union(self._with_all_holders()))
+        return replace(
+            failures, fatal=failures.fatal.union(self._with_all_holders(), self._racks_that_stand_by())
+        )
+
+    def _racks_that_stand_by(self) -> Iterator[RiskGroup]:
+        """Yields each rack that keeps a register's cells, if other racks' flows wait for its receipts."""
+        racks = {port.endpoint for port in self._chain.service.ports}
+        for index in self._chain.stateful_segments if len(racks) > 1 else ():
+            if (standby := self._hosts[index].cells_only) and standby in racks:
+                yield RiskGroup("rack", standby, frozenset([standby]))
 
     def _with_all_holders(self) -> Iterator[RiskGroup]:
         """Yields the failures that would lose a register's cells. They count even if they take all racks."""
