@@ -239,6 +239,7 @@ One that is *superseded in part* says at its top by what.
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
+- [A restore to a running cluster can move the programs' clock](bugs/stop-and-restore/a-restore-moved-the-programs-clock.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)

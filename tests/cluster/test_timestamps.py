@@ -1,9 +1,15 @@
 """The times that a program keeps in a register stay true through an upgrade and a reboot."""
 
+import asyncio
 import json
 import time
+from pathlib import Path
+
+import pytest
 
 from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
+from tasuki.store import Backup, read_backup, write_backup
+from tests.cluster.test_backups import store
 from tests.support import externs
 from tests.support.cluster import Rig, running_rig
 from tests.support.p4runtime import document
@@ -27,11 +33,51 @@ def expect_packets_to_read(clock_ns, rig: Rig, name: str, vni: int) -> None:
     assert ((cells[1] >> TIME_POSITION) - before_us) % (1 << TIME_BITS) <= clock_ns() // 1000 - before_us
 
 
+def make_an_earlier_releases(folder: Path) -> None:
+    blueprint = json.loads((folder / "blueprint.json").read_bytes())
+    del blueprint["clock_origin_us"]
+    (folder / "blueprint.json").write_text(json.dumps(blueprint))
+
+
+@pytest.fixture
+def backup_counting_from_the_boot(tmp_path) -> Path:
+    with running_rig(tmp_path / "upgraded"):
+        pass
+    make_an_earlier_releases(tmp_path / "upgraded")
+    with running_rig(tmp_path / "upgraded") as rig:
+        rig.deploy("app", 100)
+    store(rig, "backup", tmp_path / "file").check_returncode()
+    return tmp_path / "file"
+
+
 def test_timestamps_follow_the_time_of_day_but_go_on_from_the_boot_in_an_earlier_releases_folder(tmp_path):
     with running_rig(tmp_path) as rig:
         expect_packets_to_read(time.time_ns, rig, "new", 100)
-    blueprint = json.loads((tmp_path / "blueprint.json").read_bytes())
-    del blueprint["clock_origin_us"]
-    (tmp_path / "blueprint.json").write_text(json.dumps(blueprint))
+    make_an_earlier_releases(tmp_path)
     with running_rig(tmp_path) as rig:
         expect_packets_to_read(time.monotonic_ns, rig, "old", 200)
+
+
+@pytest.mark.parametrize("names_its_origin", [True, False])
+def test_a_restore_to_a_fresh_folder_keeps_the_clock(
+    tmp_path, backup_counting_from_the_boot, names_its_origin
+):
+    old = read_backup(file := backup_counting_from_the_boot)
+    if not names_its_origin:
+        asyncio.run(
+            write_backup(Backup(old.epoch, old.values, old.blobs, old.differences, old.last_commit), file)
+        )
+    with running_rig(tmp_path / "fresh") as rig:
+        pass
+    store(rig, "restore", file, "--yes").check_returncode()
+    with running_rig(tmp_path / "fresh") as rig:
+        expect_packets_to_read(time.monotonic_ns, rig, "restored", 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Running processes keep their clock's origin.")
+def test_a_restore_to_a_running_cluster_keeps_the_clock(tmp_path, backup_counting_from_the_boot):
+    with running_rig(tmp_path / "fresh") as rig:
+        (done := store(rig, "restore", backup_counting_from_the_boot, "--yes")).check_returncode()
+        if "timestamps" not in done.stderr:
+            pytest.fail("The restore did not warn of the clock.")
+        expect_packets_to_read(time.monotonic_ns, rig, "restored", 200)

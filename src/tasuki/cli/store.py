@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -78,10 +79,11 @@ def backup(
 
 def _back_up(file: Path, state: Path, *, salvage: bool) -> None:
     from tasuki import store
+    from tasuki.cluster import clock_origin
     from tasuki.control import recovery
 
     missed = _store_registers(state)
-    copy = _on_store(state, store.read_store)
+    copy = replace(_on_store(state, store.read_store), clock_origin_us=clock_origin.of(_blueprint(state)))
     if missed is None:
         missed = recovery.with_cells_on_switches(copy)
         _warn([f"The backup has no cells of {name} but those that were stored earlier." for name in missed])
@@ -116,7 +118,7 @@ def restore(
       tasuki store restore monday.backup --state fresh
     """
     from tasuki import api, store
-    from tasuki.cluster import StateFolder
+    from tasuki.cluster import StateFolder, clock_origin
     from tasuki.control import recovery
     from tasuki.control.domain.fleet import highest_epoch
     from tasuki.fabric import load_fabric
@@ -150,6 +152,11 @@ def restore(
             typer.echo(f"  {reason.message}", err=True)
         typer.echo("Restore it onto the fabric that it was made on, and then change that.", err=True)
         raise typer.Exit(ExitCode.REFUSED) from None
+    if recovery.has_registers(copy) and not clock_origin.adopt(StateFolder(state), copy.clock_origin_us):
+        remedy = (
+            "Stop the cluster, and restore again." if blueprint.is_alone else "Clear any that hold times."
+        )
+        _warn([f"The backup's registers may hold timestamps from another clock than this one. {remedy}"])
     typer.echo(f"Restored {_summary(copy)} from {file}.")
 
 

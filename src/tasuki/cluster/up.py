@@ -12,6 +12,7 @@ import msgspec
 import structlog
 
 from tasuki import api
+from tasuki.cluster import clock_origin
 from tasuki.cluster.layout import drafting, membership
 from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, PLAIN_PEER_PORT, Blueprint, Machine
 from tasuki.cluster.layout.ports import LOOPBACK, PortClaims, is_free, take_first
@@ -21,7 +22,6 @@ from tasuki.cluster.service import Conduct, Service, members_of
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import Fabric, load_fabric
-from tasuki.program_clock import booted_us
 
 log = structlog.get_logger()
 
@@ -47,11 +47,8 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
                 fabric = kept
         else:
             blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
-        if blueprint.clock_origin_us is None:
-            # Before 0.6.0, the times that programs keep in registers counted from the machine's boot.
-            blueprint = replace(
-                blueprint, clock_origin_us=booted_us() if state.blueprint_file.exists() else 0
-            )
+        origin_us = clock_origin.of(blueprint) if state.blueprint_file.exists() else 0
+        blueprint = replace(blueprint, clock_origin_us=origin_us)
         if blueprint.store == "etcd":
             blueprint = with_store_tls(blueprint, ports)
         blueprint = _as_chosen(blueprint, choices)
@@ -81,11 +78,10 @@ def up_again(state: StateFolder, conduct: Conduct) -> None:
     inheritance = msgspec.json.decode(state.inheritance_file.read_bytes(), type=Inheritance)
     with state.held(is_running=True, inherited_lock=inheritance.lock), closing(PortClaims()) as ports:
         blueprint, machine = Blueprint.read(state.blueprint_file), inheritance.machine
-        is_alone = list(blueprint.machines) == [LOCAL_MACHINE] and not blueprint.authority
-        for process in blueprint.processes.values() if is_alone else ():
+        for process in blueprint.processes.values() if blueprint.is_alone else ():
             for port in (*process.ports.values(), *blueprint.probe_ports.values()):
                 ports.reclaim(port)
-        take_port = ports.take if is_alone else _later_ports(blueprint, machine)
+        take_port = ports.take if blueprint.is_alone else _later_ports(blueprint, machine)
         Service(machine, state, conduct, take_port).run(
             _with_running_store_tls(blueprint, state), inheritance
         )

@@ -44,6 +44,12 @@ def with_cells_on_switches(copy: Backup) -> list[str]:
     return [each.name for each in state.deployments.values() if restoring.in_switches(state, each.id)]
 
 
+def has_registers(copy: Backup) -> bool:
+    """Say whether any tenant's program declares a register."""
+    state = state_of(copy)
+    return any(restoring.registers_of(state, each) for each in state.deployments.values())
+
+
 def lacks_cells_of(copy: Backup, earlier: Backup, deployments: Collection[str]) -> bool:
     """Say whether an `earlier` backup has better cells of a register that these deployments still use."""
     new, old = state_of(copy), state_of(earlier)

@@ -37,7 +37,8 @@ Values = Mapping[str, bytes]
 class Backup:
     """A backup, whose blobs stay compressed.
 
-    `differences` pairs the digest of a base in `blobs` with a difference from it.
+    `differences` pairs the digest of a base in `blobs` with a difference from it. `clock_origin_us` is the
+    time of day from which the timestamps in its registers count. Backups from before 0.6.0 do not say.
     """
 
     epoch: int
@@ -45,6 +46,7 @@ class Backup:
     blobs: list[bytes]
     differences: tuple[tuple[str, bytes], ...] = ()
     last_commit: int = 0
+    clock_origin_us: int | None = None
 
     def contents(self) -> Iterator[tuple[str, bytes]]:
         """Yield each blob that can be read, after the digest of its base if it has one."""

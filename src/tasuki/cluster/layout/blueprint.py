@@ -100,7 +100,7 @@ class Blueprint:
     vxlan_host: str | None = None
     exact_timing: bool = False  # For its gain and its price, see `ExactTiming` in cli/cluster.py.
     clock_origin_us: int | None = None
-    """The time of day from which programs' timestamps count, if not 0. See `up_alone`."""
+    """The time of day from which programs' timestamps count, if not 0. See `clock_origin.py`."""
     local_store_tls: bool = False  # No choice: `tasuki up` sets it for every etcd on one machine.
     inherited_id: str = ""
     secrets_number: int = 1
@@ -114,6 +114,11 @@ class Blueprint:
     """Where store members have listened for their peers, before they moved."""
     former_seats: tuple[Seat, ...] = ()
     """The same moves in full, oldest first, but for any that Tasuki 0.5.0 made."""
+
+    @property
+    def is_alone(self) -> bool:
+        """Whether the whole cluster runs on one machine, with no cluster file."""
+        return list(self.machines) == [LOCAL_MACHINE] and not self.authority
 
     @property
     def layout(self) -> str:
