@@ -28,7 +28,7 @@ def test_recovered_digests_are_stored_unless_they_count_as_lost(dead_s, is_of_th
         accounts.book_dead_queues(replace(situation, observed=dead, now_s=at_s))
 
     sealed = {"queue": QueueSummary("a", 3, 1200, has_packet_ins=False)}
-    recovered_from = last.boot if is_of_the_last_boot else "a boot long ago"
+    recovered_from = "never heard", last.boot if is_of_the_last_boot else "a boot long ago"
     for sequence in (1, 2):
         report = structs.replace(
             last,

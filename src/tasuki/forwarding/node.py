@@ -359,8 +359,8 @@ class NodeReport(msgspec.Struct, frozen=True):
     """The last notes of a rack's earlier boots."""
     sealed_queues: Mapping[str, QueueSummary] = {}
     """By name, the queues that the node keeps only until the store has them. They do not count as queued."""
-    inherited_queues_of: str = ""
-    """The earlier boot of this node whose queues this one has: they were left to it, or it recovered them."""
+    inherited_queues_of: tuple[str, ...] = ()
+    """The earlier boots whose queues this one has: they were left to it, or it recovered them."""
     waiting: Mapping[str, int] = {}
     """By deployment, the packets that have entered, and are buffered or held here."""
     clock_s: float | None = None

@@ -28,7 +28,7 @@ class Keeper:
 
     def start(self, boot: str) -> CpuPorts:
         ports = CpuPorts(lambda *_: None, lambda: None)
-        ports.start_log(boot, self.keep, self.content())
+        ports.start_log((boot,), self.keep, self.content())
         return ports
 
 
@@ -65,6 +65,15 @@ def test_the_queues_are_recovered_as_they_were_even_after_a_second_crash(seed):
     had, has = ({each.queue.name: each[:2] for each in ports.bequeath()} for ports in (first, third))
     assert has == had
     second.discard_log()
+
+
+def test_the_log_names_each_process_that_has_had_its_queues():
+    keeper = Keeper()
+    put(first := keeper.start("first"), "a", b"one")
+    processes = first, keeper.start("second"), keeper.start("third")
+    assert recover(keeper.content())[0] == ("third", "second", "first")
+    for each in processes:
+        each.discard_log()
 
 
 def test_a_full_queue_brings_back_no_message_that_it_has_dropped():

@@ -37,6 +37,7 @@ from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, che
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.emulator.node.cpu_ports import Bequest
+from tasuki.emulator.node.queue_log import Boots
 from tasuki.errors import InputError, TasukiError
 from tasuki.fabric import Cabling, Fabric
 from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
@@ -100,8 +101,8 @@ class Device:
         self._notes = BufferNotes(machine, name) if machine and not self._model else None
         self._keeper = None if self._model else machine
         left_by = self._inherit_queues()
-        recovered_from = self._log_queues(machine) if machine else ""
-        self._inherited_queues_of = left_by or recovered_from
+        recovered_from = self._log_queues(machine, left_by) if machine else ()
+        self._inherited_queues_of = left_by + recovered_from
         self._revision = 0
         self._rejected: str | None = None
         self._rejected_revision = 0
@@ -114,19 +115,19 @@ class Device:
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
 
-    def _inherit_queues(self) -> str:
+    def _inherit_queues(self) -> Boots:
         """Take over the queues that this rack's last process has left, and return that process's boot."""
         if not (self._keeper and (content := take_content(self._keeper, f"{self.name}'s queues"))):
-            return ""
+            return ()
         boot, bequests = msgspec.msgpack.decode(content, type=tuple[str, list[Bequest]])
         self.node.cpu_ports.inherit(bequests)
-        return boot
+        return (boot,)
 
-    def _log_queues(self, machine: Address) -> str:
-        """Let the queues outlive a crash. Return the boot of a crashed process whose queues were found."""
+    def _log_queues(self, machine: Address, left_by: Boots) -> Boots:
+        """Let the queues outlive a crash. Return the boots of the crashed processes that have had them."""
         name = f"{self.name}'s log of queues"
         keep = functools.partial(share_file, machine, name)
-        return self.node.cpu_ports.start_log(self._boot, keep, take_content(machine, name))
+        return self.node.cpu_ports.start_log((self._boot, *left_by), keep, take_content(machine, name))
 
     def bequeath_queues(self) -> None:
         """Leave a rack's queues to its next process. If that fails, the leader counts them as lost."""

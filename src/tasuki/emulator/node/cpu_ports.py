@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from cachetools import LRUCache
 
-from tasuki.emulator.node.queue_log import QueueLog, Queues, recover
+from tasuki.emulator.node.queue_log import Boots, QueueLog, Queues, recover
 from tasuki.errors import UnavailableError
 from tasuki.forwarding.controller_queue import (
     PACKET_IN,
@@ -64,15 +64,15 @@ class CpuPorts:
         self._arrivals: weakref.WeakValueDictionary[str, asyncio.Event] = weakref.WeakValueDictionary()
         self._senders: LRUCache[str, _Senders] = LRUCache(_MOST_DEPLOYMENTS)
 
-    def start_log(self, boot: str, keep: Callable[[int], None], earlier_log: bytes | None) -> str:
-        """Log the queues from now on. Seal those in a crashed process's log, and return that one's boot."""
-        self._log = QueueLog(boot, self._all_queues, keep)
-        earlier_boot, queues = recover(earlier_log) if earlier_log else ("", [])
+    def start_log(self, boots: Boots, keep: Callable[[int], None], earlier_log: bytes | None) -> Boots:
+        """Log the queues from now on. Seal those in a crashed process's log, and return that log's boots."""
+        earlier_boots, queues = recover(earlier_log) if earlier_log else ((), [])
+        self._log = QueueLog(boots + earlier_boots, self._all_queues, keep)
         for deployment, queue in queues:
             self._seal(deployment, queue)
         if self._sealed or self._queues:
             self._log.begin_afresh()
-        return earlier_boot
+        return earlier_boots
 
     def discard_log(self) -> None:
         if self._log:

@@ -5,7 +5,8 @@ messages leave the node. So the queues that a successor recovers have every mess
 give no packet-in twice. The successor only offers them to the leader, as sealed queues: see
 `rollout/hardware/stored_queues.py`.
 
-Each record has its length in front. The first is the node's boot, and the others are `_Change`s.
+Each record has its length in front. The first is the `Boots` that have had the queues, and the others are
+`_Change`s.
 """
 
 import contextlib
@@ -21,6 +22,10 @@ from tasuki.forwarding.controller_queue import ControllerQueue, Cursors, Message
 _LENGTH_BYTES = 4
 _SLACK_BYTES = 256 << 10
 """The log is written afresh once it has doubled, and has grown by this much besides."""
+
+Boots = tuple[str, ...]
+"""A node's processes, the latest first. The leader may have heard none but the earliest."""
+_MOST_BOOTS = 32
 
 Queues = Iterable[tuple[str, SavedQueue]]
 """Each with its deployment."""
@@ -41,8 +46,8 @@ class QueueLog:
     `keep` hands a file's descriptor to the supervisor. It may raise OSError, and is then tried again.
     """
 
-    def __init__(self, boot: str, all_queues: Callable[[], Queues], keep: Callable[[int], None]) -> None:
-        self._boot, self._all_queues, self._keep = boot, all_queues, keep
+    def __init__(self, boots: Boots, all_queues: Callable[[], Queues], keep: Callable[[int], None]) -> None:
+        self._boots, self._all_queues, self._keep = boots[:_MOST_BOOTS], all_queues, keep
         self._file: BinaryIO | None = None
         self._is_kept = False
         self._most_bytes = 0
@@ -79,7 +84,7 @@ class QueueLog:
     def begin_afresh(self) -> None:
         """Write all queues to a new file. The old one is emptied, lest the supervisor pass on a stale log."""
         file, queues = os.fdopen(os.memfd_create("tasuki-queues"), "wb"), list(self._all_queues())
-        _write(file, self._boot)
+        _write(file, self._boots)
         for deployment, saved in queues:
             _write(file, _Change(deployment, saved.name, saved.messages, saved.cursors))
         is_kept = self._offer(file)
@@ -94,10 +99,10 @@ class QueueLog:
         return False
 
 
-def recover(log: bytes) -> tuple[str, list[tuple[str, ControllerQueue]]]:
-    """Return the boot that wrote a log, and the queues in which anything waited, with their deployments."""
+def recover(log: bytes) -> tuple[Boots, list[tuple[str, ControllerQueue]]]:
+    """Return the boots that wrote a log, and the queues in which anything waited, with their deployments."""
     records = _records(log)
-    boot = msgspec.msgpack.decode(next(records), type=str)
+    boots = msgspec.msgpack.decode(next(records), type=Boots)
     messages: dict[str, dict[int, Message]] = {}
     latest: dict[str, tuple[str, Cursors]] = {}
     for change in (msgspec.msgpack.decode(record, type=_Change) for record in records):
@@ -116,10 +121,10 @@ def recover(log: bytes) -> tuple[str, list[tuple[str, ControllerQueue]]]:
         queue.make_room()  # The crashed process has dropped the same messages, and has counted them.
         if queue:
             queues.append((deployment, queue))
-    return boot, queues
+    return boots, queues
 
 
-def _write(file: BinaryIO, record: str | _Change) -> None:
+def _write(file: BinaryIO, record: Boots | _Change) -> None:
     encoded = msgspec.msgpack.encode(record)
     file.write(len(encoded).to_bytes(_LENGTH_BYTES) + encoded)
     file.flush()

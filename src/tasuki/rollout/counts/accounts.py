@@ -57,7 +57,7 @@ def absorb(
         for deployment, counts in tally.counts.items():
             add_to_totals(state, deployment, counts=counts)
         _count_lost_strays(state, node, tally.strays)
-        if report.inherited_queues_of != tally.boot or are_queues_written_off:
+        if tally.boot not in report.inherited_queues_of or are_queues_written_off:
             _count_lost_queues(state, node, tally, now_s)
             void_queues = tuple(report.sealed_queues) if tally.boot else ()
         else:
