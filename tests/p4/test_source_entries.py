@@ -64,6 +64,7 @@ def program(keys: str, **more) -> bytes:
         ("ac", [100, 50], [1]),
         (["00a", "00b", "00c"], [100, 50, 1], [1]),
         ("b", [50], [0]),
+        ("bc", [50, 1], [0]),
         ("cadbe", [101, 100, 51, 50, 1], [3]),
         ("ba", [101, 100], [0]),
     ],
@@ -74,3 +75,10 @@ def test_a_controllers_json_takes_over_the_priorities_that_the_source_gave(keys,
     assert json.loads(with_entries_as_in(program(keys), earlier, {"t": 9})) == json.loads(expected)
     for counted_down in (program("ab"), program("ab", initial_entries={"size": 8, "priorities": [10, 20]})):
         assert with_entries_as_in(program(keys), counted_down, {"t": 9}) == program(keys)
+
+
+def test_rows_of_one_value_are_told_apart_by_their_masks():
+    earlier = program("aa", initial_entries={"size": 8, "priorities": [100, 10], "const": []})
+    earlier = earlier.replace(b'"0xf"', b'"0xe"', 1)
+    expected = program("a", initial_entries={"size": 8, "priorities": [10], "const": []})
+    assert json.loads(with_entries_as_in(program("a"), earlier, {"t": 8})) == json.loads(expected)

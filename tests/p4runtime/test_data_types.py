@@ -9,7 +9,7 @@ from google.protobuf import text_format
 from tasuki.errors import InputError
 from tasuki.p4runtime.data_types import DataTypes
 from tasuki.p4runtime.p4info import read_p4info
-from tests.p4runtime.test_heritage import losses
+from tests.p4runtime.test_heritage import losses, submit
 from tests.support import language
 from tests.support.p4runtime import INSERT, MODIFY
 
@@ -69,6 +69,28 @@ def test_no_edit_gives_a_cell_another_member_of_its_enum_unasked(new_switch):
     info.type_info.enums["mood_t"].CopyFrom(p4t.P4EnumTypeSpec(members=[*members[1:], members[0]]))
     switch.deploy(**KEYS | {"p4info": text_format.MessageToString(info)})
     assert controller.read(p4r.RegisterEntry(**cell))[0].data.enum == "ANGRY"
+
+
+def with_moods(*names: str) -> dict:
+    info = read_p4info(P4INFO_TEXT)
+    info.registers[0].type_spec.enum.name = "mood_t"
+    info.type_info.enums["mood_t"].CopyFrom(p4t.P4EnumTypeSpec(members=[{"name": name} for name in names]))
+    return KEYS | {"p4info": text_format.MessageToString(info)}
+
+
+def test_a_commit_that_clears_the_cells_may_reorder_their_enum(new_switch):
+    controller = new_switch(**with_moods("CALM", "ANGRY")).primary()
+    info = read_p4info(with_moods("ANGRY", "CALM")["p4info"])
+    controller.set_pipeline(p4info=info, p4_device_config=json.dumps(KEYS["program"]).encode())
+    cell = p4r.RegisterEntry(register_id=info.registers[0].preamble.id, index={"index": 1})
+    assert controller.read(cell)[0].data.enum == "ANGRY"
+
+
+def test_a_member_that_only_a_held_version_has_keeps_its_number_too(new_switch):
+    switch = new_switch(**with_moods("CALM", "ANGRY"))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **with_moods("CALM", "ANGRY", "SAD"))
+    assert [code for code, _ in losses(switch, **with_moods("CALM", "ANGRY", "GLAD", "SAD"))] == ["data_loss"]
 
 
 def test_a_struct_that_contains_itself_is_an_error():

@@ -87,6 +87,21 @@ def test_a_table_that_comes_back_has_its_own_rows_whatever_was_deleted_before(ne
     assert switch.rig.client.entries(switch.name, table="rules").table_entries == [rule(1, 77)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A held file's kept rows count as writes.")
+def test_an_undo_brings_back_no_row_of_a_file_that_never_served(new_switch):
+    switch = new_switch(**PLAIN.keys(rule(2, 22)))
+    client = switch.rig.client
+    client.pause(switch.name)
+    submit(switch, **PLAIN.keys(rule(1, 11)))
+    submit(switch, **PLAIN.keys(rule(2, 22), keep_entries=True))
+    submit(switch, **NO_RULES.keys(accept_loss=True))
+    last = submit(switch, **PLAIN.keys(rule(2, 22), max_hops=20))
+    client.resume(switch.name)
+    client.wait_until_live(switch.name, last.version)
+    undo(switch, 1)
+    assert client.entries(switch.name, table="rules").table_entries == [rule(2, 22)]
+
+
 @pytest.mark.parametrize("shape", [Shape(has_old_rule=False), Shape(rules_size=2)])
 @pytest.mark.parametrize("value", [1, OLD_RULE])
 def test_the_earlier_of_two_equal_rows_still_wins_after_an_edit(new_switch, shape, value):

@@ -11,7 +11,7 @@ from tasuki.p4runtime.strings import StringType, carried_over, with_numbers_for
 from tests.p4runtime.test_heritage import losses
 from tests.p4runtime.test_language import in_vrf, marks, route, routes
 from tests.support.language import KEYS, P4INFO_TEXT
-from tests.support.p4runtime import INSERT, MODIFY
+from tests.support.p4runtime import DELETE, INSERT, MODIFY
 
 
 def renamed() -> str:
@@ -70,12 +70,35 @@ def test_two_types_that_an_edit_merges_keep_all_their_strings():
     assert [after[one.name].get(text) for _, text in wanted] == [before[of.name][text] for of, text in wanted]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Strings that were set aside win over later ones."
+)
+def test_a_row_that_was_written_after_a_merge_keeps_its_string_when_the_types_part(new_switch):
+    switch = new_switch(**KEYS | {"p4info": split()})
+    controller = switch.primary()
+    controller.write((INSERT, in_vrf(8, b"a")), (INSERT, in_vrf(9, b"b")), (INSERT, route(b"red", 1)))
+    switch.deploy(**KEYS, accept_loss=True)
+    [row] = routes(controller)
+    if controller.write((DELETE, row)) + controller.write((INSERT, row)) != ["OK"] * 2:
+        pytest.fail("The row was not written again.")
+    switch.deploy(**KEYS | {"p4info": split()})
+    assert routes(controller) == [row]
+
+
 def test_no_edit_gives_rows_other_strings_unasked(new_switch):
     switch = new_switch(**KEYS | {"p4info": split()})
     controller = switch.primary()
     controller.write((INSERT, in_vrf(8, b"a")), (INSERT, in_vrf(9, b"b")), (INSERT, route(b"red", 1)))
     assert [code for code, _ in losses(switch, **KEYS)] == ["data_loss"]
     assert routes(controller) == [route(b"red", 1)]
+
+
+def test_a_merge_that_was_accepted_is_not_held_against_the_next_edit(new_switch):
+    switch = new_switch(**KEYS | {"p4info": split()})
+    switch.primary().write((INSERT, in_vrf(8, b"a")), (INSERT, in_vrf(9, b"b")), (INSERT, route(b"red", 1)))
+    switch.deploy(**KEYS, accept_loss=True)
+    switch.deploy(**KEYS, max_hops=20)
+    assert switch.rig.client.deployment(switch.name).version == 3
 
 
 @pytest.mark.parametrize("runs_out", [False, True])

@@ -7,3 +7,5 @@
 **Fix.** A reconcile gives each row the priority and the constness that it had. A new row goes just above the next.
 
 **Test.** `tests/p4/test_source_entries.py`.
+
+**What failed.** Rows were first known by their whole match, which a wider key changes. Then by their values alone, with the leftovers paired in order: that confused rows that differ only in their masks, and took a removed and an added row for one. A row is now known by its match, else by its values, else by its place.

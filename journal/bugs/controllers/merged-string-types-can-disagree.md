@@ -9,3 +9,7 @@
 **Test.** `test_no_edit_gives_rows_other_strings_unasked` in `tests/p4runtime/test_strings.py`.
 
 **Cost.** None.
+
+**What failed.** The first guard compared with the stored numbers, which follow an edit only at the next write. So it held one merge against every later edit.
+
+**Still open.** An edit that parts two merged types brings back the strings that the merge set aside, even over a string that has been written since. That row is then read under the earlier string.

@@ -11,10 +11,15 @@ from tasuki.p4runtime.p4info import Members
 from tasuki.p4runtime.strings import FieldTypes, Numbers, carried_over, fields_set_aside
 
 
-def renumbered_enums(name: str, serving: bytes, members: Members) -> tuple[Reason, ...]:
-    """Give a reason for each register of the `serving` document of which a member gets another number."""
-    reasons = []
-    for register, old in sorted(read_request(name, serving).enum_members.items()):
+def renumbered_enums(name: str, serving: bytes, latest: bytes, members: Members) -> tuple[Reason, ...]:
+    """Give a reason for each register of the `serving` document of which a member gets another number.
+
+    Controllers can already write the members that the `latest` document appends.
+    """
+    reasons, writable = [], read_request(name, latest).enum_members
+    for register, served in sorted(read_request(name, serving).enum_members.items()):
+        longer = writable.get(register, ())
+        old = longer if longer[: len(served)] == served else served
         new = {member: number for number, member in enumerate(members.get(register, ()))}
         if moved := [member for number, member in enumerate(old) if new.get(member, number) != number]:
             message = (
@@ -25,8 +30,14 @@ def renumbered_enums(name: str, serving: bytes, members: Members) -> tuple[Reaso
     return tuple(reasons)
 
 
-def exchanged_strings(name: str, body: bytes, numbers: Numbers, types: FieldTypes) -> tuple[Reason, ...]:
-    """Give a reason for each field that gets a type whose numbers stand for other strings."""
+def exchanged_strings(
+    name: str, latest: bytes, body: bytes, numbers: Numbers, types: FieldTypes
+) -> tuple[Reason, ...]:
+    """Give a reason for each field that gets a type whose numbers stand for other strings.
+
+    The stored `numbers` follow the `latest` document only once a controller has written a string.
+    """
+    numbers, types = carried_over(numbers, types, load_config(name, latest).pipeline.strings.types)
     merged, _ = carried_over(numbers, types, load_config(name, body).pipeline.strings.types)
     fields = sorted(field for each in merged.keys() - numbers.keys() for field in fields_set_aside(each))
     message = "The {} gets a type that has given its strings' numbers to other strings."

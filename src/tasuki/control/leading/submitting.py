@@ -310,17 +310,20 @@ class _Edit:
         leader, state, known = self.leader, self.leader.state, self.known
         reasons: tuple[Reason, ...] = ()
         serving, members = self._serving_release, document.request.enum_members
-        if members and serving and self.heritage.registers:
-            with contextlib.suppress(NotFoundError):  # The blob is damaged, and this very edit may repair it.
-                body = await leader.blobs.get(self._version(serving.version).document)
-                reasons += await leader.workers.run(
-                    partial(renumbered_enums, known.name, body, members), self._tenant
-                )
         numbers, types = state.strings.get(known.id, {}), state.string_types.get(known.id, {})
-        if len(numbers) > 1 and self._mode in (Mode.MERGE, Mode.KEEP):
-            comparing = partial(exchanged_strings, known.name, document.body, numbers, types)
-            reasons += await leader.workers.run(comparing, self._tenant)
+        with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
+            if members and serving and self.heritage.registers and not self.submission.clears_arrays:
+                served, latest = await self._body_of(serving.version), await self._body_of(self._origin)
+                comparing = partial(renumbered_enums, known.name, served, latest, members)
+                reasons += await leader.workers.run(comparing, self._tenant)
+            if len(numbers) > 1 and self._mode in (Mode.MERGE, Mode.KEEP):
+                latest = await self._body_of(self._origin)
+                comparing = partial(exchanged_strings, known.name, latest, document.body, numbers, types)
+                reasons += await leader.workers.run(comparing, self._tenant)
         return reasons
+
+    async def _body_of(self, number: int) -> bytes:
+        return await self.leader.blobs.get(self._version(number).document)
 
     async def _with_key_changes(self, document: Document) -> tuple[Document, bool]:
         """Add the document's `key_changes`, and say whether they differ from the latest version's."""

@@ -8,7 +8,6 @@ protobuf's JSON form, because the client does not depend on protobuf.
 import re
 from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping
-from itertools import chain
 from typing import Any
 
 import msgspec
@@ -163,27 +162,40 @@ def with_entries_as_in(program: bytes, earlier: bytes, sizes: Mapping[str, int])
         if table.get("initial_entries"):
             given = msgspec.convert(table["initial_entries"], InitialEntries)
             if given.const or not _counts_down(given.priorities):
-                known[table["name"]] = _matches(table), given
+                known[table["name"]] = _likenesses(table), given
     if not known:
         return program
     with Place("program"):
         decode(program, _RawProgram)
     for table in _tables(document := _decoded(program)):
         if (name := str(table.get("name"))) in known and name in sizes and "initial_entries" not in table:
-            table["initial_entries"] = _following(*known[name], _matches(table), sizes[name])
+            table["initial_entries"] = _following(*known[name], _likenesses(table), sizes[name])
     return msgspec.json.encode(document)
 
 
+_Likeness = tuple[bytes, bytes, bytes]
+"""What a row is known by, the surest first: its match, its values alone, and its place."""
+
+
+def _origins(earlier: list[_Likeness], rows: list[_Likeness]) -> list[int | None]:
+    """Give the position that each row had, unless it is new."""
+    origins: list[int | None] = [None] * len(rows)
+    for old, new in zip(zip(*earlier, strict=True), zip(*rows, strict=True), strict=False):
+        paired, unpaired = set(origins), defaultdict[bytes, deque[int]](deque)
+        for position, sign in enumerate(old):
+            if position not in paired:
+                unpaired[sign].append(position)
+        for position, sign in enumerate(new):
+            if origins[position] is None and unpaired[sign]:
+                origins[position] = unpaired[sign].popleft()
+    return origins
+
+
 def _following(
-    earlier: list[bytes], given: InitialEntries, matches: list[bytes], size: int
+    earlier: list[_Likeness], given: InitialEntries, rows: list[_Likeness], size: int
 ) -> InitialEntries:
     """A new row comes just before the next one, as one without a priority does in P4."""
-    unpaired = defaultdict[bytes, deque[int]](deque)
-    for position, match in enumerate(earlier):
-        unpaired[match].append(position)
-    origins = [unpaired[match].popleft() if unpaired[match] else None for match in matches]
-    if len(left := sorted(chain.from_iterable(unpaired.values()))) == origins.count(None):
-        origins = [left.pop(0) if each is None else each for each in origins]  # Their matches were edited.
+    origins = _origins(earlier, rows)
     priorities, by_position, const = [0], dict(enumerate(given.priorities)), set(given.const)
     for origin in () if _counts_down(given.priorities) else reversed(origins):
         own = 0 if origin is None else by_position.get(origin, 0)
@@ -199,13 +211,17 @@ def _counts_down(priorities: list[int]) -> bool:
     return is_rising or not any(priorities) or priorities == list(range(len(priorities), 0, -1))
 
 
-def _matches(table: Mapping[str, Any]) -> list[bytes]:
-    """Return the values that a table's `entries` match, whatever their width, the winner first."""
+def _likenesses(table: Mapping[str, Any]) -> list[_Likeness]:
+    """Describe a table's `entries`, whatever their width, the winner first."""
     with Place("program"):
         rows = decode(msgspec.json.encode(table.get("entries", [])), list[Entry])
     return [
-        _LEADING_ZEROS.sub(b"0x", msgspec.json.encode([(part.key, part.start) for part in row.match_key]))
-        for row in sorted(rows, key=lambda row: row.priority)
+        (
+            _LEADING_ZEROS.sub(b"0x", msgspec.json.encode(row.match_key)),
+            _LEADING_ZEROS.sub(b"0x", msgspec.json.encode([(p.key, p.start) for p in row.match_key])),
+            b"%d of %d" % (place, len(rows)),
+        )
+        for place, row in enumerate(sorted(rows, key=lambda row: row.priority))
     ]
 
 
