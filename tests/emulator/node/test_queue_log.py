@@ -108,3 +108,12 @@ def test_a_supervisor_that_misses_a_new_log_passes_on_no_stale_one_and_is_asked_
     assert {name: len(queue) for name, queue in recover(keeper.content())[1]} == {"a": 1, "b": 2}
     ports.bequeath()
     assert not keeper.content()
+
+
+def test_a_supervisor_that_was_upgraded_is_given_the_log_again():
+    keeper = Keeper()
+    put(ports := keeper.start("first"), "a", b"one")
+    keeper.descriptor = Keeper().descriptor
+    ports.offer_log_again()
+    assert [len(queue) for _, queue in recover(keeper.content())[1]] == [1]
+    ports.discard_log()

@@ -179,6 +179,7 @@ class Device:
     def _report(self) -> NodeReport:
         running = self.node.open_segments()
         self._digests.collect_the_last(running)
+        self.node.cpu_ports.offer_log_again()
         self._idle_counters = {
             name: self._idle_counters[name] if name in self._idle_counters else held.engine.counters()
             for name, held in self.tables.segments.items()

@@ -74,6 +74,10 @@ class CpuPorts:
             self._log.begin_afresh()
         return earlier_boots
 
+    def offer_log_again(self) -> None:
+        if self._log:
+            self._log.offer_again()
+
     def discard_log(self) -> None:
         if self._log:
             self._log.discard()

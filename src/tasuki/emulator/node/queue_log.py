@@ -11,6 +11,7 @@ Each record has its length in front. The first is the `Boots` that have had the 
 
 import contextlib
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from typing import BinaryIO
@@ -20,6 +21,7 @@ import msgspec
 from tasuki.forwarding.controller_queue import ControllerQueue, Cursors, Message, SavedQueue
 
 _LENGTH_BYTES = 4
+_OFFER_EVERY_S = 1.0
 _SLACK_BYTES = 256 << 10
 """The log is written afresh once it has doubled, and has grown by this much besides."""
 
@@ -50,6 +52,7 @@ class QueueLog:
         self._boots, self._all_queues, self._keep = boots[:_MOST_BOOTS], all_queues, keep
         self._file: BinaryIO | None = None
         self._is_kept = False
+        self._offer_again_s = 0.0
         self._most_bytes = 0
         self._cursors: dict[str, Cursors] = {}  # The last that were logged, by the queue's name.
 
@@ -66,6 +69,12 @@ class QueueLog:
         if queue in self._cursors:
             self._append(_Change(deployment, queue))
             self._cursors.pop(queue, None)
+
+    def offer_again(self) -> None:
+        """To be called often. A supervisor that is upgraded begins with no files."""
+        if self._file and (now_s := time.monotonic()) >= self._offer_again_s:
+            self._offer_again_s = now_s + _OFFER_EVERY_S
+            self._is_kept = self._offer(self._file)
 
     def discard(self) -> None:
         """Leave nothing for a successor to recover."""
