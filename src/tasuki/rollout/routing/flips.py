@@ -10,6 +10,7 @@ from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import buffering, early_routes, rest
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
+from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.misfits import is_outdated
 from tasuki.rollout.view.situation import Situation
 
@@ -24,6 +25,8 @@ def has_lost_a_part(situation: Situation, current: Generation) -> bool:
         return True
     if not lasting.isdisjoint(situation.state.nodes.out_of_service):
         return True
+    if any(is_gone(situation, rack) for rack in current.invited - current.gone_endpoints):
+        return True  # It was only silent when these routes were laid, so they buffer its packets.
     if current.number not in situation.observed.troubled:
         return False
     # A switch that only passes on resumed packets cannot empty while it waits for a lost neighbour.
