@@ -45,6 +45,20 @@ def is_all_counted(cluster: Scenario) -> bool:
     return is_shown and counts["no_path"] + counts["switch_failure"] >= lost
 
 
+@pytest.mark.parametrize("uplinks", [2, 8, 16])
+def test_a_leaf_that_has_lost_its_uplinks_is_routed_round_permanently(uplinks):
+    cluster = Scenario(small_clos(planes=uplinks))
+    cluster.deploy("a", "x")
+    leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])
+    cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) - {RACKS[0]})
+    cluster.wait(8)
+    assert all_arrive(cluster)
+    assert cluster.submit("a", "y") is None
+    cluster.until(lambda: is_live(cluster, "a"))
+    idle(cluster, 5)
+    assert is_all_counted(cluster)
+
+
 def test_a_dead_link_stays_in_hold_down_until_its_ends_have_reached_each_other():
     cluster = Scenario()
     cluster.deploy("a", "x")
