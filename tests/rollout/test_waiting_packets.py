@@ -91,6 +91,38 @@ def test_routes_come_to_rest_after_edits_while_more_packets_come_to_wait(silent)
     assert current.release == cluster.deployment("a").target
 
 
+@pytest.mark.parametrize("silent_s", [5, 16])
+def test_returning_controllers_drop_no_packet_that_had_a_path_while_they_were_away(silent_s, monkeypatch):
+    cluster = deployed()
+    cut_off(cluster, the_senders_switches(cluster))
+    cluster.wait(silent_s)
+    with monkeypatch.context() as away:
+        away.setattr(cluster.leader, "drive_nodes", lambda: None)
+        away.setattr(cluster.leader, "listen", lambda: None)
+        idle(cluster, 1)
+        heal(cluster)
+        idle(cluster, 1)
+        sent = send_across(cluster, 20)
+        idle(cluster, 17)
+        assert not any(packet.delivered for packet in sent)
+    idle(cluster, 12)
+    assert all(packet.delivered for packet in sent)
+
+
+def test_nothing_waits_for_a_rack_whose_death_is_known_only_after_the_repair():
+    cluster = deployed()
+    cut_off(cluster, the_receiver(cluster))
+    cluster.wait(4)
+    cluster.kill(*the_receiver(cluster))
+    heal(cluster)
+    idle(cluster, 3)
+    assert cluster.situation.observed.dead == the_receiver(cluster)
+    dropped = shown(cluster)["no_path"]
+    send_across(cluster, 20)
+    idle(cluster, 3)
+    assert (shown(cluster)["no_path"], shown(cluster)["waiting"]) == (dropped + 20, 0)
+
+
 def test_nothing_waits_for_a_rack_that_is_known_to_be_dead():
     cluster = deployed()
     cluster.kill(*the_receiver(cluster))

@@ -49,7 +49,7 @@ def drops(cluster):
     return {reason: n for reason, n in counts.items() if reason not in NOT_DROPS}
 
 
-@pytest.mark.parametrize("reprogram_ms", [2000, 10_000])
+@pytest.mark.parametrize("reprogram_ms", [2000, 10_000, 19_000])
 @pytest.mark.parametrize(
     ("pair", "segments", "how"),
     [
@@ -177,11 +177,12 @@ def test_a_drain_that_waiting_packets_do_not_need_ends_after_their_wait():
 
 
 def test_new_routes_do_not_lengthen_the_time_for_which_a_packet_is_buffered():
-    cluster = slow_cluster(reprogram_ms=19_000)
+    cluster = slow_cluster(reprogram_ms=25_000)
     busy, doomed = last_uplinks(cluster)
     reprogram(cluster, busy)
     fail(cluster, [doomed], "kill")
-    cluster.wait(13.5)
+    cluster.wait(18.5)
+    assert "no_path" not in drops(cluster)
     waiting = cluster.leader.state.current("a")
     fail(cluster, [min(waiting.routing.carrying & cluster.fabric.switches.keys())], "kill")
     cluster.wait(2.5)

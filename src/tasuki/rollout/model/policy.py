@@ -58,6 +58,8 @@ class Policy:
     """A leader has this long to find routes for packets that were buffered before it saw them."""
     sweep_every_s: float = 1.5
     """From then on, buffered packets that no new routes take are swept this often."""
+    wait_for_routes_s: float = 20.0
+    """Packets that wait for no silent node, but for a reprogramming say, are not dropped for this long."""
     long_absence_s: float = 15.0
     """A node that no sweep could reach for this long drops its oldest buffered packets when it returns."""
     give_up_a_holder_after_s: float = 60.0

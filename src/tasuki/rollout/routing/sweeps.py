@@ -1,13 +1,14 @@
 """The leader's orders to drop buffered packets that have waited in vain.
 
-A *sweep* drops the packets that its node has buffered for 14 s. The node checks their age itself, so a sweep
-costs no younger packet, however late it comes and whatever the leader believes. Only a deleted deployment's
-packets go sooner. Nothing else makes packets expire, so they outlast any time with no leader. `buffering.py`
-says what packets wait for.
+A *sweep* drops the packets that its node has buffered for 14 s, and that the sweep before it found there. The
+node checks both itself, and has one order on its way at most. So however late that comes, it costs no packet
+that arrived meanwhile. Only a deleted deployment's packets go sooner. Nothing else makes packets expire, so
+they outlast any time with no leader or no controller. `buffering.py` says what packets wait for.
 """
 
 import enum
 from collections import defaultdict
+from dataclasses import replace
 
 from tasuki.place import Routing
 from tasuki.rollout.routing.buffering import buffering_groups, is_resumed, may_wait_in_vain
@@ -24,6 +25,9 @@ class _Prospect(enum.IntEnum):
     DELETED = enum.auto()
     """They wait for silent nodes, and their deployment is deleted. Its VNIs and room must not wait too."""
     UNCERTAIN = enum.auto()
+    """They wait for silent nodes or dead links."""
+    ROUTES_EXPECTED = enum.auto()
+    """They wait for something that ends by itself, such as a reprogramming."""
     ROUTES_COMING = enum.auto()
 
 
@@ -48,19 +52,33 @@ def sweep(situation: Situation) -> None:
     earlier, latest = situation.memory.sweeps, {}
     orders: dict[str, dict[str, int]] = defaultdict(dict)
     for (node, deployment), prospect in _prospects(situation).items():
-        standing = earlier.get((node, deployment)) or Sweep(None, now_s + policy.first_sweep_after_s)
-        is_due = now_s >= standing.next_due_s
-        if prospect is _Prospect.DELETED and (is_due or standing.number is None):
-            standing = Sweep(-state.next_serial(), now_s + policy.sweep_every_s)
-        elif prospect is _Prospect.UNCERTAIN and is_due:
-            standing = Sweep(state.next_serial(), now_s + policy.sweep_every_s)
-        latest[node, deployment] = standing
+        last = earlier.get((node, deployment)) or Sweep(now_s, now_s + policy.first_sweep_after_s)
+        latest[node, deployment] = standing = _next_sweep(situation, node, last, prospect)
         if standing.number is not None:
             orders[node][deployment] = standing.number
     for node in sorted({node for node, _ in (*earlier, *latest)}):
         if orders[node] != state.node(node).sweeps:
             situation.update_node(node, sweeps=orders[node])
     situation.memory.sweeps = latest
+
+
+def _next_sweep(situation: Situation, node: str, last: Sweep, prospect: _Prospect) -> Sweep:
+    """Return the order that is to stand at a node, which is the `last` unless another is due."""
+    policy, now_s = situation.policy, situation.now_s
+    if last.number is not None and situation.observed.reports[node].revision < abs(last.number):
+        # The node's news is as late as the order. Once it comes, the leader needs time to lay routes.
+        respite_s = min(now_s - last.ordered_s, policy.first_sweep_after_s)
+        return replace(last, next_due_s=max(last.next_due_s, now_s + respite_s))
+    is_due, is_first = now_s >= last.next_due_s, last.number is None
+    if prospect is _Prospect.DELETED:
+        is_due |= is_first
+    elif prospect is _Prospect.ROUTES_EXPECTED:  # The first sweep only finds them.
+        is_due &= is_first or now_s >= last.first_seen_s + policy.wait_for_routes_s
+    if not is_due or prospect is _Prospect.ROUTES_COMING:
+        return last
+    serial = situation.state.next_serial()
+    number = -serial if prospect is _Prospect.DELETED else serial
+    return Sweep(last.first_seen_s, now_s + policy.sweep_every_s, number, now_s)
 
 
 def _prospects(situation: Situation) -> dict[_Place, _Prospect]:
@@ -72,9 +90,9 @@ def _prospects(situation: Situation) -> dict[_Place, _Prospect]:
         for group in buffering_groups(situation, generation):
             if not situation.up(group.node):
                 continue
-            prospect, place = _Prospect.UNCERTAIN, (group.node, generation.deployment)
+            prospect, place = _Prospect.ROUTES_EXPECTED, (group.node, generation.deployment)
             if may_wait_in_vain(situation, generation, group):
-                prospect = _Prospect.DELETED if is_deleted else prospect
+                prospect = _Prospect.DELETED if is_deleted else _Prospect.UNCERTAIN
             elif state.pending(generation.deployment) or is_resumed(situation, generation, group):
                 prospect = _Prospect.ROUTES_COMING
             prospects[place] = max(prospect, prospects.get(place, prospect))

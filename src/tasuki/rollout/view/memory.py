@@ -35,10 +35,12 @@ class Setback:
 
 @dataclass(frozen=True, slots=True)
 class Sweep:
-    """The number of the last sweep that this leader has given a node, if any, and when the next is due."""
+    """When this leader first saw a node's packets, when their next sweep is due, and its last, if any."""
 
-    number: int | None
+    first_seen_s: float
     next_due_s: float
+    number: int | None = None
+    ordered_s: float = -math.inf
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,6 +5,7 @@ order once it is stale. With no leader, packets wait until there is a leader.
 """
 
 import heapq
+import math
 from collections import Counter, deque
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -49,6 +50,7 @@ class PacketBuffer:
         self._lots: dict[NoRoute, deque[_Lot]] = {}
         self._newest_lot = 0
         self._sweeps: dict[str, int] = {}  # By deployment, the number of the last.
+        self._found: dict[str, int] = {}  # By deployment, the newest lot at its last sweep.
         self._clock_s = 0.0  # It stands still while the node is paused.
         self._bytes: Counter[str] = Counter()
         self.packets: Counter[str] = Counter()  # By deployment.
@@ -116,24 +118,37 @@ class PacketBuffer:
         return batch
 
     def sweep(self, deployment: str, number: int) -> Iterator[tuple[NoRoute, Batch]]:
-        """Drops a deployment's stale packets, once for each number. A negative number drops them all."""
-        if abs(number) > self._sweeps.get(deployment, 0):
-            self._sweeps[deployment] = abs(number)
-            yield from self.take_stale(deployment, STALE_AFTER_S if number > 0 else 0.0)
+        """Drops the stale packets that the last sweep found, once for each number. A negative one drops all.
+
+        An order may have been long on its way, and says nothing of the packets that came meanwhile.
+        """
+        if abs(number) <= self._sweeps.get(deployment, 0):
+            return
+        found = self._found.get(deployment, 0)
+        self._sweeps[deployment], self._found[deployment] = abs(number), self._newest_lot
+        if number > 0:
+            yield from self.take_stale(deployment, newest_lot=found)
+        else:
+            yield from self.take_stale(deployment, 0.0)
 
     def age(self, elapsed_s: float) -> None:
         """To be called at each of the node's retries, while it `has_packets`."""
         self._clock_s += elapsed_s
 
-    def take_stale(self, deployment: str, age_s: float = STALE_AFTER_S) -> Iterator[tuple[NoRoute, Batch]]:
-        """Drops the packets of a deployment that have been here for `age_s`."""
+    def take_stale(
+        self, deployment: str, age_s: float = STALE_AFTER_S, newest_lot: float = math.inf
+    ) -> Iterator[tuple[NoRoute, Batch]]:
+        """Drops the packets of a deployment that have been here for `age_s`, up to the `newest_lot`."""
         for end, lots in list(self._lots.items()):
             is_swept = end.vertex.generation.routes.deployment == deployment
             while is_swept and lots and lots[0].since_s <= self._clock_s - age_s:
+                if lots[0].number > newest_lot:
+                    break
                 yield end, self.take(end)
 
     def forget(self, deployment: str) -> None:
         self._sweeps.pop(deployment, None)
+        self._found.pop(deployment, None)
         self._bytes, self.packets = +self._bytes, +self.packets
 
     def _make_room(self, end: NoRoute, batch: Batch) -> bool:
