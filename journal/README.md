@@ -240,6 +240,9 @@ One that is *superseded in part* says at its top by what.
 
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A restore to a running cluster can move the programs' clock](bugs/stop-and-restore/a-restore-moved-the-programs-clock.md)
+- [A rack that wakes just after new routes loses the packets that waited](bugs/buffering/a-woken-rack-loses-what-waited.md)
+- [Packets that wait for a silent rack hold up another deployment's edits](bugs/buffering/waiting-packets-hold-up-others-edits.md)
+- [Packet-outs for a rack that is down are in no count for 28 s](bugs/controllers/waiting-packet-outs-are-in-no-count.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [Some edits still renumber an enum unasked](bugs/controllers/a-reordered-enum-changes-written-cells.md)
 - [Parting merged string types can give a row another string](bugs/controllers/merged-string-types-can-disagree.md)

@@ -28,3 +28,5 @@ twice as fast as real nodes do, since age was counted in retries. It is now in s
 | **Keep the bound, and say how much of it is unknown** | Chosen. The truth lies between the drops less `unknown_fate`, and the drops. |
 
 A loss is known once its generation is forgotten and no node owes counts. After a source's crash it never is.
+
+Age alone proved too little. A sweep now also needs [an earlier one that found the packet, and its confirmation](../bugs/buffering/returning-controllers-swept-packets-with-a-path.md).

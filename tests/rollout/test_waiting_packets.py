@@ -3,7 +3,8 @@
 import pytest
 from msgspec import structs
 
-from tasuki.forwarding import NodeReport
+from tasuki.forwarding import HangUp, NodeReport
+from tasuki.forwarding.messages import Invite
 from tasuki.rollout.counts.accounts import inside, with_unsent_packet_outs
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.operations import stopping
@@ -205,3 +206,41 @@ def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap():
     cluster.out_of_reach.clear()
     idle(cluster, 6)
     assert not cluster.leader.state.totals.get("a", Totals()).count_gaps
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A withdrawn invitation ends the session.")
+def test_a_woken_rack_that_finds_two_invitations_keeps_the_session_of_the_later():
+    cluster = deployed()
+    [rack] = the_receiver(cluster)
+    leaf = min(cluster.fabric.neighbours[rack])
+
+    def invitation() -> Invite:
+        number = cluster.leader.state.current("a").number
+        return Invite(number, cluster.wiring.processes[leaf].routes[number].invitations[rack])
+
+    cut_off(cluster, {rack})
+    cluster.wait(4)
+    withdrawn = invitation()
+    cluster.send_version("a", cluster.build("a", "x", entries="edit"))
+    idle(cluster, 3)
+    standing, machine = invitation(), cluster.wiring.processes[rack].machine
+    machine.receive(leaf, withdrawn)
+    machine.receive(leaf, standing)
+    machine.commit("a", (withdrawn.generation, standing.generation), frozenset([rack]))
+    machine.confirm_invitations(cluster.leader.state.serial, {standing.generation: frozenset([rack])})
+    assert HangUp(leaf) not in machine.advance()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A switch keeps them until they are swept.")
+def test_packets_that_wait_for_a_silent_rack_hold_up_no_other_deployment():
+    cluster = deployed()
+    [rack] = the_receiver(cluster)
+    cut_off(cluster, {rack})
+    cluster.wait(4)
+    send_across(cluster, 20)
+    idle(cluster, 1)
+    build = cluster.build("b", "z", racks=(1, 2))
+    elsewhere = frozenset(cluster.fabric.switches).difference(cluster.fabric.neighbours[rack])
+    cluster.acknowledge("b", build, cluster.propose("b", build, elsewhere))
+    idle(cluster, 10)
+    assert cluster.deployment("b").live_version
