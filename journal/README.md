@@ -238,6 +238,7 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
+- [Left cells that lack room hold up the start](bugs/operations/left-cells-that-lack-room-hold-up-the-start.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A restore to a running cluster can move the programs' clock](bugs/stop-and-restore/a-restore-moved-the-programs-clock.md)
 - [A rack that wakes just after new routes loses the packets that waited](bugs/buffering/a-woken-rack-loses-what-waited.md)

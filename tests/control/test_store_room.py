@@ -5,11 +5,10 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.control.persistence.store_room import require_room, require_room_for_version, with_room
+from tasuki.control.persistence.store_room import require_room, require_room_for_version
 from tasuki.digests import digest
 from tasuki.errors import QuotaError
-from tasuki.forwarding import Page
-from tasuki.rollout import CellsRead, State, Version, version_key
+from tasuki.rollout import Version, version_key
 from tasuki.store import Usage, campaign, open_store
 from tests.rollout.scenario import Scenario
 
@@ -58,20 +57,3 @@ async def test_cells_for_a_backup_need_room_for_their_checkpoint_too(term):
     require_room(term, None, 12 * MIB, in_the_ledger=True)
     with pytest.raises(QuotaError):
         require_room(term, None, 18 * MIB, in_the_ledger=True)
-
-
-async def test_a_stop_stores_only_the_cells_that_leave_room_for_their_checkpoint(term):
-    def cells(size_mib: int, fill: bytes = b"x") -> CellsRead:
-        return CellsRead(pages=(Page(0, 1, fill * size_mib * MIB),), answered=frozenset("s"))
-
-    def fitting(**found: CellsRead) -> set[str]:
-        term.usage = Usage(0, 8 * MIB)
-        return set(with_room(term, state, found))
-
-    state = State()
-    assert fitting(huge=cells(4), large=cells(3), small=cells(1)) == {"small"}
-    assert fitting(large=cells(3)) == {"large"}
-    state.saved_cells["large"] = cells(3).pages
-    await term.commit({"large": random.Random(0).randbytes(3 * MIB)})  # No measurement shows this yet.
-    assert fitting(large=cells(3), small=cells(1), empty=cells(0)) == {"large", "empty"}
-    assert fitting(large=cells(3, b"y")) == set()

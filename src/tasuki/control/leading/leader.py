@@ -29,7 +29,8 @@ from tasuki.control.leading.timings import EditTimings
 from tasuki.control.leading.watches import Watches
 from tasuki.control.persistence import ledger
 from tasuki.control.persistence.blobs import Blobs
-from tasuki.control.persistence.store_room import require_room_for_version, with_room
+from tasuki.control.persistence.cell_room import CellRoom
+from tasuki.control.persistence.store_room import require_room_for_version
 from tasuki.control.pool.worker import send_interim
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
@@ -39,7 +40,7 @@ from tasuki.control.tenants.saving import Checkpoints, read_cells
 from tasuki.control.tenants.stored_queues import StoredQueues
 from tasuki.entries import View
 from tasuki.entries.large_files import Stored
-from tasuki.errors import ConflictError, DeposedError, NotFoundError, TooLateError, UnavailableError
+from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.p4 import FAN_OUT_TABLES
@@ -48,7 +49,6 @@ from tasuki.place import Network
 from tasuki.rollout import (
     DEFAULT_POLICY,
     CallJob,
-    CellsRead,
     Compiled,
     CompileJob,
     Damage,
@@ -160,7 +160,8 @@ class Leader:
             absent=absent_controllers,
         )
         self.began_s = time.monotonic()
-        self.checkpoints = Checkpoints(self.fleet, self.situation, self.change, self._with_room)
+        self._cell_room = CellRoom(term)
+        self.checkpoints = Checkpoints(self.fleet, self.situation, self.change, self._cell_room)
         self.stored_queues = StoredQueues(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
         self.timings = EditTimings()
@@ -478,21 +479,11 @@ class Leader:
                 return routings | await self._route_here(order.ticket, replace(order.job, jobs=left_out))
             case ReadCellsJob(holders, are_left):
                 found = await read_cells(self.fleet, holders, are_left=are_left)
-                return found if are_left else self._require_room_for_a_stop(found)
+                admit = self._cell_room.admit_left if are_left else self._cell_room.admit_for_a_stop
+                return admit(self.state, found)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
-
-    def _with_room(self, found: Mapping[str, CellsRead]) -> dict[str, CellsRead]:
-        return with_room(self.term, self.state, found)
-
-    def _require_room_for_a_stop(self, found: dict[str, CellsRead]) -> dict[str, CellsRead]:
-        if too_large := sorted(found.keys() - self._with_room(found).keys()):
-            raise ConflictError(
-                f"The cluster is stopped, but the store has no room for the register {', '.join(too_large)}."
-                " The switches still have all cells. Make room and stop again, or start the cluster."
-            )
-        return found
 
     async def _route_here(self, ticket: int, batch: RouteBatch) -> Routings:
         """Route in a thread. Stop if the step is dropped, since the repair that drops it needs the GIL.

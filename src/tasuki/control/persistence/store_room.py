@@ -10,14 +10,12 @@ from collections.abc import Mapping
 
 from tasuki.control.persistence.blobs import named_by_tenant
 from tasuki.errors import QuotaError
-from tasuki.rollout import CellsRead, State
+from tasuki.rollout import State
 from tasuki.store import Term
 
 _TENANTS_SHARE, _OPERATORS_SHARE = 1 / 2, 3 / 4
 _SHARE_WITH_A_CHECKPOINT = 7 / 8
 """A checkpoint is a second copy of all written entries, so a store that holds mostly those fills sooner."""
-_SHARE_WITH_CELLS = 15 / 16
-"""Cells that only switches have may take some of the room that entries and backups must leave."""
 _ONE_TENANTS_SHARE = 1 / 8
 _SMALL_SHARE = 1 / 8192
 """A tenant that has its share may still make an edit that adds so little, such as an undo."""
@@ -38,23 +36,6 @@ def require_room(
     if usage.used_bytes + added_bytes > min(share * usage.capacity_bytes, beside_a_checkpoint):
         remedy = "Ask the operator to make room." if tenant else "Delete deployments to make room."
         raise QuotaError(f"The store is too full for new versions or entries. {remedy}")
-
-
-def with_room(term: Term, state: State, found: Mapping[str, CellsRead]) -> dict[str, CellsRead]:
-    """Return the registers whose cells the store can take and still checkpoint. The smallest go first."""
-    if term.usage is None:
-        return dict(found)
-    sizes = {register: sum(len(page.packed) for page in read.pages) for register, read in found.items()}
-    fitting, room_bytes = {}, _SHARE_WITH_CELLS * term.usage.capacity_bytes - term.peak_bytes
-    for register in sorted(found, key=sizes.__getitem__):
-        replaced = state.saved_cells.get(register, ())
-        needed_bytes = max(sizes[register], 2 * sizes[register] - sum(len(page.packed) for page in replaced))
-        if not needed_bytes or found[register].pages == replaced:
-            fitting[register] = found[register]
-        elif needed_bytes <= room_bytes:
-            fitting[register] = found[register]
-            room_bytes -= needed_bytes
-    return fitting
 
 
 def require_room_for_version(

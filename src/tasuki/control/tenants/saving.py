@@ -10,6 +10,7 @@ from msgspec import structs
 
 from tasuki.batching import in_batches
 from tasuki.control.domain import Fleet
+from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.tenants.gates import Gates
 from tasuki.errors import TasukiError
 from tasuki.fabric import Fabric
@@ -90,9 +91,9 @@ class Checkpoints:
         fleet: Fleet,
         situation: Callable[[], Situation],
         change: Callable[[Callable[[Situation], State]], Awaitable[State]],
-        with_room: Callable[[Mapping[str, CellsRead]], dict[str, CellsRead]],
+        room: CellRoom,
     ) -> None:
-        self._with_room = with_room
+        self._room = room
         self._fleet = fleet
         self._situation = situation
         self._change = change
@@ -157,16 +158,24 @@ class Checkpoints:
         self, current: Generation, holders: Mapping[str, tuple[str, ...]], sharing: int
     ) -> float:
         """Store the changed cells. Return when the next store is due, if `sharing` deployments take turns."""
-        found = self._with_room(await read_cells(self._fleet, holders))
+        found = await read_cells(self._fleet, holders)
         found = {each: read for each, read in found.items() if read.answered.issuperset(holders[each])}
-        saved = self._situation().state.saved_cells
-        changed = [read.pages for register, read in found.items() if read.pages != saved.get(register, ())]
+        state = self._situation().state
         cost_s = sum(len(read.pages) for read in found.values()) / _PAGES_PER_S
-        if changed or not found.keys().isdisjoint(current.keepers):
-            size_bytes = sum(len(page.packed) for new in changed for page in new)
-            cost_s += 1 / _COMMITS_PER_S + size_bytes / _STORED_BYTES_PER_S
-            with contextlib.suppress(TasukiError):
-                await self._change(partial(custody.store_cells, read_in=current, found=found))
+        with self._room.reserve(state, found) as admitted:
+            changed = [
+                read.pages
+                for register, read in admitted.items()
+                if not read.lacks_room and read.pages != state.saved_cells.get(register, ())
+            ]
+            # Keepers do not wait for room if a new owner has the cells. Those of an unused register must.
+            owned = current.routing.holders
+            settled = {each: read for each, read in admitted.items() if each in owned or not read.lacks_room}
+            if changed or not settled.keys().isdisjoint(current.keepers):
+                size_bytes = sum(len(page.packed) for new in changed for page in new)
+                cost_s += 1 / _COMMITS_PER_S + size_bytes / _STORED_BYTES_PER_S
+                with contextlib.suppress(TasukiError):
+                    await self._change(partial(custody.store_cells, read_in=current, found=settled))
         return time.monotonic() + max(_STORE_LONE_CELLS_EVERY_S, cost_s * sharing)
 
     async def follow_returns(self) -> None:

@@ -14,7 +14,7 @@ Each deployment later starts again with the release that served, from its saved 
 operator says so, or once every node in reach has been restarted.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import partial
 
 from tasuki.batching import in_batches
@@ -52,14 +52,15 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
     if may_have_strays:
         yield from _sleep(now, now().policy.strays_reported_within_s)
     deadline_s = now().now_s + now().policy.stop_waits_s
+    too_large: set[str] = set()
     while _in(now().state, RunState.CLOSING, RunState.SAVING) and now().now_s <= deadline_s:
         before = now().state
-        has_saved_some = yield from _save_registers(now)
+        has_saved_some, too_large = yield from _save_registers(now)
         yield from until(partial(_is_worth_another_look, now, before, now().now_s + now().policy.tick_s))
         if has_saved_some or _in(before, RunState.CLOSING) or _in(now().state, RunState.CLOSING):
             deadline_s = now().now_s + now().policy.stop_waits_s
     unfinished = _in(now().state, RunState.SAVING)
-    unsaved = [each for deployment in unfinished for each in _unsaved(now(), deployment)]
+    unsaved = [each for deployment in unfinished for each in _unsaved(now(), deployment, too_large)]
     yield from commit(_save_counts)
     return list(dict.fromkeys(unsaved))
 
@@ -112,12 +113,13 @@ def _call_off_pending_routes(state: State, deployment: Deployment) -> None:
         del state.generations[pending.number]
 
 
-def _save_registers(now: Callable[[], Situation]) -> Procedure[bool]:
+def _save_registers(now: Callable[[], Situation]) -> Procedure[tuple[bool, set[str]]]:
     """Store the registers in batches, so that an interruption loses only the later ones.
 
-    The deployments with the fewest cells go first. Returns whether any register's keepers could be let go.
+    The deployments with the fewest cells go first. Returns whether any register's keepers could be let go,
+    and the registers for which the store has no room.
     """
-    state, has_saved_some = now().state, False
+    state, has_saved_some, too_large = now().state, False, set[str]()
     cells_of = partial(_count_cells, state)
     for batch in in_batches(sorted(_in(state, RunState.SAVING), key=cells_of), cells_of, _CELLS_IN_A_SAVE):
         empties = [
@@ -131,13 +133,14 @@ def _save_registers(now: Callable[[], Situation]) -> Procedure[bool]:
             for register in empty.keepers
         }
         found: Mapping[str, CellsRead] = yield ForJob(ReadCellsJob(holders))
+        too_large.update(register for register, read in found.items() if read.lacks_room)
         saved = yield from commit(
             partial(_save_batch, numbers=[each.number for each in empties], found=found)
         )
         for empty in empties:
             after = saved.generations.get(empty.number)
             has_saved_some |= after is None or len(after.keepers) < len(empty.keepers)
-    return has_saved_some
+    return has_saved_some, too_large
 
 
 def _keepers_in_reach(situation: Situation, empty: Generation, register: str) -> tuple[str, ...]:
@@ -243,13 +246,14 @@ def _still_counting(state: State, deployment: Deployment) -> set[str]:
     return set(_counted_deployments(state.tallies).get(deployment.id, ()))
 
 
-def _unsaved(situation: Situation, deployment: Deployment) -> list[str]:
+def _unsaved(situation: Situation, deployment: Deployment, too_large: Collection[str] = ()) -> list[str]:
     """Name what the switches and racks have of a deployment, and the store lacks."""
     state, unsaved = situation.state, []
     if empty := state.current(deployment.id):
         for register in sorted(empty.keepers):
             switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
-            unsaved.append(f"the register {register} on {switches}")
+            why = " (the store has no room for it)" if register in too_large else ""
+            unsaved.append(f"the register {register} on {switches}{why}")
     unsaved += (
         f"the messages for controllers on {node}" for node in sorted(_with_messages(situation, deployment))
     )

@@ -35,6 +35,8 @@ def take_up(situation: Situation) -> Procedure[bool]:
     best = {register: (_with_the_latest(copies),) for register, copies in wanted.items()}
     found: Mapping[str, CellsRead] = yield ForJob(ReadCellsJob(best, are_left=True))
     for register, read in found.items():
+        if read.lacks_room and situation.state.deployments[owner_of(register)].target is None:
+            continue  # Any other is waited for, since a node that is configured clears its disk.
         if not read.answered:
             return False
         custody.save_unless_older(situation.state, register, read)

@@ -176,6 +176,8 @@ class CellsRead:
     answered: frozenset[str] = frozenset()
     may_change: bool = False
     term: tuple[int, int] = (0, 0)
+    lacks_room: bool = False
+    """The store cannot take the cells. All else is then as if no switch had answered."""
 
 
 @dataclass(frozen=True, slots=True)
