@@ -429,6 +429,7 @@ def test_a_lost_store_is_restored_with_no_restart_of_the_control_plane(tmp_path)
         assert mark_of(rig, "app", 100) == 7
 
 
+@pytest.mark.timeout(170)  # Less than a client waits for a long request.
 def test_a_restore_gives_its_fabric_to_an_orchestrator_that_was_started_with_another(tmp_path):
     first, here = clos(pods=1, racks=1, planes=1, spines=1), ("--state", tmp_path / "state")
     (tmp_path / "jumbo").write_bytes(dump_fabric(replace(first, mtu_bytes=9000)))

@@ -187,6 +187,7 @@ def _store_registers(state: Path) -> list[str] | None:
         return None
     try:
         with Client.from_state(state, patience_s=_WAIT_FOR_A_LEADER_S) as client:
+            client.cluster()  # Only a short request tells a paused orchestrator from a busy leader.
             missed = client.store_registers()
     except TasukiError as error:
         _warn([f"The present registers could not be stored. {error}"])
