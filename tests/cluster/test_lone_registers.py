@@ -72,7 +72,7 @@ def test_a_register_keeps_its_cells_through_a_version_that_only_declares_it(tmp_
         for action in edited["program"]["actions"]:
             action["primitives"] = [each for each in action["primitives"] if each["op"] != "register_write"]
         rig.client.wait_until_live("app", rig.client.apply("app", json.dumps(edited).encode()).version)
-        assert not rig.client.registers("app")
+        assert [(each.owner, each.cells) for each in rig.client.registers("app")] == [(None, {3: 7})]
         eventually(lambda: stored_state(rig).saved_cells)
         assert not rig.deploy("app", 100).register_losses
         assert cells_of(rig, "app") == {3: 7}

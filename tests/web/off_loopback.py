@@ -3,19 +3,28 @@
 It changes interfaces, so give it a network namespace: unshare -rn python -m tests.web.off_loopback FOLDER
 """
 
+import contextlib
 import subprocess
 import sys
 from pathlib import Path
 
-from playwright.sync_api import Page, expect, sync_playwright
+from playwright.sync_api import Error, Page, expect, sync_playwright
 
 from tasuki.cluster import RunningCluster
 from tests.live.machine_changes import Machines
 from tests.live.test_fabric_changes import pods
 from tests.support.streams import draft_cluster
+from tests.support.waiting import eventually
 from tests.web.conftest import CHROMIUM, PATIENCE_MS
 
 HOSTS = {name: f"198.51.100.{number}" for number, name in enumerate("abc", 1)}
+
+
+def answers(page: Page, url: str) -> bool:
+    """A cluster settles without waiting for its last orchestrator."""
+    with contextlib.suppress(Error):
+        return page.request.get(url).ok
+    return False
 
 
 def watch_a_loss(page: Page, machines: Machines) -> None:
@@ -23,6 +32,7 @@ def watch_a_loss(page: Page, machines: Machines) -> None:
     leader = shown.orchestrators[shown.leader]
     lost = next(name for name, host in HOSTS.items() if not leader.startswith(host))
     follower = next(url for url in cluster.api if HOSTS[lost] in url)
+    eventually(lambda: answers(page, follower))
     page.goto(f"{follower}/#token={cluster.token}")
     expect(page.locator(".identity")).to_contain_text("led by")
     assert page.url.startswith("https://198.51.100.") and cluster.token not in page.url
