@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tasuki import p4
-from tasuki.p4.bmv2.annotations import with_entries_as_in
+from tasuki.p4.bmv2.annotations import members_in, with_entries_as_in
 from tasuki.p4c import compile_p4, has_p4c
 
 SOURCE = """
@@ -43,6 +43,24 @@ def test_negative_entries_match_their_range_and_leave_registers_their_signs(tmp_
     assert matched == list(range(low, high + 1))
     signs = p4.load_externs(json.dumps(compiled).encode()).register_signs
     assert signs == {"In.offset": True, "In.plain": False, "outer": True}
+
+
+UNGUARDED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="p4c writes no P4Info for such a key."
+)
+
+
+@pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
+@pytest.mark.parametrize("key", ["h.h.a", pytest.param("m.mood", marks=UNGUARDED)])
+def test_a_registers_enum_is_noted_so_that_no_edit_renumbers_it_unasked(tmp_path, key):
+    keyed = f"""register<mood_t>(1) moods;
+    table u {{ key = {{ {key}: exact; }} actions = {{ hit; }} }}
+    apply {{ moods.read(m.mood, 0); u.apply(); }}"""
+    source = SOURCE.replace("LOW .. HIGH", "1 .. 2").replace("apply { t.apply(); }", keyed)
+    source = source.replace("struct ms {}", "enum mood_t { CALM, ANGRY } struct ms { mood_t mood; }")
+    (tmp_path / "moods.p4").write_text(source)
+    compiled = json.dumps(compile_p4(tmp_path / "moods.p4")).encode()
+    assert members_in(compiled) == {"In.moods": ("CALM", "ANGRY")}
 
 
 def program(keys: str, **more) -> bytes:
