@@ -96,6 +96,8 @@ MUTANTS = {
     has_no_marks: {REORDER},
     leaves_the_marks_behind: {REORDER},
 }
+TRIED_FIRST = {leaves_the_marks_behind: 271}
+"""So few seeds catch these that a search takes minutes."""
 
 
 def broken_promise(seed: int) -> str | None:
@@ -114,7 +116,7 @@ def test_a_broken_rule_is_caught_on_a_seed_that_passes_otherwise(mutate, monkeyp
             promise = broken_promise(seed)
         return promise in MUTANTS[mutate] and not broken_promise(seed)
 
-    assert any(map(is_caught, range(300)))
+    assert any(map(is_caught, sorted(range(300), key=lambda seed: seed != TRIED_FIRST.get(mutate))))
 
 
 def pause_each_holder_in_turn() -> None:
