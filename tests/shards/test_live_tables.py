@@ -12,6 +12,8 @@ import pytest
 
 from tasuki import p4
 from tasuki.api import MaintenanceRequest, RefusedError
+from tests.rollout.test_failures import is_connected
+from tests.shards.conftest import FABRIC, RACKS
 from tests.support.programs import samples
 from tests.support.programs.oversized import KEY, ROWS_ON_A_SWITCH, lookup_program, row, shown_in
 from tests.support.waiting import eventually
@@ -26,6 +28,16 @@ def own_rows(keys, priority=5):
 
 def counted(tenant) -> list[int]:
     return sorted(cell.packets for cell in tenant.rig.client.counters("app").arrays.get("hits", ()))
+
+
+def dispensable(hosts: list[str], drained: str) -> str:
+    """Return the first host whose loss, beside the drained switch, leaves the racks a path."""
+
+    def leaves_a_path(gone: set[str]) -> bool:
+        has_racks = all(set(FABRIC.endpoints[rack].switches) - gone for rack in (RACKS[0], RACKS[-1]))
+        return has_racks and is_connected(FABRIC, gone)
+
+    return next(host for host in hosts if leaves_a_path({host, drained}))
 
 
 @contextmanager
@@ -144,10 +156,11 @@ def test_a_packet_visits_one_shard_of_prefixes_while_rows_move_and_hosts_go(tena
     with probing(tenant, keys) as rounds:
         for first in range(50, 100, 10):
             client.write("app", insert=hosts[first : first + 10])
-        client.drain("work", MaintenanceRequest(switches=tenant.hosts()["big#2"][:1]))
+        drained = tenant.hosts()["big#2"][0]
+        client.drain("work", MaintenanceRequest(switches=[drained]))
         eventually(lambda: client.maintenance("work").state == "ready")
     assert counted(tenant) == [len(rounds)] * len(keys)
-    cluster.signal(signal.SIGKILL, tenant.hosts()["big#1"][0])
+    cluster.signal(signal.SIGKILL, dispensable(tenant.hosts()["big#1"], drained))
     client.write("app", insert=hosts[:50], delete=hosts[130:131])
     due = {key: key for key in range(size - 2)} | {130: 888, 255: 888, 256: 999, ONES: 999}
     assert {key: tenant.shown(key) for key in due} == due
@@ -160,9 +173,10 @@ def test_rows_outlast_a_drain_a_crash_and_a_new_leader(tenant):
     tenant.deploy(lookup_program(FULL), table_entries=own_rows(range(1, 71)))
     client.write("app", insert=own_rows(range(71, 141), priority=7))
     with probing(tenant, [1, 70, 140]):
-        client.drain("work", MaintenanceRequest(switches=tenant.hosts()["big#1"][:1]))
+        drained = tenant.hosts()["big#1"][0]
+        client.drain("work", MaintenanceRequest(switches=[drained]))
         eventually(lambda: client.maintenance("work").state == "ready")
-    cluster.signal(signal.SIGKILL, tenant.hosts()["big#0"][0])
+    cluster.signal(signal.SIGKILL, dispensable(tenant.hosts()["big#0"], drained))
     client.write("app", insert=own_rows(range(141, 171), priority=8))
     cluster.signal(signal.SIGKILL, client.cluster().leader)
     client.write("app", insert=own_rows(range(171, FULL + 1), priority=9), delete=own_rows([5]))
