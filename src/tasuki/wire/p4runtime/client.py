@@ -11,7 +11,7 @@ from finsy.proto import p4r
 from google.protobuf import any_pb2
 from grpclib.client import Stream
 from grpclib.const import Status
-from grpclib.exceptions import GRPCError
+from grpclib.exceptions import GRPCError, StreamTerminatedError
 
 from tasuki.errors import TasukiError, UnavailableError
 from tasuki.grpc_channel import CONNECTION_FAILURES, NodeChannel
@@ -74,7 +74,7 @@ class NodeClient:
 
     async def receive(self) -> ElectionId | bytes | EncodedFed | None:
         """The highest election id that the node has seen, an encoded `NodeReport` or `Fed`, or an echo."""
-        with self._translated():
+        with self._translated(), self._with_the_nodes_reason():
             response = await self._stream.recv_message()
             if response is None:
                 await self._stream.end()
@@ -106,7 +106,7 @@ class NodeClient:
 
     async def _say(self, request: p4r.StreamMessageRequest) -> None:
         async with self._saying:  # A long message leaves in pieces, and no other may get in between.
-            with self._translated():
+            with self._translated(), self._with_the_nodes_reason():
                 await self._renew_credential()
                 await self._stream.send_message(request)
 
@@ -187,6 +187,15 @@ class NodeClient:
             if response is None:
                 raise UnavailableError(f"{self._node} gave no answer to {method.name}.")
             return response
+
+    @contextlib.contextmanager
+    def _with_the_nodes_reason(self) -> Iterator[None]:
+        """A reset can follow the stream's status before that has been read."""
+        try:
+            yield
+        except StreamTerminatedError:
+            self._stream._maybe_raise()
+            raise
 
     @contextlib.contextmanager
     def _translated(self) -> Iterator[None]:
