@@ -58,7 +58,8 @@ async def leave_a_write_on_one_good_disk(cluster, bad_disk, *, then_acknowledge=
     disk, old = cluster.state.disk(B), cluster.state.path / "old"
     cluster.stop(C)
     cluster.signal(signal.SIGSTOP, B)
-    shutil.copytree(disk, old)
+    # The supervisor runs on, and may be replacing the member's roster.
+    shutil.copytree(disk, old, ignore=shutil.ignore_patterns("*.partial"))
     cluster.signal(signal.SIGCONT, B)
     await acknowledge(cluster, "late")
     if then_acknowledge:

@@ -141,9 +141,11 @@ def test_lost_digests_are_shown_among_the_drops_and_with_their_program(page, vis
     expect(fact(page, "Lost digests")).to_have_count(0)
     for host in hosts:
         rig.cluster.stop(host)
-    expect(fact(page, "Lost digests")).to_have_text("3")
-    for host in hosts:  # A switch that restarts at once would recover them.
-        rig.cluster.start(host)
+    try:
+        expect(fact(page, "Lost digests")).to_have_text("3")
+    finally:
+        for host in hosts:  # A switch that restarts at once would recover them.
+            rig.cluster.start(host)
     open_tab(page, "Programs")
     expect(fact(page, "Lost digests")).to_have_text("3")
     eventually(lambda: all(each.state != "down" for each in rig.client.switches()))

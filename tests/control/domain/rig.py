@@ -235,9 +235,16 @@ class Leader:
         self.history[node].append(report)
 
     async def settled(self):
-        """Every controller has its own share, and every node has reported."""
-        await until(lambda: all(each.nodes == 2 for each in self.fleet.controllers()))
-        await until(lambda: all(self[node] for node in NODES))
+        """Every controller has its own share, and every node has reported.
+
+        Both must hold at once, since a node that starts late goes to whichever controller reaches it first.
+        """
+        await until(
+            lambda: (
+                all(each.nodes == 2 for each in self.fleet.controllers())
+                and all(self[node] for node in NODES)
+            )
+        )
         return self
 
     def send(self, node, **changes):
