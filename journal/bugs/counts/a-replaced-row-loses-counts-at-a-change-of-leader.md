@@ -14,4 +14,4 @@ replaced, or modified with a count. Each lost its packet without the fix. `tests
 
 **Cost.** Some 16 to 40 bytes for each such row, in the batch's receipt.
 
-**Still open.** A replaced row includes what the old row counted between the baseline and the write's arrival at the switch. Both count in one cell, so only the switch could tell them apart.
+The packets that were counted too many have [a file of their own](a-replaced-row-counted-the-old-rows-packets.md).

@@ -235,6 +235,9 @@ class Fleet:
         answer = await self._ask(node, externs.CountersQuery(segment, only))
         return msgspec.json.decode(answer, type=dict[str, dict[int, tuple[int, int]]])
 
+    async def close_replaced_rows(self, node: str, order: externs.ReplacedRowsOrder) -> Counters:
+        return msgspec.json.decode(await self._ask(node, order), type=dict[str, dict[int, tuple[int, int]]])
+
     async def read_hits(self, node: str, query: externs.HitsQuery) -> Hits:
         return msgspec.json.decode(await self._ask(node, query), type=Hits)
 

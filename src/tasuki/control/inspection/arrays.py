@@ -159,7 +159,7 @@ async def read_counts(
     """
     epoch = latest_epoch(leader.state, deployment) if epoch is None else epoch
     serving_epoch = leader.state.deployments.get(deployment.id, deployment).counter_epoch
-    cells = None if of is None else _cells_of(of)
+    cells = None if of is None else cells_of(of)
     only = None if cells is None else _in_epoch(cells, epoch) | _in_epoch(cells, serving_epoch)
     for _ in range(MOST_ATTEMPTS):
         await leader.checkpoints.take(
@@ -296,7 +296,7 @@ async def cells_to_change(counts: Counts, writes: Sequence[CounterWrite]) -> Arr
     return changes
 
 
-def _cells_of(writes: Sequence[CounterWrite]) -> dict[str, tuple[int, ...] | None]:
+def cells_of(writes: Sequence[CounterWrite]) -> dict[str, tuple[int, ...] | None]:
     listed: dict[str, set[int]] = defaultdict(set)
     for write in writes:
         listed[write.name].update(write.cells or ())

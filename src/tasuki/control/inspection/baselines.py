@@ -1,18 +1,27 @@
-"""Lets the repeat of a write set its rows' counts as of before those rows were written.
+"""Lets a write set its rows' counts as of before those rows were written.
 
 A batch's rows and their counts take two commits, and the rows count packets from the first one on. So that
 commit also stores a *baseline*: what their cells held until then. If the leader dies between the two, the
 repeat adds whatever the cells have counted since the baseline to the counts that it sets.
+
+A row that the batch replaces goes on counting in the new row's cell until the write is live. Only a switch
+can tell the two rows' packets apart, so each copy is asked afterwards, and the baseline is raised.
 """
 
-from collections.abc import Iterable
+import asyncio
+import contextlib
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 import msgspec
 
-from tasuki.control.inspection.arrays import CounterWrite, Counts
+from tasuki.control.inspection.arrays import Arrays, CounterWrite, Counts, cells_of
+from tasuki.control.leading.leader import Leader
 from tasuki.control.pacing import Pace
-from tasuki.forwarding.epochs import of_epoch
+from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.forwarding.epochs import in_epoch, of_epoch
+from tasuki.rollout.counts.counters import CopyId, is_loaded
+from tasuki.wire.p4runtime.externs import ReplacedRowsOrder
 
 _Count = tuple[int, int]
 
@@ -22,10 +31,16 @@ class Baseline(msgspec.Struct, frozen=True, array_like=True):
     counter_writes: int
     cells: dict[str, dict[int, tuple[_Count, _Count]]]
     """By counter and cell, its sum, and the part of the sum that was in the totals."""
+    replaced: dict[str, tuple[int, ...]] = {}
+    """By counter, the cells whose rows the write replaces."""
+    on_copies: list[tuple[CopyId, Arrays]] = []
+    """What each copy had counted in the `replaced` cells."""
 
 
-async def take_baseline(counts: Counts, writes: Iterable[CounterWrite]) -> Baseline:
-    """Note what the cells of these writes hold."""
+async def take_baseline(
+    counts: Counts, writes: Iterable[CounterWrite], *, replacing: Sequence[CounterWrite] = ()
+) -> Baseline:
+    """Note what the cells of these writes hold. `replacing` has those whose rows replace others."""
     baseline, pace = Baseline(counts.epoch, counts.totals.counter_writes, {}), Pace()
     totals = of_epoch(counts.totals.counters, counts.epoch)
     for write in writes:
@@ -34,7 +49,40 @@ async def take_baseline(counts: Counts, writes: Iterable[CounterWrite]) -> Basel
         for cell in write.cells or ():
             noted[cell] = sums.get(cell, (0, 0)), in_totals.get(cell, (0, 0))
         await pace.step()
+    baseline.replaced.update({name: cells for name, cells in cells_of(replacing).items() if cells})
+    for copy, arrays in counts.live.items() if replacing else ():
+        held, counted = of_epoch(arrays, counts.epoch), {}
+        for name in baseline.replaced.keys() & held.keys():
+            counted[name] = {cell: held[name][cell] for cell in held[name].keys() & baseline.replaced[name]}
+        baseline.on_copies.append((copy, counted))
+        await pace.step()
     return baseline
+
+
+async def add_replaced_rows(baseline: Baseline, leader: Leader, revision: int) -> None:
+    """Add to a baseline what the rows that a live revision has replaced went on to count.
+
+    They count no more after that, so all that a later reading has beyond the baseline is the new rows'.
+    """
+    situation, pace = leader.situation(), Pace()
+    cells = {in_epoch(name, baseline.epoch): each for name, each in baseline.replaced.items()}
+
+    async def ask(copy: CopyId) -> Arrays:
+        with contextlib.suppress(NotFoundError, UnavailableError):
+            if situation.up(copy.switch) and is_loaded(situation.state, copy):
+                order = ReplacedRowsOrder(copy.segment, revision, cells)
+                return of_epoch(await leader.fleet.close_replaced_rows(copy.switch, order), baseline.epoch)
+        return {}
+
+    answers = await asyncio.gather(*(ask(copy) for copy, _ in baseline.on_copies))
+    for (_, before), answer in zip(baseline.on_copies, answers, strict=True):
+        for name, finals in answer.items():
+            noted, counted = baseline.cells[name], before.get(name, {})
+            for cell, final in finals.items():
+                if final > (then := counted.get(cell, (0, 0))):
+                    (packets, size_bytes), in_totals = noted[cell]
+                    noted[cell] = (packets + final[0] - then[0], size_bytes + final[1] - then[1]), in_totals
+                await pace.step()
 
 
 async def as_of(baseline: Baseline, counts: Counts) -> Counts:

@@ -194,17 +194,19 @@ async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Writte
     """Write a batch's entries, unless an `earlier` try has, and then its counters and registers."""
     if earlier:
         batch.follow(earlier)
+        if batch.baseline:
+            await baselines.add_replaced_rows(batch.baseline, planner.switch.leader, batch.revision)
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
     counts = await _read_counts(planner, batch)
     if counts and not earlier:
         await _clear_for_new_rows(planner, batch, counts)
-        if how.repeatable:
+        if (replacing := batch.replaced_counts) or how.repeatable:
             of_rows = (plan.counter for plan in batch.plans.values() if plan.update and plan.counter)
-            batch.baseline = await baselines.take_baseline(counts, of_rows)
+            batch.baseline = await baselines.take_baseline(counts, of_rows, replacing=replacing)
     elif counts and batch.baseline:
         counts = await baselines.as_of(batch.baseline, counts)
-    # With non-zero counts, it matters which updates fail.
-    only_clears = not any(any(write.count) for write in _counter_writes(batch))
+    # With non-zero counts, it matters which updates fail. A replaced row may yet count.
+    only_clears = not (batch.replaced_counts or any(any(write.count) for write in _counter_writes(batch)))
     if counts and only_clears and not await arrays.cells_to_change(counts, _counter_writes(batch)):
         counts = None
     steps = _write_in_order(planner, batch, how, earlier, counts)
@@ -253,7 +255,7 @@ async def _clear_for_new_rows(planner: Planner, batch: Batch, counts: arrays.Cou
             batch.note_cleared(position)
 
     for position, (_, write) in clears.items():
-        if stale.get(write.name, {}).keys().isdisjoint(write.cells or ()):
+        if position not in batch.replacing and stale.get(write.name, {}).keys().isdisjoint(write.cells or ()):
             batch.note_cleared(position)
         else:
             checks[position] = partial(clear_if_absent, position)
@@ -276,6 +278,12 @@ async def _write_in_order(
         await _keep_turn(switch, batch, repeatable)
 
     await planner.finish(batch, partial(_check_after, planner, batch))
+    if counts and not earlier and batch.baseline and batch.replaced_counts:
+        await baselines.add_replaced_rows(batch.baseline, switch.leader, batch.revision)
+        counts = await arrays.read_counts(
+            switch.leader, switch.deployment, of=_counter_writes(batch), epoch=counts.epoch
+        )
+        counts = await baselines.as_of(batch.baseline, counts)
     name = repeatable.name if repeatable else ""
     if counts:
         await arrays.write_counters(

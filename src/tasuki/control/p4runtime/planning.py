@@ -9,7 +9,7 @@ under way, nobody can tell which of the two its sender meant, and the update is 
 """
 
 import contextlib
-from collections.abc import Awaitable, Callable, Container, Iterable, Set
+from collections.abc import Awaitable, Callable, Container, Hashable, Iterable, Set
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -17,6 +17,7 @@ from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
+from tasuki.control.inspection.arrays import CounterWrite
 from tasuki.control.inspection.baselines import Baseline
 from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.kinds import Plan, kind_of
@@ -65,14 +66,25 @@ class Batch:
         self.is_stored_as_done = False
         """Whether a receipt has its whole outcome, if it has an idempotency key."""
         self.baseline: Baseline | None = None
-        """What the counters of its rows held before the rows were written, if it has an idempotency key."""
+        """What the counters of its rows held before the rows were written, if that may be needed later."""
+        self.replacing: set[int] = set()
+        """The positions at which it inserts a row that it has deleted."""
+        self.revision = 0
+        """The revision that has its entries, once they are written."""
         self._size = size
         self._cleared: set[int] = set()
+        self._deleted: set[Hashable] = set()
         self.errors: dict[int, GRPCError] = {}
 
     def reject(self, position: int, error: GRPCError) -> None:
         self.plans.pop(position, None)
         self.errors[position] = error
+
+    def note_row(self, position: int, verb: Verb, row: TableEntry) -> None:
+        if verb is Verb.DELETE:
+            self._deleted.add((row.table, row.match, row.priority))
+        elif verb is Verb.INSERT and self._deleted and (row.table, row.match, row.priority) in self._deleted:
+            self.replacing.add(position)
 
     def note_cleared(self, position: int) -> None:
         """Note that a new row's counter is clear ahead of the row. No repeat may clear it again."""
@@ -92,13 +104,19 @@ class Batch:
         return sorted({write.name for write in writes if write})
 
     @property
+    def replaced_counts(self) -> list[CounterWrite]:
+        """The counts of its rows that replace others."""
+        plans = filter(None, map(self.plans.get, self.replacing))
+        return [plan.counter for plan in plans if plan.counter]
+
+    @property
     def gives_cells_values(self) -> bool:
         """Whether it does more to counters and registers than have its new entries count from 0."""
         for plan in self.plans.values():
             is_new = plan.update is not None and plan.update.verb is Verb.INSERT
             if plan.register or (plan.counter and (any(plan.counter.count) or not is_new)):
                 return True
-        return False
+        return bool(self.replaced_counts)
 
     @property
     def sets_cells_in_steps(self) -> bool:
@@ -123,6 +141,7 @@ class Batch:
     def follow(self, written: Written) -> bool:
         """Reject what a write of this batch has rejected, now or earlier. Say whether the batch is done."""
         progress = msgspec.msgpack.decode(written.progress, type=_Progress) if written.progress else None
+        self.revision = written.revision
         if progress:
             self.awaited_version, self.baseline = progress.awaited_version, progress.baseline
             for position in unpack_codes(progress.packed_cleared):
@@ -274,6 +293,7 @@ class Planner:
                 batch.plans[position] = plan
                 if plan.update and isinstance(plan.update.entity, TableEntry):
                     call_count += len(plan.update.entity.calls)
+                    batch.note_row(position, plan.update.verb, plan.update.entity)
             except GRPCError as error:
                 batch.reject(position, GRPCError(error.status, calls.shortened(error.message)))
             if call_count > MOST_CALLS_IN_A_BATCH:

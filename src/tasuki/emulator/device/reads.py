@@ -52,11 +52,11 @@ async def entities(device: Device, wanted: p4r.Entity) -> Iterator[p4r.Entity]:
 
 
 async def answer(device: Device, query: Query) -> bytes:
+    if isinstance(query, externs.AboutCounters):
+        return await _counters(device, query)
     match query:
         case externs.InventoryQuery():
             return msgspec.json.encode(await device.inventory())
-        case externs.CountersQuery() | externs.HitsQuery() | externs.OfferOrder() | externs.ForgetOrder():
-            return await _counters(device, query)
         case externs.RegisterQuery() | externs.OwnerQuery():
             return externs.pack(await _next_page(device, query))
         case externs.CaptureQuery():
@@ -93,10 +93,7 @@ async def _queues(device: Device, order: externs.QueueOrder | externs.HandOverOr
     return externs.pack(saved)
 
 
-async def _counters(
-    device: Device,
-    query: externs.CountersQuery | externs.HitsQuery | externs.OfferOrder | externs.ForgetOrder,
-) -> bytes:
+async def _counters(device: Device, query: externs.AboutCounters) -> bytes:
     """Answers a query for counters.
 
     It may take half a second, so only one runs in each round of the event loop.
@@ -111,6 +108,8 @@ async def _counters(
                 )
             case externs.HitsQuery(_, counter, cells, only_replica):
                 return msgspec.json.encode(running.hits(counter, cells, only_replica))
+            case externs.ReplacedRowsOrder(_, revision, cells):
+                return msgspec.json.encode(running.close_replaced(cells, revision))
             case externs.OfferOrder(segment, sweep):
                 return msgspec.json.encode(
                     {} if device.is_reported_idle(segment) else running.offer_cells(sweep)

@@ -109,9 +109,14 @@ static bool pack_item(Format *format, Text key, const Text *value, u64 *change, 
            (!value || format->hash == Py_None || find_row_id(key, format->ranges, format->hash, format->id_bits, id));
 }
 
+#define IS_NEW (1ull << 63) /* Marks the id of a row that is inserted. No id has so many bits. */
+
 static bool pack_change(Format *format, Text *text, u64 *change, u64 *id) {
     Change taken;
-    return take_change(text, &taken) && pack_item(format, taken.key, taken.value.at ? &taken.value : NULL, change, id);
+    if (!take_change(text, &taken) || !pack_item(format, taken.key, taken.value.at ? &taken.value : NULL, change, id))
+        return false;
+    *id |= taken.is_new ? IS_NEW : 0;
+    return true;
 }
 
 static PyObject *pack_changes(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -129,9 +134,10 @@ static PyObject *pack_changes(PyObject *Py_UNUSED(module), PyObject *arguments) 
     for (Py_ssize_t i = 0; is_usual && i < count; i++)
         is_usual = pack_change(&format, &text, words + i * stride, ids + i);
     for (Py_ssize_t i = 0; is_usual && Py_IS_TYPE(slots, &SlotsType) && i < count; i++, words += stride) {
-        prefetch_slot((Slots *)slots, ids[i + SLOTS_AHEAD]);
+        prefetch_slot((Slots *)slots, ids[i + SLOTS_AHEAD] & ~IS_NEW);
+        u64 *slot = words + CHANGE_HEAD_WORDS + 2 * format.key_words;
         if (words[CHANGE_KIND] == PUT)
-            is_usual = take_slot((Slots *)slots, ids[i], words + CHANGE_HEAD_WORDS + 2 * format.key_words);
+            is_usual = take_slot((Slots *)slots, ids[i] & ~IS_NEW, ids[i] & IS_NEW, slot);
     }
     Py_XDECREF(room_for_ids);
     if (is_usual)

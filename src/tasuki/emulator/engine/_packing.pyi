@@ -7,8 +7,14 @@ class Slots:
     def __len__(self) -> int: ...
     def __getitem__(self, slot: int, /) -> int: ...
     def find(self, cell: int, /) -> int | None: ...
-    def take(self, cell: int, /) -> int:
-        """Return a cell's slot, which stays its own until each `take` has had its `release`."""
+    def take(self, cell: int, is_new: bool = False, /) -> int:
+        """Return a row's slot, which stays its own until each `take` has had its `release`.
+
+        A row that `is_new` shares no slot with a deleted row of the same cell.
+        """
+
+    def superseded(self) -> list[int]:
+        """Return the list to which each such deleted row's slot is added. `find` no longer finds those."""
 
     def release(self, slot: int, /) -> int | None:
         """Return how many takes are left, or None if the slot had none."""

@@ -4,6 +4,7 @@
  */
 
 enum { SLOTS_AHEAD = 8, FEWEST_SLOTS = 16 };
+#define IN_NO_BUCKET UINT32_MAX /* the `next` of a slot whose cell a new row has taken over */
 
 typedef struct {
     u64 cell;
@@ -16,6 +17,7 @@ typedef struct {
     Slot *slots;
     uint32_t *buckets, free;
     u64 seed, fixed, count, room;
+    PyObject *superseded;
 } Slots;
 
 static inline uint32_t *bucket_of(const Slots *self, u64 cell) {
@@ -37,6 +39,8 @@ static inline uint32_t *link_to(const Slots *self, u64 cell) {
 /* No slot may be free. Of two with one cell, the later is found. */
 static void link_all(Slots *self) {
     for (u64 number = 0; number < self->count; number++) {
+        if (self->slots[number].next == IN_NO_BUCKET)
+            continue;
         uint32_t *bucket = bucket_of(self, self->slots[number].cell);
         self->slots[number].next = *bucket;
         *bucket = number + 1;
@@ -56,23 +60,44 @@ static bool make_room(Slots *self, u64 room) {
     return true;
 }
 
-static inline bool take_slot(Slots *self, u64 cell, u64 *number) {
+static bool supersede(Slots *self, uint32_t *link) {
+    Slot *slot = &self->slots[*link - 1];
+    PyObject *number = PyLong_FromUnsignedLong(*link - 1);
+    bool is_noted = number && PyList_Append(self->superseded, number) == 0;
+    Py_XDECREF(number);
+    if (is_noted)
+        *link = slot->next, slot->next = IN_NO_BUCKET;
+    return is_noted;
+}
+
+static inline bool take_slot(Slots *self, u64 cell, bool is_new, u64 *number) {
     if (!self->free && 2 * self->count >= self->room && !make_room(self, 4 * self->room))
         return false;
     uint32_t *link = link_to(self, cell);
-    if (!*link) {
+    if (*link && is_new && !supersede(self, link))
+        return false;
+    if (!*link || is_new) {
+        uint32_t next = *link;
         *link = self->free ? self->free : ++self->count;
         self->free = self->free ? self->slots[self->free - 1].next : 0;
-        self->slots[*link - 1] = (Slot){.cell = cell};
+        self->slots[*link - 1] = (Slot){.cell = cell, .next = next};
     }
     *number = *link - 1;
     self->slots[*number].uses += *number >= self->fixed;
     return true;
 }
 
-static PyObject *slots_take(Slots *self, PyObject *given) {
-    u64 cell = PyLong_AsUnsignedLongLong(given), number;
-    return PyErr_Occurred() || !take_slot(self, cell, &number) ? NULL : PyLong_FromUnsignedLongLong(number);
+static PyObject *slots_take(Slots *self, PyObject *arguments) {
+    unsigned long long cell;
+    int is_new = false;
+    u64 number;
+    if (!PyArg_ParseTuple(arguments, "K|p", &cell, &is_new) || !take_slot(self, cell, is_new, &number))
+        return NULL;
+    return PyLong_FromUnsignedLongLong(number);
+}
+
+static PyObject *slots_superseded(Slots *self, PyObject *Py_UNUSED(nothing)) {
+    return Py_NewRef(self->superseded);
 }
 
 static PyObject *slots_find(Slots *self, PyObject *given) {
@@ -88,7 +113,8 @@ static PyObject *slots_release(Slots *self, PyObject *given) {
         Py_RETURN_NONE;
     Slot *slot = &self->slots[number];
     if (!--slot->uses) {
-        *link_to(self, slot->cell) = slot->next;
+        if (slot->next != IN_NO_BUCKET)
+            *link_to(self, slot->cell) = slot->next;
         slot->next = self->free;
         self->free = number + 1;
     }
@@ -112,7 +138,7 @@ static PyObject *slots_new(PyTypeObject *type, PyObject *arguments, PyObject *Py
         return NULL;
     u64 count = cells.len / sizeof(u64);
     Slots *self = (Slots *)type->tp_alloc(type, 0);
-    if (self && !make_room(self, FEWEST_SLOTS + 3 * count))
+    if (self && !((self->superseded = PyList_New(0)) && make_room(self, FEWEST_SLOTS + 3 * count)))
         Py_CLEAR(self);
     if (self) {
         self->seed = seed | 1, self->fixed = self->count = count;
@@ -127,6 +153,7 @@ static PyObject *slots_new(PyTypeObject *type, PyObject *arguments, PyObject *Py
 static void slots_dealloc(Slots *self) {
     free(self->slots);
     free(self->buckets);
+    Py_XDECREF(self->superseded);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -138,7 +165,8 @@ static PyTypeObject SlotsType = {
     .tp_dealloc = (destructor)slots_dealloc,
     .tp_as_sequence = &(PySequenceMethods){.sq_length = (lenfunc)slots_length, .sq_item = (ssizeargfunc)slots_cell},
     .tp_methods = (PyMethodDef[]){
-        {"take", (PyCFunction)slots_take, METH_O, NULL},
+        {"take", (PyCFunction)slots_take, METH_VARARGS, NULL},
+        {"superseded", (PyCFunction)slots_superseded, METH_NOARGS, NULL},
         {"find", (PyCFunction)slots_find, METH_O, NULL},
         {"release", (PyCFunction)slots_release, METH_O, NULL},
         {0},

@@ -22,6 +22,9 @@ class RowCounters:
 
     The bank's rows have the first slots. A written row has one for as long as any of its states is kept.
     What it had counted by then lasts only if the table `remembers`.
+
+    Each insertion gets a slot of its own, since packets of earlier revisions may still meet a deleted row
+    that had the same cell.
     """
 
     NO_SLOT = (1 << 64) - 1
@@ -33,13 +36,24 @@ class RowCounters:
         self._words = memoryview(self.values).cast("Q")
         self._bank_rows = len(self.slots)
         self._of_freed_slots: Counts = {}
+        self.through = 0
+        """The latest revision that its packets may have met."""
+        self._cleared_through = 0
+        self._superseded: dict[int, set[int]] = {}
+        """By cell, the slots of deleted rows whose cell a new row has taken over."""
+        self._closed: set[int] = set()
+        """The slots of replaced rows, whose late packets are not counted."""
 
-    def take(self, cell: int) -> int:
+    def take(self, cell: int, *, is_new: bool = False) -> int:
         """Return a row's slot, which stays its own until each `take` has had its `release`."""
-        return self.slots.take(cell)
+        return self.slots.take(cell, is_new)
 
     def grow(self) -> None:
-        """Replace `values` by a larger copy if a slot lies beyond it. No packet may run meanwhile."""
+        """Make the slots ready after any `take`. This may replace `values`, so no packet may run."""
+        superseded = self.slots.superseded()
+        for slot in superseded:
+            self._superseded.setdefault(self.slots[slot], set()).add(slot)
+        superseded.clear()
         if len(self._words) < 2 * len(self.slots):
             grown = zeroed(4 * len(self.slots))
             grown.write(self.values)
@@ -48,18 +62,51 @@ class RowCounters:
     def _counts_in(self, slot: int) -> tuple[int, int]:
         """Return a slot's packets and bytes. A slot that was taken since the last `grow` has counted none."""
         packets, octets = self._words[2 * slot : 2 * slot + 2] or (0, 0)
-        return packets, octets
+        return (0, 0) if slot in self._closed else (packets, octets)
 
     def release(self, slot: int) -> bool:
         """Say whether the slot is still taken."""
         takes_left = self.slots.release(slot)
-        if takes_left == 0 and any(self._counts_in(slot)):
-            if self.remembers:
-                _add(self._of_freed_slots, self.slots[slot], *self._counts_in(slot))
-            self._words[2 * slot] = self._words[2 * slot + 1] = 0
+        if takes_left == 0:
+            self._empty(slot)
+            self._closed.discard(slot)
         return bool(takes_left)
 
+    def _empty(self, slot: int) -> None:
+        cell = self.slots[slot]
+        if self.remembers:
+            _add(self._of_freed_slots, cell, *self._counts_in(slot))
+        self._zero(slot)
+        if superseded := self._superseded.get(cell):
+            superseded.discard(slot)
+            if not superseded:
+                del self._superseded[cell]
+
+    def _zero(self, slot: int) -> None:
+        if any(self._words[2 * slot : 2 * slot + 2]):
+            self._words[2 * slot] = self._words[2 * slot + 1] = 0
+
+    def _slots_of(self, cell: int) -> list[int]:
+        newest = self.slots.find(cell)
+        return [*self._superseded.get(cell, ()), *(() if newest is None else (newest,))]
+
+    def close_replaced(self, cell: int, revision: int) -> tuple[int, int]:
+        """Stop counting for the rows that had a cell before the row which a revision inserted.
+
+        Return what they are known to have counted.
+        """
+        counts: Counts = {}
+        if self.through < revision:
+            self.add_cell_to(counts, cell)
+        elif self._cleared_through < revision:  # Otherwise the new row's slot may have been freed too.
+            for slot in list(self._superseded.get(cell, ())):
+                self._empty(slot)
+                self._closed.add(slot)
+            counts = self._of_freed_slots
+        return counts.get(cell, (0, 0))
+
     def release_all(self) -> None:
+        self._cleared_through = self.through
         for slot in range(self._bank_rows, len(self.slots)):
             while self.release(slot):
                 pass
@@ -72,13 +119,13 @@ class RowCounters:
 
     def add_cell_to(self, counts: Counts, cell: int) -> None:
         _add(counts, cell, *self._of_freed_slots.get(cell, (0, 0)))
-        if (slot := self.slots.find(cell)) is not None:
+        for slot in self._slots_of(cell):
             _add(counts, cell, *self._counts_in(slot))
 
     def forget(self, cell: int) -> None:
         self._of_freed_slots.pop(cell, None)
-        if (slot := self.slots.find(cell)) is not None and any(self._counts_in(slot)):
-            self._words[2 * slot] = self._words[2 * slot + 1] = 0
+        for slot in self._slots_of(cell):
+            self._zero(slot)
 
 
 class DirectCounter:
@@ -95,6 +142,7 @@ class DirectCounter:
         self._stopped: deque[list[tuple[int, RowCounters]]] = deque(maxlen=_STOPPED_BATCHES)
         """The last replicas to leave `_shares`, kept for a leader that watches for idle rows."""
         self._of_earlier_replicas: Counts = {}
+        self._earlier_replicas_through = 0
         self._sweep = ""
         self._offered: Counts = {}
 
@@ -108,6 +156,7 @@ class DirectCounter:
                     self._stopped[-1].append((number, earlier_rows))
                 if earlier_rows.remembers:
                     earlier_rows.add_to(self._of_earlier_replicas)
+                self._earlier_replicas_through = max(self._earlier_replicas_through, earlier_rows.through)
         self._shares[self._next_id] = weakref.ref(holder), rows
         self._next_id += 1
 
@@ -143,6 +192,16 @@ class DirectCounter:
                 for _, rows in self._shares.values():
                     rows.forget(cell)
         offered.clear()
+
+    def close_replaced(self, cells: Iterable[int], revision: int) -> Counts:
+        """As `RowCounters.close_replaced`, in all replicas. No packet of a new row is in the result."""
+        counts: Counts = {}
+        for cell in cells:
+            if self._earlier_replicas_through < revision:
+                _add(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
+            for _, rows in self._shares.values():
+                _add(counts, cell, *rows.close_replaced(cell, revision))
+        return counts
 
     def nonzero(self) -> Counts:
         self._offered = {}

@@ -172,6 +172,8 @@ class Replica:
         return True
 
     def publish(self) -> Iterator[None]:
+        for counters in self.counters.values():
+            counters.through = max(counters.through, self.through)
         with self._exclusive():
             for runner in self._runners:
                 runner.machine.set_revisions(self.floor, self.through, runner.stamp)
@@ -229,7 +231,7 @@ class Replica:
             parts = [Range(a, b) if field.is_range else Masked(b, a) for field, a, b in pairs]
             cell = state_id(parts, priority, form.key_changes)
             if form.has_counter:
-                data = self.counters[form.name].take(cell) | data << WORD_BITS
+                data = self.counters[form.name].take(cell, is_new=change.is_new) | data << WORD_BITS
             if form.has_row_id and hits:
                 data = form.with_row_id(data, cell)
         head |= _PUT | items.order_in(change.value) << 2 * WORD_BITS

@@ -260,6 +260,10 @@ class RunningSegment:
     def hits(self, counter: str, cells: Sequence[int], only_replica: int | None = None) -> Hits:
         return self._direct[counter].hits(cells, only_replica) if counter in self._direct else Hits()
 
+    def close_replaced(self, cells: Mapping[str, Iterable[int]], revision: int) -> dict[str, Counts]:
+        names = cells.keys() & self._direct.keys()
+        return {name: self._direct[name].close_replaced(cells[name], revision) for name in names}
+
     def offer_cells(self, sweep: str) -> dict[str, list[int]]:
         declared = self._declared()
         return {name: counter.offer(sweep) for name, counter in self._direct.items() if name in declared}

@@ -61,7 +61,7 @@ def take_checkpoints(given: Situation, read: Mapping[CopyId, Arrays]) -> State:
     """
     state = given.draft().state
     for copy, arrays in read.items():
-        if not _is_loaded(state, copy):
+        if not is_loaded(state, copy):
             continue
         _raise_checkpoint(state, copy, arrays)
         checkpoint = state.checkpoints.get(copy.switch, Checkpoint())
@@ -93,11 +93,11 @@ def set_counters(
     state = given.draft().state
     parts = dict(last_known(state, deployment))
     for copy, arrays in read.items():
-        if _is_loaded(state, copy):
+        if is_loaded(state, copy):
             _raise_checkpoint(state, copy, _held_among(wanted, arrays))
             parts[copy.switch, copy.segment] = arrays
     for copy in silent:
-        if _is_loaded(state, copy):
+        if is_loaded(state, copy):
             _overrule(state, copy, _narrowed_to(wanted, parts.get((copy.switch, copy.segment), {})))
     counted = [state.totals.get(deployment, Totals()).counters, *parts.values()]
     held = [_held_among(wanted, part) for part in counted]
@@ -186,7 +186,7 @@ def forget_cells(
     if totals and (earlier := state.totals.get(deployment)):
         state.totals[deployment] = replace(earlier, counters=_without(earlier.counters, totals))
     for copy, doomed in copies.items():
-        if not _is_loaded(state, copy):
+        if not is_loaded(state, copy):
             continue
         tally = state.tallies[copy.switch]
         state.tallies[copy.switch] = structs.replace(tally, counters=_purged(tally.counters, copy, doomed))
@@ -240,7 +240,7 @@ def _book_loss(state: State, deployment: str, switch: str, message: str, now_s: 
     state.record(Event(now_s, "counts_lost", message, deployment=deployment, switches=(switch,)))
 
 
-def _is_loaded(state: State, copy: CopyId) -> bool:
+def is_loaded(state: State, copy: CopyId) -> bool:
     tally = state.tallies.get(copy.switch)
     return tally is not None and (tally.boot, tally.pipeline) == (copy.boot, copy.pipeline)
 

@@ -152,6 +152,17 @@ class ForgetOrder(_Query, frozen=True):
     cells: Mapping[str, tuple[int, ...]]
 
 
+class ReplacedRowsOrder(_Query, frozen=True):
+    """Ends the counting for the rows that a revision has replaced. Answered with their `Counters`."""
+
+    segment: str
+    revision: int
+    cells: Mapping[str, tuple[int, ...]]
+
+
+AboutCounters = CountersQuery | HitsQuery | OfferOrder | ForgetOrder | ReplacedRowsOrder
+
+
 class RegisterQuery(_Query, frozen=True):
     """Answered with the `NextPage` from `start` on, by any switch that holds a register."""
 
@@ -296,6 +307,7 @@ Order = (
     OfferOrder
     | PrepareBanksOrder
     | ForgetOrder
+    | ReplacedRowsOrder
     | RecableOrder
     | FillOrder
     | RestoreOrder
