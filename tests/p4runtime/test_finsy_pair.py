@@ -6,6 +6,7 @@ from contextlib import ExitStack
 
 import finsy
 import pytest
+from finsy.proto import p4r, stratum
 from grpclib.const import Status
 
 from tests.p4runtime.test_leader_changes import deployed
@@ -63,3 +64,19 @@ def test_a_role_whose_primary_has_left_has_none_after_a_change_of_leader(switch)
     change_leader(switch)
     standing = switch.controller().bid(1)
     assert (standing.status.code, standing.election_id.low) == (Status.NOT_FOUND.value, 10)
+
+
+def test_a_roles_config_outlasts_its_primary_and_the_leader(switch):
+    def bid(election_id: int, role: p4r.Role):
+        controller = switch.controller()
+        controller.send(arbitration={"device_id": 1, "election_id": {"low": election_id}, "role": role})
+        return controller, controller.receive().arbitration.role
+
+    configured, bare = p4r.Role(name="learning"), p4r.Role(name="learning")
+    configured.config.Pack(stratum.P4RoleConfig(receives_packet_ins=True))
+    (primary, _), (backup, _) = bid(9, configured), bid(2, bare)
+    primary.close()
+    assert backup.receive().arbitration.role == configured
+    change_leader(switch)
+    assert bid(3, bare)[1] == configured
+    assert bid(10, bare)[1] == bare

@@ -13,7 +13,7 @@ from tests.p4runtime.test_truthfulness import HOST, hits
 from tests.support import externs
 from tests.support.externs import bursts, host
 from tests.support.known_issues import expect_once_mended, known_issue
-from tests.support.p4runtime import INSERT, MODIFY, action, exact
+from tests.support.p4runtime import DELETE, INSERT, MODIFY, action, exact
 
 HOUR_NS = 3600 * SECOND_NS
 NAMED = {"meter_entries": [{"meter": "ingress.cell_rates"}, {"meter": "ingress.host_rates"}]}
@@ -57,7 +57,7 @@ def test_a_long_modification_over_http_keeps_time_outs_unless_it_ends_them(new_s
         assert whole_row(controller).idle_timeout_ns == expected_ns
 
 
-def test_a_modify_with_no_action_changes_only_what_it_has(metered):
+def test_a_modify_with_no_action_changes_only_what_it_has_and_takes_away_rates_that_it_lacks(metered):
     controller = metered.primary()
     assert controller.write((MODIFY, key_of(1)), (INSERT, key_of(1))) == ["NOT_FOUND", "INVALID_ARGUMENT"]
     controller.write((INSERT, row(1, **RESOURCES)))
@@ -68,7 +68,7 @@ def test_a_modify_with_no_action_changes_only_what_it_has(metered):
         {"idle_timeout_ns": 2 * HOUR_NS},
         {"metadata": b"new"},
     ):
-        expected |= change
+        expected |= {"meter_config": None} | change
         assert controller.write((MODIFY, key_of(1, **change))) == ["OK"]
         assert whole_row(controller) == row(1, **expected)
 
@@ -121,12 +121,26 @@ def test_a_const_row_takes_rates_and_a_count_in_one_modify(new_switch):
     assert (found.meter_config, found.counter_data) == (const.meter_config, const.counter_data)
 
 
-@known_issue("A row with its own action has no member to name, and is read as a one-shot group.")
-def test_a_row_from_http_behind_a_profile_with_no_selector_can_be_written_back_as_it_is_read(switch):
+def indirect_row_from_http(switch, controller) -> p4r.TableEntry:
     call = {"action_name": "ingress.add", "action_params": {"amount": 1}}
     switch.rig.client.write(
         switch.name, insert=[{"table": "ingress.indirect", "match": {"h.frame.mark": 3}, **call}]
     )
-    controller = switch.primary()
     (found,) = controller.read(exact("indirect", 3))
-    expect_once_mended(controller.write((MODIFY, found)) == ["OK"])
+    return found
+
+
+def test_a_row_from_http_behind_a_profile_with_no_selector_can_be_written_back_as_it_is_read(switch):
+    found = indirect_row_from_http(switch, controller := switch.primary())
+    assert controller.write((MODIFY, found)) == ["OK"]
+    assert controller.write((DELETE, found), (INSERT, found)) == ["OK", "OK"]
+    assert controller.read(exact("indirect", 3)) == [found]
+    assert controller.write((INSERT, exact("indirect", 4, action=found.action))) == ["INVALID_ARGUMENT"]
+    found.action.action_profile_action_set.action_profile_actions.add(action=action("add", 2), weight=1)
+    assert controller.write((MODIFY, found)) == ["INVALID_ARGUMENT"]
+
+
+@known_issue("A row with its own action has no member to name, and is read as a one-shot group.")
+def test_a_row_from_http_behind_a_profile_with_no_selector_names_a_member(switch):
+    found = indirect_row_from_http(switch, switch.primary())
+    expect_once_mended(found.action.HasField("action_profile_member_id"))

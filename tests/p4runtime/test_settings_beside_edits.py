@@ -1,5 +1,6 @@
 """A Write that needs an edit waits for no gap between rollouts, and takes nothing from one under way."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
@@ -7,12 +8,15 @@ from dataclasses import replace
 import pytest
 from finsy.proto import p4r
 
+from tasuki.control.http.queues import SERVED_AT_ONCE
 from tasuki.workload import RMT, clos
+from tests.p4runtime.conftest import Switch
 from tests.p4runtime.test_keeping import submit
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_value_sets import filled, matches, program
-from tests.support.cluster import running_rig
-from tests.support.p4runtime import MODIFY
+from tests.support.cluster import RACKS, running_rig
+from tests.support.p4runtime import MODIFY, document
+from tests.support.waiting import PATIENCE_S, eventually
 
 SLOW = clos(pods=1, racks=3, planes=2, spines=2, model=replace(RMT, stages=5, reprogram_ms=1000))
 MOST_EDITS = 40
@@ -73,3 +77,20 @@ def test_a_value_sets_write_is_not_refused_for_a_loss_that_the_overtaken_edit_ac
     submit(switch, **keys(1, size=4), accept_loss=True)
     switch.rig.client.resume(switch.name)
     assert controller.write(update) == ["OK"] and matches(switch, 7, 7)
+
+
+def test_a_tenant_can_resume_although_all_its_turns_are_taken_by_writes_that_wait_for_that(tmp_path):
+    with running_rig(tmp_path) as rig, ExitStack() as stack, ThreadPoolExecutor(2 * SERVED_AT_ONCE) as pool:
+        token = rig.add_tenant("acme", vni := rig.vni())
+        rig.client.wait_until_live("acme.app", rig.client.apply("acme.app", document(vni, **keys(0))).version)
+        controller = Switch(rig, "app", vni, None, stack).primary(token=token)
+        update = new_member(controller)
+        rig.cluster.signal(signal.SIGSTOP, RACKS[0])  # So the version cannot go live before the pause.
+        try:
+            writes = [pool.submit(controller.write, update) for _ in range(2 * SERVED_AT_ONCE)]
+            eventually(lambda: rig.client.deployment("acme.app").version == 2)
+            rig.client.pause("acme.app")
+            assert rig.http(token).post("/v1/deployments/app/resume", timeout=PATIENCE_S).is_success
+        finally:
+            rig.cluster.signal(signal.SIGCONT, RACKS[0])
+        assert all(each.result() == ["OK"] for each in writes)

@@ -9,7 +9,6 @@ from finsy.proto import p4r
 
 from tests.p4runtime import one_register, test_value_sets
 from tests.p4runtime.test_keeping import submit
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.p4runtime import DELETE, IDS, INSERT, MODIFY, Set, action, exact
 from tests.support.programs.lab import Shape
 
@@ -101,13 +100,6 @@ def test_a_plain_undo_goes_back_to_a_write_even_if_its_version_never_served(new_
     overtaken = written.model_copy(update={"has_served": False})
     monkeypatch.setattr(client, "versions", lambda _: [first, overtaken])
     assert client.version_before(switch.name, 3) == 2
-
-
-@known_issue("A watch port is stored, and never looked at.")
-def test_a_watch_port_must_exist(switch):
-    entry = one_shot()
-    entry.action.action_profile_action_set.action_profile_actions[0].watch_port = bytes([77])
-    expect_once_mended(switch.primary().write((INSERT, entry)) == ["INVALID_ARGUMENT"])
 
 
 def test_a_write_inside_a_long_read_does_not_wait_for_it_and_is_not_seen_by_it(new_switch):

@@ -56,6 +56,10 @@ class _Role:
         holders = (controller for controller, bid in self.bids.items() if bid == self.highest)
         return None if self.highest is None else next(holders, None)
 
+    def inherit_config(self, encoded: bytes) -> None:
+        self.described, self.rights = p4r.Role(), stratum.P4RoleConfig.FromString(encoded)
+        self.described.config.Pack(self.rights)
+
 
 class Arbiter:
     """A controller is any value that stands for one stream.
@@ -68,6 +72,7 @@ class Arbiter:
         inherited: Mapping[str, int] | None = None,
         *,
         vacant: Collection[str] = (),
+        configs: Mapping[str, bytes] | None = None,
         until_s: float = math.inf,
     ) -> None:
         """The inherited roles' primaries are awaited until `until_s`. The `vacant` roles had none."""
@@ -76,11 +81,17 @@ class Arbiter:
             self._roles[name] = _Role(
                 inherited=highest, is_awaited=name not in vacant, awaited_until_s=until_s
             )
+            if configs and name in configs:
+                self._roles[name].inherit_config(configs[name])
         self._role_of: dict[Hashable, _Role] = {}
 
     def highest_ids(self) -> dict[str, int]:
         """Return what a later leader is to inherit, by role."""
         return {name: role.highest for name, role in self._roles.items() if role.highest is not None}
+
+    def configs(self) -> dict[str, bytes]:
+        """Return the config of each role that has one, which a later leader inherits with its id."""
+        return {name: role.rights.SerializeToString() for name, role in self._roles.items() if role.rights}
 
     def awaited_ids(self) -> dict[str, int]:
         """Return the ids whose holders may be on their way back.
@@ -129,8 +140,10 @@ class Arbiter:
             role.is_awaited = False
         if role.primary is controller:
             role.described, role.rights = update.role if update.HasField("role") else None, rights
-        elif update.HasField("role") and role.described is None:  # Only a primary gives its role a config.
-            role.described = p4r.Role(id=update.role.id, name=update.role.name)
+        elif update.HasField("role") and (role.described is None or role.primary is None):
+            # Only a primary gives its role a config.
+            config = role.described.config if role.described and role.rights else None
+            role.described = p4r.Role(id=update.role.id, name=update.role.name, config=config)
         return [controller] if before == (role.primary, role.highest, role.rights) else list(role.bids)
 
     def holder_awaited_until_s(self, update: p4r.MasterArbitrationUpdate) -> float | None:
@@ -250,4 +263,5 @@ def _read_rights(role: p4r.Role) -> stratum.P4RoleConfig | None:
         is_known = False
     if not is_known or rights.exclusive_p4_ids or rights.shared_p4_ids or rights.HasField("packet_in_filter"):
         raise invalid("A role's config is a P4RoleConfig, with receives_packet_ins and can_push_pipeline.")
+    rights.DiscardUnknownFields()  # They could be long, and the rights are stored.
     return rights

@@ -1,7 +1,9 @@
 """Digests as a controller sees them: their types, and the lists in which they are sent and acknowledged."""
 
+import contextlib
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
@@ -11,6 +13,7 @@ from finsy.proto import p4d, p4i, p4r
 
 from tasuki import digests, p4
 from tasuki.entries import TableEntry, View
+from tasuki.errors import InputError
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.values import field_head, invalid
 
@@ -75,13 +78,13 @@ class Digest:
     layout: str = ""
 
     @classmethod
-    def of(cls, info: p4i.Digest, types: DataTypes, tables: Container[str]) -> "Digest":
-        spec, table, structs = info.type_spec, p4.digest_table(info.preamble.name), types.info.structs
+    def of(cls, info: p4i.Digest, types: DataTypes, tables: Container[str], name: str = "") -> "Digest":
+        """`name` is the program's name for it, if that is not the P4Info's."""
+        name = name or info.preamble.name
+        spec, table, structs = info.type_spec, p4.digest_table(name), types.info.structs
         data_type, described = types.of(spec), structs.get(spec.struct.name) or spec
         layout = digests.digest(described.SerializeToString() + data_type.fingerprint.encode())
-        return cls(
-            info.preamble.id, info.preamble.name, table if table in tables else None, data_type, layout
-        )
+        return cls(info.preamble.id, name, table if table in tables else None, data_type, layout)
 
     def row(self, config: p4.DigestConfig) -> TableEntry:
         """Return the row that turns it on."""
@@ -112,6 +115,24 @@ class Digest:
     def write_data(self, values: Values) -> p4d.P4Data:
         widths, words = values
         return self.type.write([int.from_bytes(words[place], "little") for place in _places(widths)])
+
+
+def names_of_tuples(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> dict[str, str]:
+    """p4c calls a digest with no named type `digest_N` in the P4Info, and `tuple_M` in the program.
+
+    Return the second name by the first, for each that its members' widths tell from all the others.
+    """
+    described: defaultdict[tuple[int, ...], list[str]] = defaultdict(list)
+    sent: defaultdict[tuple[int, ...], list[str]] = defaultdict(list)
+    for each in info.digests:
+        if each.preamble.name not in externs.digests:
+            types = (member.bitstring for member in each.type_spec.tuple.members)
+            widths = tuple(kind.bit.bitwidth or kind.int.bitwidth for kind in types)
+            described[widths].append(each.preamble.name)
+    for name in externs.digests.keys() - {each.preamble.name for each in info.digests} if described else ():
+        with contextlib.suppress(InputError):  # Such a digest could not be turned on.
+            sent[tuple(map(program.bits, externs.digest_fields(name, program)))].append(name)
+    return {names[0]: sent[key][0] for key, names in described.items() if len(names) == len(sent[key]) == 1}
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:

@@ -27,6 +27,10 @@ _SEARCH_PAUSE_S = 50e-6
 """Between two searches of a whole table, for each of its rows."""
 _SWEEP_PAUSE_S, _PAUSE_SHARE = 200e-6, 1 / 32
 """Between two sweeps of a cohort, for each of its rows, but at most this share of its longest time-out."""
+_UNTIMED = 0
+"""The cohort of the rows with no time-out. A read may still ask when one of them was last hit."""
+_LEAST_UNTIMED_PAUSE_S, _UNTIMED_PAUSE_S = 0.25, 1e-3
+"""Between two sweeps of that cohort: at least, and for each of its rows."""
 
 
 class HitCounter(NamedTuple):
@@ -99,10 +103,10 @@ class IdleWatch:
         self._unsorted += written
         keys = self._unsorted or self._unsearched
         some, keys[-_SORTED_AT_ONCE:] = keys[-_SORTED_AT_ONCE:], []
-        for cohort in self._cohorts.values() if keys is self._unsearched else ():
-            some = list(filterfalse(cohort.keys.__contains__, some))
+        for number in self._cohorts.keys() - {_UNTIMED} if keys is self._unsearched else ():
+            some = list(filterfalse(self._cohorts[number].keys.__contains__, some))
         for key in some:
-            if (value := held.get(key)) and items.has_idle_timeout(value):
+            if value := held.get(key):
                 self._cohorts[_timeout_ns(value).bit_length()].keys[key] = None
 
     def due_cohorts(self, now_s: float) -> list[int]:
@@ -134,10 +138,7 @@ class IdleWatch:
                 self._unsorted.append(key)  # The row may have another time-out now.
         for row, cell in zip(new, items.state_ids([row.key for row in new], self.table), strict=True):
             row.cell = cell
-        longest_pause_s = (1 << cohort_number) * _NANOSECOND_S * _PAUSE_SHARE
-        cohort.next_sweep_s = now_s + max(
-            _LEAST_PAUSE_S, min(longest_pause_s, _SWEEP_PAUSE_S * len(cohort.keys))
-        )
+        cohort.next_sweep_s = now_s + _pause_s(cohort_number, len(cohort.keys))
         return rows
 
     async def find_idle(
@@ -173,7 +174,7 @@ class IdleWatch:
             )
             if row.packets is None or any(each not in row.packets for each in packets):
                 row.hit_s = answered_s
-            elif asked_s >= max(row.hit_s, self._all_hit_s, row.notified_s) + row.timeout_s:
+            elif 0 < row.timeout_s <= asked_s - max(row.hit_s, self._all_hit_s, row.notified_s):
                 row.notified_s = asked_s
                 idle.append(row)
             row.packets = packets
@@ -220,5 +221,12 @@ def _differs_only_by_its_source(old: TimedRow, new: TimedRow | None) -> bool:
     return bool(before.sources) and msgspec.structs.replace(before, calls=after.calls) == after
 
 
+def _pause_s(cohort_number: int, row_count: int) -> float:
+    if cohort_number == _UNTIMED:
+        return max(_LEAST_UNTIMED_PAUSE_S, _UNTIMED_PAUSE_S * row_count)
+    longest_s = (1 << cohort_number) * _NANOSECOND_S * _PAUSE_SHARE
+    return max(_LEAST_PAUSE_S, min(longest_s, _SWEEP_PAUSE_S * row_count))
+
+
 def _timeout_ns(value: bytes) -> int:
-    return items.decode_shallow(items.body_in(value)).idle_timeout_ns
+    return items.decode_shallow(items.body_in(value)).idle_timeout_ns if items.has_idle_timeout(value) else 0

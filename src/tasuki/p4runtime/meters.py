@@ -2,6 +2,8 @@
 
 import msgspec
 from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
 
 from tasuki import p4
 from tasuki.p4runtime.values import invalid
@@ -18,6 +20,13 @@ def read_config(message: p4r.MeterConfig) -> p4.MeterConfig | None:
         return msgspec.convert(given, p4.MeterConfig)
     except msgspec.ValidationError as error:
         raise invalid(f"{error}.") from None
+
+
+def refuse_colour_counts(message: p4r.MeterEntry | p4r.DirectMeterEntry | p4r.TableEntry) -> None:
+    """Raise if a read asks for the counts of a meter's colours, or a write sets them."""
+    is_a_row = isinstance(message, p4r.TableEntry)
+    if message.HasField("meter_counter_data" if is_a_row else "counter_data"):  # type: ignore[arg-type]
+        raise GRPCError(Status.UNIMPLEMENTED, "A meter does not count its colours.")
 
 
 def write_config(config: p4.MeterConfig | None) -> p4r.MeterConfig | None:

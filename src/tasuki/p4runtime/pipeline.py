@@ -15,7 +15,7 @@ from tasuki.errors import InputError
 from tasuki.p4.faults import unknown
 from tasuki.p4.settings import Member
 from tasuki.p4runtime.data_types import DataType, DataTypes
-from tasuki.p4runtime.digests import Digest
+from tasuki.p4runtime.digests import Digest, names_of_tuples
 from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.strings import StringFields
@@ -219,6 +219,7 @@ def _bind(
     headers = {header.preamble.name: header for header in info.controller_packet_metadata}
     widths = {name: header_widths(header, info.type_info, program) for name, header in headers.items()}
     types, strings = DataTypes(info.type_info), string_fields(info, schema, widths)
+    unnamed = names_of_tuples(info, program, externs)
     return Pipeline(
         p4info=as_given,
         tables=tables,
@@ -226,7 +227,10 @@ def _bind(
         counters={each.preamble.id: _bind_array(each.preamble, program) for each in info.counters},
         registers={each.preamble.id: _bind_register(each, program, types) for each in info.registers},
         meters={each.preamble.id: _bind_meter(each, program) for each in info.meters},
-        digests={each.preamble.id: Digest.of(each, types, schema.tables) for each in info.digests},
+        digests={
+            each.preamble.id: Digest.of(each, types, schema.tables, unnamed.get(each.preamble.name, ""))
+            for each in info.digests
+        },
         value_sets={
             each.preamble.id: _bind_value_set(each, program, externs, settings)
             for each in info.value_sets

@@ -1,12 +1,15 @@
 """Converts members and groups of action profiles between P4Runtime and the `entries` package."""
 
+from collections.abc import Container, Iterable
+
 from finsy.proto import p4r
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.entries import Group, Kind, Member, Space, Verb, View
+from tasuki.entries import Group, Kind, Member, Space, TableEntry, Verb, View
 from tasuki.p4runtime.pipeline import Profile
-from tasuki.p4runtime.tables import group_size, read_call, require_few_members, write_call
+from tasuki.p4runtime.replication import read_port
+from tasuki.p4runtime.tables import group_size, no_selector, read_call, require_few_members, write_call
 from tasuki.p4runtime.values import invalid
 
 
@@ -62,6 +65,25 @@ def require_one_style(profile: Profile, view: View, *, is_one_shot: bool) -> Non
     has_one_shots = has_rows and not has_members
     if profile.has_selector and (has_members if is_one_shot else has_one_shots):
         raise mixed_styles(profile)
+
+
+def require_own_action(profile: Profile, row: TableEntry, view: View) -> None:
+    """With no selector, only a row from a file or HTTP is a one-shot group. It was read as one."""
+    present = view.find(row)
+    if not isinstance(present, TableEntry) or present.member is not None:
+        raise no_selector(profile)
+
+
+def require_watch_ports(message: object, ports: Container[int], *, has_string_ports: bool) -> None:
+    """Raise if a group or a row's one-shot group watches a port that is not among `ports`."""
+    members: Iterable[p4r.ActionProfileGroup.Member | p4r.ActionProfileAction] = ()
+    if isinstance(message, p4r.ActionProfileGroup):
+        members = message.members
+    elif isinstance(message, p4r.TableEntry):
+        members = message.action.action_profile_action_set.action_profile_actions
+    for watched in filter(None, dict.fromkeys(member.watch_port for member in members)):
+        if (port := read_port(watched, "a watch port", has_string_ports=has_string_ports)) not in ports:
+            raise invalid(f"The deployment has no port {port} to watch.")
 
 
 def mixed_styles(profile: Profile) -> GRPCError:

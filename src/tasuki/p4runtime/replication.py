@@ -28,8 +28,6 @@ def read_rows(
             entity = _checked(keys, p4.MulticastGroup)
         case "clone_session_entry":
             session = message.clone_session_entry
-            if not session.session_id:
-                raise invalid("A clone session's id cannot be 0.")
             replicas = _replicas(session.replicas, has_string_ports)
             keys = {"clone_session_id": session.session_id, "replicas": replicas}
             keys |= {name: getattr(session, name) for name in ("packet_length_bytes", "class_of_service")}
@@ -56,15 +54,19 @@ def write_row(row: TableEntry) -> p4r.PacketReplicationEngineEntry:
     return p4r.PacketReplicationEngineEntry(clone_session_entry=session)
 
 
-def _port_of(replica: p4r.Replica, has_string_ports: bool) -> int:
+def read_port(port: bytes, what: str, *, has_string_ports: bool) -> int:
     """Where ports are strings, bytes that are not text are still a number."""
+    if not (has_string_ports and port.isascii() and port.decode().isprintable()):
+        return to_number(port, _PORT_BITS, what.capitalize())
+    if not port.isdigit() or len(port) > _PORT_DIGITS:
+        raise invalid(f"This program's ports are strings, so {what} is its number in decimal.")
+    return int(port)
+
+
+def _port_of(replica: p4r.Replica, has_string_ports: bool) -> int:
     if replica.WhichOneof("port_kind") != "port":
         return replica.egress_port
-    if not (has_string_ports and replica.port.isascii() and replica.port.decode().isprintable()):
-        return to_number(replica.port, _PORT_BITS, "A replica's port")
-    if not replica.port.isdigit() or len(replica.port) > _PORT_DIGITS:
-        raise invalid("This program's ports are strings, so a replica's port is its number in decimal.")
-    return int(replica.port)
+    return read_port(replica.port, "a replica's port", has_string_ports=has_string_ports)
 
 
 def _replicas(messages: Any, has_string_ports: bool) -> list[dict[str, int]]:

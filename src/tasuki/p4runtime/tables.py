@@ -60,7 +60,10 @@ def read_row(pipeline: Pipeline, table: Table, verb: Verb, message: p4r.TableEnt
 
 
 def parts_kept(verb: Verb, message: p4r.TableEntry) -> Keeps:
-    """A MODIFY with an action replaces its whole row. One without changes only the parts that it has."""
+    """A MODIFY with an action replaces its whole row. One without changes only the parts that it has.
+
+    Rates are the exception, since the specification has every MODIFY without them take them away.
+    """
     if verb is not Verb.MODIFY or message.is_default_action or message.HasField("action"):
         return Keeps.NOTHING
     keeps = Keeps.ACTION
@@ -68,7 +71,7 @@ def parts_kept(verb: Verb, message: p4r.TableEntry) -> Keeps:
         keeps |= Keeps.TIMEOUT
     if not (message.metadata or message.controller_metadata):
         keeps |= Keeps.METADATA
-    return keeps if message.HasField("meter_config") else keeps | Keeps.RATES
+    return keeps
 
 
 def read_match(table: Table, message: p4r.TableEntry) -> tuple[Match, ...]:
@@ -133,6 +136,10 @@ def group_size(profile: Profile, weights: list[int]) -> int:
     return sum(weights) if profile.counts_weights else len(weights)
 
 
+def no_selector(profile: Profile) -> GRPCError:
+    return invalid(f"Action profile {profile.name!r} has no selector, and so no groups.")
+
+
 def _read_direct_call(table: Table, message: p4r.Action, *, as_default: bool) -> Call:
     """An action's scope binds entries, and not a profile's members."""
     action = table.actions.get(message.action_id)
@@ -192,15 +199,16 @@ def _check_resources(table: Table, message: p4r.TableEntry) -> None:
     if message.idle_timeout_ns < 0 or (message.idle_timeout_ns and not may_time_out):
         raise invalid(f"That entry of table {table.name!r} takes no such idle time-out.")
     if message.HasField("meter_config") or message.HasField("meter_counter_data"):
-        require_meter(table, message, counts_colours=message.HasField("meter_counter_data"))
+        require_meter(table, message)
+        meters.refuse_colour_counts(message)
 
 
-def require_meter(table: Table, entry: p4r.TableEntry, *, counts_colours: bool = False) -> str:
+def require_meter(table: Table, entry: p4r.TableEntry) -> str:
     """Return the name of the direct meter that a message about an entry wants to use."""
     if table.meter is None:
         raise invalid(f"Table {table.name!r} has no direct meter.")
-    if entry.is_default_action or counts_colours:
-        raise GRPCError(Status.UNIMPLEMENTED, "A direct meter does not measure misses, or count its colours.")
+    if entry.is_default_action:
+        raise GRPCError(Status.UNIMPLEMENTED, "A direct meter does not measure misses.")
     return table.meter
 
 
@@ -213,8 +221,8 @@ def _read_one_shot(
 ) -> tuple[Call, ...]:
     """Return each action as often as its weight says. All else about the members is added to `extras`."""
     given = action.action_profile_action_set
-    if not profile.has_selector:
-        raise invalid(f"Action profile {profile.name!r} has no selector, and so no groups.")
+    if not profile.has_selector and [each.weight for each in given.action_profile_actions[:2]] != [1]:
+        raise no_selector(profile)
     own_semantics = given.SUM_OF_WEIGHTS if profile.counts_weights else given.SUM_OF_MEMBERS
     is_own = given.action_selection_mode in (0, given.HASH) and given.size_semantics in (0, own_semantics)
     if not (given.action_profile_actions and is_own):

@@ -85,6 +85,7 @@ class DeploymentWrites:
         self.forgotten_s = stored.head.forgotten_s
         """When a receipt was last forgotten. It is infinite from then until the next save dates it."""
         self.election_ids, self.vacant_roles = stored.head.election_ids, frozenset(stored.head.vacant_roles)
+        self.role_configs = stored.head.role_configs
         self.listeners = frozenset(stored.head.listeners)
         self._opened: dict[int, _Opened] = {}
         self._versions: list[Version] = []
@@ -461,8 +462,10 @@ class DeploymentWrites:
         """Return what is to be remembered of a deployment that is gone, which is only its receipts."""
         return DeploymentWrites(self.id, Stored(receipts=self._receipts))
 
-    def note_election_ids(self, highest: Mapping[str, str], vacant: frozenset[str]) -> None:
-        self.election_ids, self.vacant_roles = highest, vacant
+    def note_election_ids(
+        self, highest: Mapping[str, str], vacant: frozenset[str], configs: Mapping[str, bytes]
+    ) -> None:
+        self.election_ids, self.vacant_roles, self.role_configs = highest, vacant, configs
         self._to_store[log.head_key(self.id)] = b""  # `begin_save` fills it in.
 
     def note_listeners(self, roles: frozenset[str]) -> None:
@@ -519,6 +522,7 @@ class DeploymentWrites:
                 self.forgotten_s,
                 tuple(sorted(self.listeners)),
                 tuple(sorted(self.vacant_roles)),
+                self.role_configs,
             )
             changes[log.head_key(self.id)] = encode(head)
             self._is_head_stored = True

@@ -199,6 +199,7 @@ class Head(msgspec.Struct, frozen=True):
     """The roles for which the nodes keep packet-ins and digests."""
     vacant_roles: tuple[str, ...] = ()
     """The roles whose primaries have left, or stepped down."""
+    role_configs: Mapping[str, bytes] = {}
 
 
 class Receipt(msgspec.Struct, frozen=True, array_like=True, gc=False):

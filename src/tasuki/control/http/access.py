@@ -293,7 +293,9 @@ class GuardedRoute(APIRoute):
             is_read = request.method == "GET"
             async with AsyncExitStack() as held:
                 await held.enter_async_context(context.lasting())
-                turn = context.server.queues.turn(context.tenant, is_read=is_read)
+                # Writes that wait for a resume may hold all of the writes' turns.
+                queues_with_reads = is_read or self.path.endswith("/resume")
+                turn = context.server.queues.turn(context.tenant, is_read=queues_with_reads)
                 request.scope["turn"] = await held.enter_async_context(turn)
                 if not is_read:  # Nothing may change before the whole request has come.
                     body = as_utf8(await self._read_body(request, held))

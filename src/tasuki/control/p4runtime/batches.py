@@ -19,6 +19,7 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import chain
 
 from finsy.proto import p4r
 from grpclib.const import Status
@@ -423,11 +424,13 @@ async def _check(planner: Planner, batch: Batch, checks: Mapping[int, Callable[[
 
 
 async def _write_entries(planner: Planner, batch: Batch, how: Write) -> None:
-    positions, updates = [], []
+    positions, updates, pace = [], [], BulkPace()
     for position, plan in batch.plans.items():
-        for update in filter(None, (plan.update, plan.twin)):
+        for update in chain([plan.update], plan.alike) if plan.update else ():
             positions.append(position)
             updates.append(update)
+            if update is not plan.update:
+                await pace.step()
     if not updates:
         return
     how = replace(how, atomic=batch.is_atomic, places=positions)

@@ -7,7 +7,7 @@ To add a kind, write its two functions and name them in `KINDS`. An update is on
 
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, NamedTuple, TypeVar
@@ -46,13 +46,30 @@ Found = TypeVar("Found")
 
 
 @dataclass(frozen=True, slots=True)
+class MeterFill:
+    """The updates that give some of a meter's cells the same rates. Each is made only when it is needed."""
+
+    rates_table: str
+    indexes: range
+    config: p4.MeterConfig | None
+
+    def __len__(self) -> int:
+        return len(self.indexes)
+
+    def __iter__(self) -> Iterator[Update]:
+        for index in self.indexes:
+            row = p4.rate_row(index, self.config)
+            yield Update(Verb.MODIFY, TableEntry(self.rates_table, row.match, calls=row.calls))
+
+
+@dataclass(frozen=True, slots=True)
 class Plan:
     """What one update is to do, in this order.
 
-    `before` and `after` look at the entries on either side of the batch's write, and raise to reject it. A
-    `twin` is the same update to a second table, which always has the same rows, and so the same outcome. With
-    `settings`, the program must first be given the settings, and the whole batch be planned again. Until then
-    its `update` is only tried, and lacks the parts that need the settings.
+    `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
+    `alike` are further updates with the same outcome: to a second table that always has the same rows, or to
+    a meter's other cells. With `settings`, the program must first be given the settings, and the whole batch
+    be planned again. Until then its `update` is only tried, and lacks the parts that need the settings.
     """
 
     before: Callable[[View], None] | None = None
@@ -60,7 +77,7 @@ class Plan:
     after: Callable[[View], None] | None = None
     counter: cells.CounterWrite | None = None
     register: registers.RegisterWrite | None = None
-    twin: Update | None = None
+    alike: tuple[Update, ...] | MeterFill = ()
     settings: p4.Settings | None = None
 
     @property
@@ -168,7 +185,10 @@ def _plan_table_entry(pipeline: Pipeline, verb: Verb, message: p4r.TableEntry) -
             counter = _counter_write(table, table.counter, row, message.counter_data)
         if table.profile_id and row.calls:
             profile = pipeline.profiles[table.profile_id]
-            before = partial(profiles.require_one_style, profile, is_one_shot=True)
+            if profile.has_selector:
+                before = partial(profiles.require_one_style, profile, is_one_shot=True)
+            else:
+                before = partial(profiles.require_own_action, profile, row)
         elif table.signature.has_priorities and not row.priority:
             before = partial(_require_row, table, row)
     return Plan(before, Update(verb, row, keeps), counter=counter, settings=settings)
@@ -178,6 +198,8 @@ async def _read_table_entries(reader: Reader, wanted: p4r.TableEntry) -> AsyncIt
     for table in _tables_to_read(reader.pipeline, wanted):
         if wanted.HasField("time_since_last_hit") and (wanted.is_default_action or not table.hits):
             raise invalid(f"Those entries of table {table.name!r} have no idle time-out.")
+        if table.meter:
+            meters.refuse_colour_counts(wanted)
         async for row in _rows(reader, table, wanted):
             message = tables.write_row(table, row)
             if not tables.passes_filters(message, wanted):
@@ -343,8 +365,17 @@ def _plan_replicas(pipeline: Pipeline, verb: Verb, message: p4r.PacketReplicatio
     if not rows and verb is not Verb.DELETE:
         why = "The program's clones did not fit and are left out, so a session would do nothing."
         raise GRPCError(Status.FAILED_PRECONDITION, why)
+    before = None
+    if message.HasField("clone_session_entry") and not message.clone_session_entry.session_id:
+        before = partial(_require_session_0, rows)
     updates = (Update(verb, row) for row in rows)
-    return Plan(update=next(updates, None), twin=next(updates, None))
+    return Plan(before, next(updates, None), alike=tuple(updates))
+
+
+def _require_session_0(rows: list[TableEntry], view: View) -> None:
+    """P4Runtime has no session 0. An entries file has, and such a session can be changed but not made."""
+    if not any(map(view.find, rows)):
+        raise invalid("A clone session's id cannot be 0.")
 
 
 async def _read_replicas(
@@ -370,19 +401,17 @@ async def _read_replicas(
 def _plan_meter(pipeline: Pipeline, verb: Verb, message: p4r.MeterEntry) -> Plan:
     _require_modify(verb, "meter")
     meter = by_id(pipeline.meters, message.meter_id, "meter")
-    index = arrays.read_index(meter.cells, message)
-    if index is None:
-        raise GRPCError(Status.UNIMPLEMENTED, "A meter's cells are written one by one, each by its index.")
-    if message.HasField("counter_data"):
-        raise GRPCError(Status.UNIMPLEMENTED, "A meter does not count its colours.")
+    indexes = arrays.cells_to_read(meter.cells, message)
+    meters.refuse_colour_counts(message)
     config = meters.read_config(message.config) if message.HasField("config") else None
     if meter.rates_table is None:
         return Plan(settings=_naming_meter(meter.cells.name)) if config else Plan()
-    row = p4.rate_row(index, config)
-    return Plan(update=Update(verb, TableEntry(meter.rates_table, row.match, calls=row.calls)))
+    fill = MeterFill(meter.rates_table, indexes, config)
+    return Plan(update=next(iter(fill), None), alike=replace(fill, indexes=indexes[1:]))
 
 
 async def _read_meters(reader: Reader, wanted: p4r.MeterEntry) -> AsyncIterator[p4r.Entity]:
+    meters.refuse_colour_counts(wanted)
     for meter in chosen(reader.pipeline.meters, wanted.meter_id, "meter"):
         configs: Iterable[tuple[int, p4.MeterConfig | None]]
         if meter.rates_table is None:
@@ -403,7 +432,8 @@ def _plan_direct_meter(pipeline: Pipeline, verb: Verb, message: p4r.DirectMeterE
     _require_modify(verb, "meter")
     entry = message.table_entry
     table = by_id(pipeline.tables, entry.table_id, "table")
-    meter = tables.require_meter(table, entry, counts_colours=message.HasField("counter_data"))
+    meter = tables.require_meter(table, entry)
+    meters.refuse_colour_counts(message)
     config = meters.read_config(message.config) if message.HasField("config") else None
     row = TableEntry(
         table.name, tables.read_match(table, entry), tables.read_priority(table, entry), meter_config=config
@@ -415,6 +445,7 @@ def _plan_direct_meter(pipeline: Pipeline, verb: Verb, message: p4r.DirectMeterE
 
 
 async def _read_direct_meters(reader: Reader, wanted: p4r.DirectMeterEntry) -> AsyncIterator[p4r.Entity]:
+    meters.refuse_colour_counts(wanted)
     entry = wanted.table_entry
     for table in _tables_to_read(reader.pipeline, entry):
         if table.meter or entry.table_id:

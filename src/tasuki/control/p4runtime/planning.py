@@ -23,7 +23,7 @@ from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.kinds import Plan, kind_of
 from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import BulkPace
-from tasuki.entries import TableEntry, Verb
+from tasuki.entries import MOST_UPDATES, TableEntry, Verb
 from tasuki.entries.schema import TOO_MANY_KEYS
 from tasuki.errors import OvertakenError
 from tasuki.p4.limits import MAX_MATCH_WORDS
@@ -270,7 +270,9 @@ class Planner:
             renumbered_ids(self._first_pipeline, pipeline),
         )
         batch, pace = Batch(len(self.updates), is_atomic=self.is_atomic), BulkPace()
-        call_count = match_words = 0
+        service = self.basis.release.chain.service
+        ports = {each.port for each in (*service.host_ports, service.cpu_port) if each}
+        call_count = match_words = update_count = 0
         one_shots: dict[int, bool] = {}
         for position, update in enumerate(self.updates):
             await pace.step()
@@ -288,9 +290,12 @@ class Planner:
                 translator.to_numbers(message, Status.NOT_FOUND if is_a_delete else Status.RESOURCE_EXHAUSTED)
                 match_words += _match_words(pipeline, message)
                 plan = kind.plan(pipeline, _VERBS[update.type], message)
+                if pipeline.profiles and not is_a_delete:
+                    profiles.require_watch_ports(message, ports, has_string_ports=pipeline.has_string_ports)
                 if update.type == p4r.Update.INSERT and pipeline.profiles:
                     _note_style(pipeline, message, one_shots)
                 batch.plans[position] = plan
+                update_count += 1 + len(plan.alike)
                 if plan.update and isinstance(plan.update.entity, TableEntry):
                     call_count += len(plan.update.entity.calls)
                     batch.note_row(position, plan.update.verb, plan.update.entity)
@@ -298,6 +303,9 @@ class Planner:
                 batch.reject(position, GRPCError(error.status, calls.shortened(error.message)))
             if call_count > MOST_CALLS_IN_A_BATCH:
                 most = f"The weights in a batch may add up to {MOST_CALLS_IN_A_BATCH}."
+                raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
+            if update_count > MOST_UPDATES:
+                most = f"A batch may have {MOST_UPDATES} updates, counting each cell of a meter that it sets."
                 raise GRPCError(Status.RESOURCE_EXHAUSTED, most)
             if match_words > MAX_MATCH_WORDS:
                 raise GRPCError(Status.RESOURCE_EXHAUSTED, TOO_MANY_KEYS)

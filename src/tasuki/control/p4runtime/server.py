@@ -66,7 +66,7 @@ _CHANGES = (service.WRITE, service.SET_PIPELINE)
 
 
 class P4RuntimeServer:
-    """One orchestrator's P4Runtime server. Of its state, only the highest election ids are stored."""
+    """One orchestrator's P4Runtime server. Only its roles' highest election ids and configs are stored."""
 
     def __init__(self, server: ServerContext) -> None:
         self._server = server
@@ -221,7 +221,11 @@ class P4RuntimeServer:
         """Begin with the stored election ids, while their holders may still be on their way back."""
         until_s = self._awaited_until_s.get((leader.term.epoch, deployment), leader.began_s + RETURN_WITHIN_S)
         inherited = leader.entries.election_ids(deployment) if time.monotonic() < until_s else {}
-        arbiter = Arbiter(inherited, vacant=leader.entries.vacant_roles(deployment), until_s=until_s)
+        vacant, role_configs = (
+            leader.entries.vacant_roles(deployment),
+            leader.entries.role_configs(deployment),
+        )
+        arbiter = Arbiter(inherited, vacant=vacant, configs=role_configs, until_s=until_s)
         return Controllers(arbiter, inherited_until_s=until_s)
 
     def _forget(self, leader: Leader, deployment: str, controllers: Controllers) -> None:
@@ -234,7 +238,7 @@ class P4RuntimeServer:
         if awaited := controllers.arbiter.awaited_ids() if now_s < until_s else {}:
             self._awaited_until_s[switch] = until_s
         with contextlib.suppress(errors.NotFoundError):
-            leader.entries.note_election_ids(deployment, awaited)
+            leader.entries.note_election_ids(deployment, awaited, frozenset(), controllers.arbiter.configs())
 
 
 def _explanation(error: errors.TasukiError) -> str:

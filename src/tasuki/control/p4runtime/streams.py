@@ -34,6 +34,7 @@ from tasuki.forwarding.cpu_port import MOST_PPS, Entered, Entrance
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
 from tasuki.p4runtime.arbitration import election_id_of
+from tasuki.p4runtime.pipeline import by_id
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import DEFAULT_POLICY, Release
 from tasuki.rollout.counts.accounts import with_unsent_packet_outs
@@ -257,7 +258,7 @@ def _note_elections(switch: Switch) -> None:
     arbiter = switch.controllers.arbiter
     with contextlib.suppress(NotFoundError):
         switch.leader.entries.note_election_ids(
-            switch.found.id, arbiter.highest_ids(), arbiter.vacant_roles()
+            switch.found.id, arbiter.highest_ids(), arbiter.vacant_roles(), arbiter.configs()
         )
 
 
@@ -460,9 +461,11 @@ async def _notify_of_idle_rows(controller: Controller) -> None:
 
 
 async def _take_digest_ack(controller: Controller, request: p4r.StreamMessageRequest) -> None:
-    controllers, ack = controller.switch.controllers, request.digest_ack
-    if not controllers.arbiter.is_primary(controller):
+    switch, ack = controller.switch, request.digest_ack
+    if not switch.controllers.arbiter.is_primary(controller):
         raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may acknowledge digests.")
+    if ack.digest_id not in (await switch.serving_pipeline()).digests:
+        by_id((await switch.config()).pipeline.digests, ack.digest_id, "digest")
     if controller.listening:
         controller.listening.reader.gatherer.acknowledge(ack.digest_id, ack.list_id)
 

@@ -215,13 +215,22 @@ class Entries:
         """Return the roles whose highest election id no controller holds."""
         return self._writer.deployment(deployment).vacant_roles
 
+    def role_configs(self, deployment: str) -> Mapping[str, bytes]:
+        return self._writer.deployment(deployment).role_configs
+
     def note_election_ids(
-        self, deployment: str, highest: Mapping[str, int], vacant: frozenset[str] = frozenset()
+        self,
+        deployment: str,
+        highest: Mapping[str, int],
+        vacant: frozenset[str],
+        configs: Mapping[str, bytes],
     ) -> None:
-        """Record the highest election ids. They are stored soon, at the latest when `save` returns."""
-        if (highest, vacant) != (self.election_ids(deployment), self.vacant_roles(deployment)):
+        """Record the highest election ids, and their roles' configs. They are stored when `save` returns."""
+        configs = {role: configs[role] for role in configs.keys() & highest.keys()}
+        noted = self.election_ids(deployment), self.vacant_roles(deployment), self.role_configs(deployment)
+        if (highest, vacant, configs) != noted:
             written = {role: str(each) for role, each in highest.items()}
-            self._writer.deployment(deployment).note_election_ids(written, vacant)
+            self._writer.deployment(deployment).note_election_ids(written, vacant, configs)
             self._writing.wake()
 
     def listeners(self, deployment: str) -> frozenset[str]:
