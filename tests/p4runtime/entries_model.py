@@ -1,7 +1,7 @@
 """What writes, edits and undos do to the entries of `lab.Shape`, as docs/entries.md has it."""
 
 import copy
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from tests.support.p4runtime import DELETE, INSERT
@@ -52,8 +52,12 @@ class Version:
     inherited: "Version | None" = None
     returned: dict[str, set] = field(default_factory=dict)
     """For an undo, the rows that had been set aside and are written rows again."""
-    strands: bool = False
-    """Whether it, or a version before it that never served, may lack a write that serves."""
+    trimmed: Table = field(default_factory=dict)
+    """For an undo, the written routes as they were before it did without their offsets."""
+    kept_file: dict[str, Table] = field(default_factory=dict)
+    """The earlier files' rows that it has kept. They stand in for its own file until it serves."""
+    filled: dict[object, tuple] = field(default_factory=dict)
+    """What the routes do whose offsets nobody has written, until it serves."""
     restores: bool = False
     number: int = 0
     passes_over: int = 0
@@ -151,14 +155,12 @@ class Change:
     discarded: int = 0
     restored: int = 0
     serving: Version | None = None
-    is_held: bool = False
+    """Only if a pause holds the latest version back."""
 
     @property
     def stranded(self) -> Writes:
         """The serving version's written rules, if a version that has not served took their table away."""
-        latest, serving = self.latest, self.serving
-        is_stranded = serving and serving is not latest and latest.strands and not latest.capacity(RULES)
-        return serving.writes(RULES) if is_stranded else {}
+        return self.serving.writes(RULES) if self.serving and not self.latest.capacity(RULES) else {}
 
     def _uncover_writes(self) -> None:
         """Where a held file has a write that serves, put the serving file's row in its place."""
@@ -175,29 +177,53 @@ class Change:
                 ]
                 file = latest.file[table]
                 if follows and does(new[0]) == does(latest.tables[table].get(key)) == does(file.get(key)):
+                    if row and row.order >= FIRST_INSERTED > latest.tables[table][key].order:
+                        latest.tables[table][key] = new[0]
                     latest.file[table] = {k: each for k, each in (file | {key: new[1]}).items() if each}
         self.latest = latest
 
     def make(self) -> None:
-        follows_a_held_one = self.serving and self.serving is not self.latest and self.latest.strands
-        if follows_a_held_one and self.keeps is not False and self.undone is None:
+        if self.serving:
+            self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
+        if self.serving and self.keeps is not False and self.undone is None:
             self._uncover_writes()
         latest, version = self.latest, self.version
+        own_file, version.file, version.filled = version.file, version.file | version.kept_file, {}
         aside = {table: self._merge(table) for table in KEYS}
-        if self.stranded and version.capacity(RULES) and self.keeps is not False and self.undone is None:
+        keeps_rules = self.keeps and self.serving and not latest.capacity(RULES)
+        if (
+            (self.stranded or keeps_rules)
+            and version.capacity(RULES)
+            and self.keeps is not False
+            and self.undone is None
+        ):
             from_serving = Change(self.serving, version, self.keeps)
             from_serving._merge(RULES)
             self.discarded += from_serving.discarded
             version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
-        version.restores = bool(self.restored) or (latest.restores and latest is not self.serving)
-        removes = bool(latest.writes(RULES)) and not version.capacity(RULES)
-        version.strands = self.keeps is not False and (
-            removes or (self.is_held if latest is self.serving else latest.strands)
-        )
+        version.restores = bool(self.restored) or (latest.restores and self.serving is not None)
+        version.file = own_file
         self.version.set_aside = self.latest.shape, aside
+        trims = self.undone is not None and latest.shape.has_offset > version.shape.has_offset
+        version.trimmed = {key: row for key, row in latest.writes(ROUTES).items() if row and trims}
 
     def _converted(self, table: str, key, row: Row) -> Row | None:
+        for undone in reversed(self.undone or ()) if table == ROUTES else ():
+            if (whole := undone.trimmed.get(key)) and does(whole._replace(offset=None)) == does(row):
+                shape, row = replace(self.latest.shape, has_offset=True), row._replace(offset=whole.offset)
+                return self.version.converted(shape, table, key, row, may_drop=True)
         return self.version.converted(self.latest.shape, table, key, row, may_drop=self.undone is not None)
+
+    def _followed(self, table: str, key, row: Row) -> Row | None:
+        version = self.version
+        is_filled = table == ROUTES and self.serving and self.latest.filled.get(key) == does(row)
+        if not is_filled:
+            new = self._converted(table, key, row)
+        elif new := version.converted(self.latest.shape, table, key, row, may_drop=True):
+            new = new._replace(offset=version.added_offset or new.offset)
+        if new and new.offset and (is_filled or row.offset is None):
+            version.filled[key] = does(new)
+        return new
 
     def _file_has_changed(self, table: str, key) -> bool:
         before, after = self.latest.file[table].get(key), self.version.file[table].get(key)
@@ -216,6 +242,9 @@ class Change:
                 table == SESSIONS and version.shape.clones and not latest.shape.clones
             )
             rows, on_top = rows if is_new and not version.inherited else {}, writes | latest.tables[table]
+            if not is_new:
+                (kept := replace(version, file={})).inherit(replace(latest, inherited=None))
+                version.kept_file[table] = kept.file[table]
         elif self.keeps is None:
             for key, row in latest.tables[table].items():
                 if row.order >= FIRST_INSERTED and not (key in writes or self._file_has_changed(table, key)):
@@ -224,7 +253,7 @@ class Change:
             gives_way = self.keeps is False or (
                 self.keeps is None and not is_undo and self._file_has_changed(table, key)
             )
-            new = row and self._converted(table, key, row)
+            new = row and self._followed(table, key, row)
             if new if row else version.has_the_key(latest.shape, table, key):
                 followed[key] = new
                 if not gives_way:
@@ -253,7 +282,7 @@ class Change:
         """A file that never served has discarded no write, and has made none its own."""
         serving, version, returned = self.serving, self.version, set()
         is_default = self.keeps is None and self.undone is None
-        if not (is_default and serving and serving is not self.latest and self.latest.strands):
+        if not (is_default and serving):
             return returned
         direct, file, is_ranked = Change(serving, version), version.file[table], version.is_ranked(table)
         for key, row in (
@@ -262,7 +291,13 @@ class Change:
             new = row and direct._converted(table, key, row)
             can_follow = new if row else version.has_the_key(serving.shape, table, key)
             is_free = not _is_written(rows.get(key), file.get(key), is_ranked)
-            if can_follow and is_free and not direct._file_has_changed(table, key):
+            if direct._file_has_changed(table, key):
+                continue
+            has_the_table = table != RULES or version.capacity(table)
+            if row and not new and has_the_table and key not in self.latest.writes(table):
+                raise RefusedError
+            if can_follow and is_free:
+                new = row and direct._followed(table, key, row)
                 rows.pop(key, None)
                 rows.update({key: new} if new else {})
                 returned.update([key] if _is_written(new, file.get(key), is_ranked) else [])
@@ -314,6 +349,7 @@ class Model:
     serving: Version
     versions: list[Version] = field(default_factory=list)
     is_paused: bool = False
+    served: set[int] = field(default_factory=set)
 
     def change_to(
         self, version: Version, keeps: bool | None = None, undone: list[Version] | None = None
@@ -323,7 +359,11 @@ class Model:
         if undone is not None and self.is_paused and len(undone) >= self.held > 0 and not latest.restores:
             latest, undone = self.serving, undone[: -self.held]
             version.passes_over = self.held
-        return Change(latest, version, keeps, undone, serving=self.serving, is_held=self.is_paused)
+        if undone is not None and version.number in self.served | {self.serving.number}:
+            version.kept_file = {}
+        return Change(
+            latest, version, keeps, undone, serving=None if latest is self.serving else self.serving
+        )
 
     @property
     def held(self) -> int:
@@ -333,6 +373,7 @@ class Model:
         for passed_over in self.versions[len(self.versions) - version.passes_over :]:
             passed_over.set_aside = passed_over.shape, {table: {} for table in KEYS}
             passed_over.returned = {table: set() for table in KEYS}
+        self.served.add(self.serving.number)
         self.latest, version.number = version, len(self.versions) + 1
         self.versions.append(copy.deepcopy(version))
         if not self.is_paused:

@@ -203,10 +203,12 @@ class Comparison:
     def _orphans_rows(self, change: Change) -> bool:
         """Say whether a change that is otherwise sound removes a table with written rows."""
         try:
-            copy.deepcopy(change).make()
+            (change := copy.deepcopy(change)).make()
         except RefusedError:
             return False
-        has_written_rows = any((change.latest.writes(RULES) | change.stranded).values())
+        has_written_rows = any(
+            any(each.writes(RULES).values()) for each in (change.latest, change.serving) if each
+        )
         return has_written_rows and change.keeps is not False and not change.version.capacity(RULES)
 
     def _refuse_by_a_test(self, change: Change, keys: dict) -> None:
@@ -359,14 +361,12 @@ class Comparison:
 
 
 @contextmanager
-def comparison(rig, seed: int, *, draws_shards: bool = False) -> Iterator[Comparison]:
+def comparison(rig, seed: int, *, draws_shards: bool = False, kind=Comparison) -> Iterator[Comparison]:
     with ExitStack() as stack:
         host = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         host.bind(("127.0.0.1", 0))
         host.settimeout(PATIENCE_S)
-        yield Comparison(
-            Switch(rig, "switch", rig.vni(), host, stack), Random(seed), draws_shards=draws_shards
-        )
+        yield kind(Switch(rig, "switch", rig.vni(), host, stack), Random(seed), draws_shards=draws_shards)
 
 
 def main() -> None:

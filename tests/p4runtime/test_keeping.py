@@ -87,7 +87,6 @@ def test_a_table_that_comes_back_has_its_own_rows_whatever_was_deleted_before(ne
     assert switch.rig.client.entries(switch.name, table="rules").table_entries == [rule(1, 77)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A held file's kept rows count as writes.")
 def test_an_undo_brings_back_no_row_of_a_file_that_never_served(new_switch):
     switch = new_switch(**PLAIN.keys(rule(2, 22)))
     client = switch.rig.client

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from tests.p4runtime import one_register
+from tests.p4runtime.held_versions import HeldVersions
 from tests.p4runtime.one_switch import comparison
 from tests.p4runtime.racing_writes import Race
 from tests.p4runtime.test_keeping import submit
@@ -23,6 +24,12 @@ def test_reads_and_packets_agree_with_one_switch_after_every_step(rig, seed):
 def test_written_rows_agree_with_one_switch_while_held_versions_remove_their_table(rig, seed):
     with comparison(rig, seed) as both:
         both.run_with_a_table_that_comes_and_goes(4)
+
+
+@pytest.mark.parametrize("seed", range(3, 6))
+def test_rows_agree_with_one_switch_that_never_hears_of_the_held_versions(rig, seed):
+    with comparison(rig, seed, kind=HeldVersions) as both:
+        both.run_rounds(10)
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -88,6 +88,54 @@ def test_a_held_version_takes_no_written_rows_with_it(new_switch, keeps):
     assert [met(switch, key).rule for key in (1, 2)] == [0, 0]
 
 
+@pytest.mark.parametrize(("added_offset", "expected"), [(None, 10), (6, 16)])
+def test_the_arguments_that_a_held_version_fills_in_are_no_written_ones(new_switch, added_offset, expected):
+    def with_offset(offset: int) -> dict:
+        return WITH_OFFSET.keys(added_params={"route": {"offset": offset}})
+
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[route(1, 10), route(2, 20)])
+    switch.rig.client.pause(switch.name)
+    for _ in range(2):
+        submit(switch, **with_offset(5))
+    write(switch, modify=[offset_route(2, 20, 7)])
+    assert losses(switch, **PLAIN.keys()) == [("entry_does_not_fit",)]
+    if not added_offset:
+        write(switch, delete=[offset_route(2, 20, 7)])
+    assert submit(switch, **with_offset(added_offset) if added_offset else PLAIN.keys()).discarded_rows == 0
+    resume(switch)
+    assert [met(switch, key).route for key in (1, 2)] == [expected, 27 if added_offset else 0]
+
+
+def test_a_held_version_that_is_undone_and_restored_has_the_rows_that_it_kept(new_switch):
+    switch = new_switch(**PLAIN.keys(rule(1, 11)))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **PLAIN.keys(keep_entries=True))
+    for version in (1, 2):
+        switch.rig.client.restore(switch.name, version)
+    resume(switch)
+    assert met(switch, 1).rule == 11
+
+
+def test_a_held_version_that_replaces_the_entries_takes_no_rates_with_it(new_switch):
+    switch = new_switch(**with_cells(4))
+    controller = switch.primary()
+    assert controller.write((MODIFY, rates(1))) == ["OK"]
+    switch.rig.client.pause(switch.name)
+    submit(switch, **with_cells(4, keep_entries=False))
+    submit(switch, **with_cells(4))
+    assert [each.config for each in controller.read(rates(1))] == [rates(1).config]
+
+
+def test_a_write_that_only_a_held_file_has_discarded_is_still_guarded(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[rule(1, 11), route(1, 10)])
+    switch.rig.client.pause(switch.name)
+    assert submit(switch, **PLAIN.keys(rule(1, 12), route(1, 13))).discarded_rows == 2
+    assert losses(switch, **Shape(rules_size=0).keys()) == [("data_loss", "rules")]
+    assert losses(switch, **WITH_OFFSET.keys()) == [("entry_does_not_fit",)]
+
+
 def hold_and_replace(switch, held: dict, lost: str, keys: dict) -> None:
     """Hold back a version that loses something, and go on with one that does not."""
     switch.rig.client.pause(switch.name)
@@ -126,6 +174,12 @@ def test_a_value_sets_written_members_go_only_with_a_version_that_accepts_the_lo
     with pytest.raises(grpc.RpcError, match="data_loss"):
         controller.set_pipeline(Set.RECONCILE_AND_COMMIT, p4info=None, p4_device_config=renamed.encode())
     hold_and_replace(switch, keys | {"program": json.loads(renamed)}, "pairs", keys)
+    assert test_value_sets.matches(switch, 5, 7)
+
+    switch.rig.client.pause(switch.name)
+    submit(switch, **keys | {"entries": {"value_set_entries": [{"value_set": "pairs", "members": [[1, 2]]}]}})
+    submit(switch, **keys)
+    resume(switch)
     assert test_value_sets.matches(switch, 5, 7)
 
 

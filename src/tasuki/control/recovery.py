@@ -168,7 +168,8 @@ def _possible_losses(state: State) -> Iterator[Loss]:
         message = f"The request for version {kept.number} of {deployment.name} is damaged."
         for digest in (kept.document, *kept.row_texts):
             yield Loss(digest, message, vital=kept.number in (deployment.version, deployment.live_version))
-        for digest in {kept.submitted, kept.file} - {kept.document, ""}:  # Before 0.5.0 there was no `file`.
+        files = {kept.submitted, kept.file, *kept.kept_files}
+        for digest in files - {kept.document, ""}:  # Before 0.5.0 there was no `file`.
             yield Loss(digest, message, vital=False)
         if kept.given_presets:
             message = f"The record of the presets of version {kept.number} of {deployment.name} is damaged."

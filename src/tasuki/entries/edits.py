@@ -2,7 +2,7 @@
 
 import enum
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -10,6 +10,7 @@ import msgspec
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import Differences
 from tasuki.entries.contents import Contents
+from tasuki.entries.filling import Filled
 from tasuki.entries.items import Change, Space
 from tasuki.entries.schema import Schema
 
@@ -56,6 +57,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     """
     of_held: "SetAside | None" = None
     """For an undo of held versions, the rows of the last one that it trims."""
+    filled: dict[Space, Filled] = {}
+    """The new version's rows with arguments from its `added_params`, or those of unserved ones before it."""
 
     @classmethod
     def decode(cls, blob: bytes) -> "SetAside":
@@ -84,6 +87,9 @@ class Edit:
 
     `saved` has the writes to the saved configs that the edit replaces, the latest first. The entries that it
     starts from have a copy of each, but without the arguments that their program has no parameter for.
+
+    A held version that kept the present entries has made no row a written one. The files that those rows came
+    from stand in for its own, by space: `last_kept` for the `last_file`, and `kept` for a restored `file`.
     """
 
     mode: Mode
@@ -93,6 +99,16 @@ class Edit:
     undone: Sequence[SetAside] = ()
     saved: Sequence[SetAside] = ()
     serving: Serving | None = None
+    kept: Mapping[Space, Catalog] = field(default_factory=dict)
+    last_kept: Mapping[Space, Catalog] = field(default_factory=dict)
+    filled: Mapping[Space, Filled] = field(default_factory=dict)
+    """As in the `SetAside` of the version that it starts from, unless that serves."""
+
+    def file_of(self, space: Space) -> Catalog:
+        return self.kept.get(space, self.file)
+
+    def last_file_of(self, space: Space) -> Catalog:
+        return self.last_kept.get(space, self.last_file)
 
 
 @dataclass(slots=True)
@@ -118,3 +134,7 @@ class Merged:
     """The new version's items, only to be read. A space that stays as it is shares the present items."""
     stranded: SetAside | None = None
     """The stranded writes that it does not keep. The edit that stranded them has set them aside already."""
+    kept_spaces: set[Space] = field(default_factory=set)
+    """With `Mode.KEEP`, the spaces in which the last file's rows take the place of the new file's."""
+    kept_stranded_spaces: set[Space] = field(default_factory=set)
+    """The same for the file of the version that serves."""

@@ -19,6 +19,7 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.entries import items
+from tasuki.entries.filling import parameter_name
 from tasuki.entries.items import SESSION_SPACES, Body, Kind, Space
 from tasuki.entries.schema import Schema
 from tasuki.p4 import Call, TableSignature
@@ -75,12 +76,16 @@ class Follower:
         old, new = self.origin.tables[space.name], self.schema.tables[space.name]
         return items.state_id(key, old) == items.state_id(new_key, new)
 
-    def body(self, space: Space, key: bytes, body: bytes) -> bytes:
-        """Convert what an item holds, given its key in `schema`. The calls of sources are left out."""
-        if self._keeps_bodies(space):
+    def body(self, space: Space, key: bytes, body: bytes, filled: Container[str] = ()) -> bytes:
+        """Convert what an item holds, given its key in `schema`. The calls of sources are left out.
+
+        The `filled` parameters have values that nobody wrote, which `schema` may lack or replace.
+        """
+        if not filled and self._keeps_bodies(space):
             return body
         held = items.decode_body(body)
-        calls = () if held.sources else tuple(self._call(space, c) for c in items.unpack_calls(held.calls))
+        own_calls = () if held.sources else items.unpack_calls(held.calls)
+        calls = tuple(self._call(space, call, filled) for call in own_calls)
         if held.sources and space.kind is Kind.ROW:
             profile = self.schema.profile_by_table.get(space.name)
             if profile is None or profile.name != held.sources[0].space.name:
@@ -112,17 +117,18 @@ class Follower:
             self._takes_any_body[space] = space in SESSION_SPACES or self.schema.allows_all_of(origin, space)
         return self._takes_any_body[space]
 
-    def _call(self, space: Space, call: Call) -> Call:
+    def _call(self, space: Space, call: Call, filled: Container[str]) -> Call:
         old, new = (each.actions_of(space).get(call.action) for each in (self.origin, self.schema))
         if old is None or new is None:
             return call  # The schema's own check names the action.
         old_names, new_names = [each.name for each in old], [each.name for each in new]
-        if old_names == new_names:
+        if old_names == new_names and not filled:
             return call
         arguments = dict(zip(old_names, call.arguments, strict=True))
-        if not self._drops_arguments and (gone := sorted(arguments.keys() - set(new_names))):
+        written = {n: each for n, each in arguments.items() if parameter_name(call.action, n) not in filled}
+        if not self._drops_arguments and (gone := sorted(written.keys() - set(new_names))):
             raise CannotFollowError(f"action {call.action!r} has no parameter {gone[0]!r}")
-        arguments = self.schema.added_arguments(call.action) | arguments
+        arguments |= self.schema.added_arguments(call.action) | written
         for name in new_names:
             if name not in arguments:
                 why = (

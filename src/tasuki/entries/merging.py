@@ -14,7 +14,7 @@ to a new log.
 import contextlib
 import dataclasses
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from itertools import chain
 
 from msgspec.structs import replace
@@ -35,6 +35,7 @@ from tasuki.entries.comparing import (
 from tasuki.entries.contents import MOST_BYTES, Contents
 from tasuki.entries.documents import describe
 from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside, Successors
+from tasuki.entries.filling import Filled, filled_in, note_filled, parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
@@ -60,6 +61,8 @@ from tasuki.entries.updates import Rejection
 from tasuki.p4.key_conversion import CannotFollowError
 
 MOST_MISFITS_NAMED = 10
+_Hidden = dict[bytes, tuple[Row | None, Row | None]]
+"""Each write that serves and that the latest version has too, with the serving file's row in its place."""
 
 
 def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
@@ -92,8 +95,9 @@ class _Merge:
         self._const_rows: dict[Space, Rows] = {}
         """The program's const rows, in tables whose other rows can be written. They win over any write."""
         self._stranded: dict[Space, Differences] = {}
-        self._hidden: dict[Space, Differences] = {}
-        """What the serving file has in the place of each write that the latest version has too."""
+        self._added_since_serving: dict[Space, set[str]] = {}
+        """The parameters that stranded writes get from `added_params`."""
+        self._hidden: dict[Space, _Hidden] = {}
         self._direct_keys: dict[Space, dict[bytes, bytes]] = {}
         """The new keys that present rows get from the version that serves, and not through the latest."""
         self._originals: dict[Space, dict[bytes, Original]] = {}
@@ -118,6 +122,7 @@ class _Merge:
             elif stranded and ((yield from stranded.merge(space)) or space not in self._new_spaces):
                 continue
             yield from self._find_originals(space)
+            self._note_what_is_inherited(space)
             stays = self._stays_as_it_is(space)
             if stays and self._has_the_same_file(space):
                 self._keep_as_it_is(space)
@@ -134,6 +139,22 @@ class _Merge:
             why = f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
             self._note_misfit(f"its entries, which would take {size_bytes >> 20} MiB: {why}")
         return self._merged
+
+    def _note_what_is_inherited(self, space: Space) -> None:
+        edit, merged = self._edit, self._merged
+        if filled := edit.filled.get(space):
+            merged.set_aside.filled[space] = filled
+        has_file_rows = any(file.base.get(space) for file in (edit.file, edit.last_file_of(space)))
+        if edit.mode is Mode.KEEP and (has_file_rows or space == SESSIONS) and self._is_in_both(space):
+            merged.kept_spaces.add(space)
+
+    def _is_in_both(self, space: Space) -> bool:
+        """Say whether a version that keeps the present entries takes a space's rows from those."""
+        origin, schema = self._origin, self._schema
+        if space not in self._old_spaces or space not in self._new_spaces:
+            return False
+        comes_into_use = space.name in origin.unused and space.name not in schema.unused
+        return origin.is_writable(space) and schema.is_writable(space) and not comes_into_use
 
     def _find_originals(self, space: Space) -> Steps[None]:
         saved = [(each.schema, each.writes[space]) for each in self._edit.saved if space in each.writes]
@@ -156,6 +177,8 @@ class _Merge:
             return False
         if self._originals.get(space) or self._stranded.get(space) or self._hidden.get(space):
             return False
+        if space in self._edit.filled and origin.added_params != schema.added_params:
+            return False
         if not schema.is_writable(space) and not rates_table(schema, space):
             return False
         if is_a_meter(space) and origin.capacity(space) != schema.capacity(space):
@@ -174,10 +197,11 @@ class _Merge:
             return False
         if not self._schema.is_writable(space):  # Const entries are the program's.
             return all(edit.given.base.get(each) == self._latest.base.get(each) for each in spaces)
-        if edit.file is edit.last_file and follows_unchanged(self._schema, self._origin, space):
+        file, last_file = edit.file_of(space), edit.last_file_of(space)
+        if file is last_file and follows_unchanged(self._schema, self._origin, space):
             return True
-        before = unconverted_items(edit.last_file, self._origin, space)
-        return before is not None and before == unconverted_items(edit.file, self._schema, space)
+        before = unconverted_items(last_file, self._origin, space)
+        return before is not None and before == unconverted_items(file, self._schema, space)
 
     def _keep_as_it_is(self, space: Space) -> None:
         kept = item_spaces(self._origin, space)
@@ -201,9 +225,9 @@ class _Merge:
         edit, schema = self._edit, self._schema
         if not self._is_large(space) or rates_table(schema, space) or self._has_const_rows(space):
             return False
-        if edit.mode is Mode.KEEP or edit.file is not edit.given or self._undoing.touches(space):
+        if edit.mode is Mode.KEEP or edit.file_of(space) is not edit.given or self._undoing.touches(space):
             return False
-        before = unconverted_items(edit.last_file, self._origin, space)
+        before = unconverted_items(edit.last_file_of(space), self._origin, space)
         return before is not None and before.get(space, {}) == self._latest.base.get(space, {})
 
     def _patch(self, space: Space) -> Steps[bool]:
@@ -253,7 +277,7 @@ class _Merge:
         edit, present, before = self._edit, Rows(), Rows()
         if space in self._old_spaces:
             present = yield from rows_in(self._contents.spaces, self._origin, space)
-            before = yield from file_rows(edit.last_file, self._origin, space)
+            before = yield from file_rows(edit.last_file_of(space), self._origin, space)
             yield from self._uncover_writes(space, present, before)
         writes = yield from written_rows(present, before, self._origin, space)
         writes |= {key: present[key] for key in self._originals.get(space, ())}
@@ -295,11 +319,13 @@ class _Merge:
 
     def _uncover_writes(self, space: Space, present: Rows, before: Rows) -> Steps[None]:
         """A file that has not served makes no write its own. The serving file stands in for it there."""
-        for key, beneath in self._hidden.get(space, {}).items():
+        for key, (written, beneath) in self._hidden.get(space, {}).items():
             if self._step.is_full_after(None):
                 yield
             if not are_alike(present.get(key), before.get(key)):
                 continue
+            if written and written.order >= FIRST_WRITTEN_ORDER > present[key].order:
+                present[key] = replace(present[key], order=written.order)
             if beneath:
                 before[key] = beneath
             else:
@@ -315,6 +341,8 @@ class _Merge:
             if self._edit.mode is Mode.MERGE and not is_written:
                 rows.pop(key, None)
                 rows.update({key: row} if row else {})
+                if row and (added := self._added_since_serving.get(space)):
+                    note_filled(self._merged.set_aside.filled.setdefault(space, {}), added, key, row.body)
             elif row and row.rates and key in rows and not rates_table(self._origin, space):
                 rows[key] = replace(rows[key], rates=row.rates)
             else:
@@ -333,20 +361,24 @@ class _Merge:
         return table.is_const(*items.unpack_row_key(key, table))
 
     def _file_rows(self, space: Space) -> Steps[Rows]:
-        edit = self._edit
-        has_them = edit.file.schema.is_writable(space) and self._schema.is_writable(space)
-        return file_rows(edit.file if has_them else edit.given, self._schema, space)
+        file = self._edit.file_of(space)
+        has_them = file.schema.is_writable(space) and self._schema.is_writable(space)
+        return file_rows(file if has_them else self._edit.given, self._schema, space)
+
+    def _writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
+        if space not in self._old_spaces:
+            return {}, {}
+        present = yield from rows_in(self._contents.spaces, self._origin, space)
+        before = yield from file_rows(self._edit.last_file_of(space), self._origin, space)
+        return (yield from written_rows(present, before, self._origin, space)), before
 
     def _rows_of_what_is_new(self, space: Space) -> Steps[Rows]:
         """Return the rows that a version which keeps the present entries takes from its own document."""
-        origin, schema = self._origin, self._schema
-        rows = yield from rows_in(self._edit.given.base, schema, space)
-        if space not in self._old_spaces or not (origin.is_writable(space) and schema.is_writable(space)):
+        rows = yield from rows_in(self._edit.given.base, self._schema, space)
+        if not self._is_in_both(space):
             return rows
-        if is_a_meter(space):
-            return {k: row for k, row in rows.items() if items.numbers_in(k)[-1] >= origin.capacity(space)}
-        comes_into_use = space.name in origin.unused and space.name not in schema.unused
-        return rows if comes_into_use else {}
+        cells = rows.items() if is_a_meter(space) else ()
+        return {key: row for key, row in cells if items.numbers_in(key)[-1] >= self._origin.capacity(space)}
 
     def _follow(
         self, space: Space, layer: Mapping[bytes, Row | None], before: Rows, file: Rows
@@ -356,25 +388,31 @@ class _Merge:
         if self._edit.mode is Mode.REPLACE and not file:
             return followed
         taken: dict[bytes, Row | None] = {}
+        were_filled, are_filled = self._merged.set_aside.filled.pop(space, {}), Filled()
+        parameters = parameters_of(self._schema, space)
+        added = parameters - parameters_of(self._origin, space) if layer else set()
         for key, row in layer.items():
             if self._step.is_full_after(row.body if row else None):
                 yield
             try:
                 original = self._originals.get(space, {}).get(key)
-                new_key, new_row = self._converted(self._follower, space, key, row, file, original)
+                filled = filled_in(were_filled, key, row.body) if row and not original else set()
+                new_key, new_row = self._converted(self._follower, space, key, row, file, original, filled)
                 new_key = self._direct_keys.get(space, {}).get(key, new_key)
                 if taken.get(new_key) and new_row:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
                 if not taken.get(new_key):
                     followed[key], taken[new_key] = (new_key, new_row), new_row
+                unwritten = parameters - parameters_of(original.follower.origin, space) if original else added
+                if new_row and (names := unwritten | (filled & parameters)):
+                    note_filled(are_filled, names, new_key, new_row.body)
             except CannotFollowError as error:
                 if row and self._must_follow(space, key, before, file):
-                    entity = items.unpack(
-                        item_spaces(self._origin, space)[0], key, row.body, self._origin.tables
-                    )
-                    self._note_misfit(f"{describe(entity, self._origin)}: {error}")
+                    self._note_unfit_row(space, key, row, error)
                     if len(self._merged.misfits) >= MOST_MISFITS_NAMED:
                         break
+        if are_filled and self._edit.mode is not Mode.REPLACE:
+            self._merged.set_aside.filled[space] = are_filled
         return followed
 
     def _converted(
@@ -385,6 +423,7 @@ class _Merge:
         row: Row | None,
         file: Rows,
         original: Original | None = None,
+        filled: Container[str] = (),
     ) -> tuple[bytes, Row | None]:
         """Convert a write. Of a const entry only the rates were written. Rates go with their meter."""
         new_key = follower.key(space, key, file)
@@ -401,7 +440,7 @@ class _Merge:
                 raise CannotFollowError("the program no longer has it")
             return new_key, replace(file[new_key], rates=row.rates, cell=row.cell)
         follower, written = original or (follower, row.body)
-        body = follower.body(space, new_key, written)
+        body = follower.body(space, new_key, written, filled)
         if items.sources_in(body):
             resolved = self._result.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):
@@ -604,6 +643,10 @@ class _Merge:
                 changes.append(Change(key, value, key not in base))
         return changes
 
+    def _note_unfit_row(self, space: Space, key: bytes, row: Row, why: CannotFollowError) -> None:
+        entity = items.unpack(item_spaces(self._origin, space)[0], key, row.body, self._origin.tables)
+        self._note_misfit(f"{describe(entity, self._origin)}: {why}")
+
     def _note_misfit(self, misfit: str) -> None:
         if len(self._merged.misfits) < MOST_MISFITS_NAMED:
             self._merged.misfits.append(misfit)
@@ -613,31 +656,35 @@ class _MergeOfStranded(_Merge):
     """Merges the serving version's stranded writes into the result of the `main` merge."""
 
     def __init__(self, serving: Serving, edit: Edit, main: _Merge) -> None:
-        super().__init__(
-            serving.catalog, serving.contents, Edit(edit.mode, edit.given, edit.file, serving.file)
-        )
-        main._merged.stranded = own = self._merged.set_aside
+        direct = Edit(edit.mode, edit.given, edit.file, serving.file)
+        super().__init__(serving.catalog, serving.contents, direct)
+        merged = main._merged
+        merged.stranded = own = SetAside(self._origin, {}, filled=merged.set_aside.filled)
         self._main, self._base, self._result = main, main._base, main._result
-        self._merged = dataclasses.replace(main._merged, set_aside=own, successors={})
+        self._merged = dataclasses.replace(
+            merged, set_aside=own, successors={}, kept_spaces=merged.kept_stranded_spaces
+        )
 
     def merge(self, space: Space) -> Steps[bool]:
-        """Merge a space that the latest version lacks. If it has no writes, do nothing and return False."""
+        """Merge a space that the latest version lacks. Return False if it has nothing to hand on."""
         writes, _ = yield from self._writes_and_file(space)
+        self._note_what_is_inherited(space)
+        hands_on = bool(writes) or space in self._merged.kept_spaces
         if writes and space not in self._new_spaces:
             self._merged.set_aside.writes[space] = writes
-        elif writes:
+        elif hands_on:
             yield from self._merge(space)
             file = yield from self._file_rows(space)
             undoing = self._main._undoing
             keys = yield from undoing.followed_keys(space, self._origin, writes, file)
             rows = yield from rows_in(self._result.spaces, self._schema, space)
             yield from undoing.note_returned(space, keys.values(), rows, file)
-        return bool(writes)
+        return hands_on
 
-    def rows_beneath_writes(self, space: Space) -> Steps[Differences]:
+    def rows_beneath_writes(self, space: Space) -> Steps[_Hidden]:
         """Return, for the latest version, what the serving file has under each write that is in both."""
         writes, file = yield from self._writes_and_file(space)
-        latest, beneath = self._main._origin, Differences()
+        latest, beneath = self._main._origin, _Hidden()
         to_latest = Follower(self._origin, latest)
         present = (yield from rows_in(self._main._contents.spaces, latest, space)) if writes else {}
         for key, written in writes.items() if latest.is_writable(space) else ():
@@ -650,41 +697,55 @@ class _MergeOfStranded(_Merge):
                     for row in (written, file.get(key))
                 )
                 if are_alike(on_top, present.get(own_key)):
-                    beneath[own_key] = below
+                    beneath[own_key] = on_top, below
         return beneath
 
     def staying_writes(self, space: Space) -> Steps[Differences]:
         """Return, by their new keys, the writes to a space of the latest version that would stay."""
         kept = Differences()
-        if space not in self._new_spaces:
-            return kept
         writes, before = yield from self._writes_and_file(space)
+        if space not in self._new_spaces:
+            self._merged.set_aside.writes[space] = writes
+            return kept
+        old, new = (parameters_of(each, space) if writes else set() for each in (self._origin, self._schema))
+        self._main._added_since_serving[space] = new - old
         has_rates = [bool(rates_table(s, space)) for s in (self._origin, self._main._origin, self._schema)]
         if has_rates == [True, False, False]:
             self._merged.set_aside.writes[space] = writes
         file = (yield from self._file_rows(space)) if writes else {}
         to_latest, present = Follower(self._origin, self._main._origin), self._main._contents.spaces[space]
-        direct_keys = self._main._direct_keys.setdefault(space, {})
+        direct_keys, unfit = self._main._direct_keys.setdefault(space, {}), []
         for key, row in writes.items():
             if self._step.is_full_after(row.body if row else None):
                 yield
             with contextlib.suppress(CannotFollowError):
                 direct_keys[to_latest.key(space, key, present)] = self._follower.key(space, key, file)
             if self._edit.mode is Mode.KEEP or not self._file_has_changed(space, key, before, file):
-                with contextlib.suppress(CannotFollowError):
+                try:
                     new_key, new_row = self._converted(self._follower, space, key, row, file)
                     if not (self._has_const_rows(space) and self._is_const(space, new_key)):
                         kept[new_key] = new_row
                     elif new_row and new_key in file:
                         kept[new_key] = replace(file[new_key], rates=new_row.rates)
+                except CannotFollowError as error:
+                    unfit += [(key, row, error)] if row else []
+        if unfit and self._edit.mode is Mode.MERGE and self._origin.is_writable(space):
+            yield from self._refuse_discarded(space, unfit)
         return kept
 
-    def _writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
-        if space not in self._old_spaces:
-            return {}, {}
-        present = yield from rows_in(self._contents.spaces, self._origin, space)
-        before = yield from file_rows(self._edit.last_file, self._origin, space)
-        return (yield from written_rows(present, before, self._origin, space)), before
+    def _refuse_discarded(
+        self, space: Space, unfit: list[tuple[bytes, Row, CannotFollowError]]
+    ) -> Steps[None]:
+        """The main merge judges the writes that the latest version has. The others must be able to follow."""
+        main, to_latest = self._main, Follower(self._origin, self._main._origin)
+        judged = (yield from main._writes_and_file(space))[0].keys() | main._hidden[space].keys()
+        for key, row, error in unfit:
+            if self._step.is_full_after(row.body):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                if to_latest.key(space, key, judged) in judged:
+                    continue
+            self._note_unfit_row(space, key, row, error)
 
     def _stays_as_it_is(self, space: Space) -> bool:
         """The new version goes on with the latest version's log, which has none of these writes."""

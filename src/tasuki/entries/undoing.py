@@ -124,10 +124,10 @@ class Undoing:
                     yield
                 with contextlib.suppress(CannotFollowError):
                     new_key, new_row = convert(follower, space, key, row, file)
-                    if not (row and trimming and key in trimmed and trimming.trims(row)):
-                        met.add(new_key)
                     if new_key in returned:
                         continue
+                    if not (row and trimming and key in trimmed and trimming.trims(row)):
+                        met.add(new_key)
                     if new_key in written or trimmed.get(key):
                         if key in trimmed and new_row and _lacks_only_rates_of(new_row, rows.get(new_key)):
                             self._put(rows, new_key, replace(rows[new_key], rates=new_row.rates))

@@ -13,10 +13,13 @@ from tasuki.fabric.refusal import DATA_LOSS
 
 def orphaned_rows(merged: Merged) -> Steps[tuple[Reason, ...]]:
     """Return a reason for each owner of such rows. A row that a write has deleted is no loss."""
-    reasons: tuple[Reason, ...] = ()
+    counts = Counter[tuple[str, str]]()
     for set_aside in filter(None, (merged.set_aside, merged.stranded)):
-        reasons += yield from _orphans_in(set_aside, merged.catalog.schema)
-    return reasons
+        counts |= yield from _orphans_in(set_aside, merged.catalog.schema)
+    return tuple(
+        Reason(DATA_LOSS, f"{kind} {name} is gone, with its written rows: {count:,}.", subjects=(name,))
+        for (kind, name), count in sorted(counts.items())
+    )
 
 
 def orphaned_value_set(name: str) -> Reason:
@@ -24,12 +27,13 @@ def orphaned_value_set(name: str) -> Reason:
 
 
 def strands_any(merged: Merged) -> bool:
-    """Say whether an edit leaves no place for some write, even a deletion, or for a part of one."""
-    writes = merged.set_aside.writes
-    return bool(merged.set_aside.trimmed) or not writes.keys() <= set(spaces_of(merged.catalog.schema))
+    """Say whether an edit leaves no place for some write, even a deletion, or trims or fills in a row."""
+    own = merged.set_aside
+    return bool(own.trimmed or own.filled) or not own.writes.keys() <= set(spaces_of(merged.catalog.schema))
 
 
-def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[tuple[Reason, ...]]:
+def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[Counter[tuple[str, str]]]:
+    """Count the rows by the kind and the name of their owner."""
     origin = set_aside.schema
     remaining, counts, step = set(spaces_of(schema)), Counter[tuple[str, str]](), Step(ITEMS_IN_A_STEP)
     for space, writes in set_aside.writes.items():
@@ -47,7 +51,4 @@ def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[tuple[Reason, ...]
                 yield
             if row and (is_gone or row.rates):
                 counts[owner] += 1
-    return tuple(
-        Reason(DATA_LOSS, f"{kind} {name} is gone, with its written rows: {count:,}.", subjects=(name,))
-        for (kind, name), count in sorted(counts.items())
-    )
+    return counts

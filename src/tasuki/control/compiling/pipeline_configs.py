@@ -143,7 +143,8 @@ def keep_settings(
     A meter or a digest stays named while its table has writes, which could not be kept otherwise. An undo
     goes back to its own value sets and CRCs, since each change of those is a version.
 
-    With `stranded_by`, only the meters, digests and value sets that that document lacks are looked at.
+    With `stranded_by`, `latest` is the version that serves, and that document has followed it. A default edit
+    then looks at all its settings, and any other only at the value sets that the document lacks.
     """
     earlier, file, keys = (_keys_in(each) for each in (latest, last_file, body))
     entries = _entries_in(keys)
@@ -152,14 +153,14 @@ def keep_settings(
     as_they_are, as_given = (
         read_settings(msgspec.json.encode(_entries_in(each))) for each in (earlier, file)
     )
-    if stranded_by:
-        present, as_they_are = (_stranded(each, stranded_by) for each in (present, as_they_are))
     written = Settings(
         rated_meters=frozenset(
             name for name in present.rated_meters if RATES_PREFIX + name in written_tables
         ),
         digests=frozenset(name for name in present.digests if digest_table(name) in written_tables),
     )
+    if stranded_by and mode is not Mode.MERGE:
+        present, as_they_are = (_stranded(each, stranded_by) for each in (present, as_they_are))
     unnamed_sets = {name: each for name, each in present.value_sets.items() if name not in own.value_sets}
     kept = {
         Mode.MERGE: written.overridden_by(present.kept_by_a_merge(before, own)),
@@ -173,8 +174,9 @@ def keep_settings(
     discarded = tuple(sorted(name for name in followed if value_sets.get(name, []) != followed[name]))
     gone = () if mode is Mode.REPLACE else (name for name in discarded if name not in present.value_sets)
     orphaned = tuple(gone)
-    if stranded_by:  # They were counted when they were stranded.
-        discarded = tuple(name for name in discarded if name not in orphaned)
+    if stranded_by:  # The others were counted when they were stranded, or are with the later document.
+        stranded = _stranded(as_they_are, stranded_by).value_sets
+        discarded = tuple(name for name in discarded if name in stranded and name not in orphaned)
     lacking = Settings(
         rated_meters=kept.rated_meters - own.rated_meters,
         digests=kept.digests - own.digests,

@@ -11,7 +11,7 @@ The version before it may flip meanwhile. If that changes the edit's heritage, t
 
 import asyncio
 import contextlib
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -31,14 +31,14 @@ from tasuki.control.leading.leader import Document, Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
-from tasuki.entries import Catalog, Schema, View
+from tasuki.entries import Catalog, Schema, Space, View
 from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
 from tasuki.entries.items import encode
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, reconciler, version_key
 from tasuki.rollout.counts.counters import counting_copies
-from tasuki.rollout.model.deployment_records import EntriesChange, Version
+from tasuki.rollout.model.deployment_records import EntriesChange, KeptFiles, Version
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next
 from tasuki.rollout.wishes import intent
 from tasuki.split import tables_left_out
@@ -149,7 +149,7 @@ class _Edit:
         undone = self._set_aside_after(self.submission.restores or self._origin, through=self._origin)
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
-        is_plain &= not self._stranded_in
+        is_plain &= not (self._stranded_in or self.heritage.restored_files)
         if not (self.dry or is_plain or mode is Mode.REPLACE):
             entries.release_writes(self.known)
         document, discarded, orphans = await self._with_settings_kept()
@@ -166,8 +166,10 @@ class _Edit:
             merged, kept = merging
             if merged.misfits:
                 return Submitted(Refusal(tuple(map(_reason, merged.misfits))))
-            blob = encode(merged.set_aside) if merged.set_aside.writes and not self.dry else b""
+            is_needed = merged.set_aside.writes or merged.set_aside.filled
+            blob = encode(merged.set_aside) if is_needed and not self.dry else b""
             change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
+            change = replace(change, kept_files=self._kept_files(merged, file))
             if mode is not Mode.REPLACE:
                 orphans += await in_steps(orphaned_rows(merged))
                 strands_writes |= strands_any(merged)
@@ -181,9 +183,11 @@ class _Edit:
             meter_rates = await entries.meter_rates(self.known, self._origin)
             document = replace(document, meter_rates=meter_rates, revise=partial(self._revised, None))
         waiting = self._waiting_origin
+        has_serving_writes = waiting is None or waiting.carries_writes
+        has_serving_writes |= mode is Mode.MERGE and bool(self._stranded_in)
         change = replace(
             change,
-            carries_writes=mode is not Mode.REPLACE and (waiting is None or waiting.carries_writes),
+            carries_writes=mode is not Mode.REPLACE and has_serving_writes,
             restores_rows=bool(change.restored_rows or (waiting and waiting.restores_rows)),
             discarded_rows=discarded.total(),
             orphaned_rows=orphans + await self._changed_meanings(document),
@@ -278,6 +282,18 @@ class _Edit:
             )
         return restored.file
 
+    def _kept_files(self, merged: Merged, file: str) -> KeptFiles:
+        """Name the files, besides its own, whose rows the new version has."""
+        last_kept, last_file = _by_space(self.heritage.kept_files), self._version(self._origin).file
+        sources = {space: last_kept.get(space, last_file) for space in merged.kept_spaces}
+        if self._stranded_in:
+            sources |= dict.fromkeys(merged.kept_stranded_spaces, self._version(self._stranded_in).file)
+        spaces = defaultdict[str, tuple[Space, ...]](tuple, self.heritage.restored_files)
+        for space in sorted(sources):
+            if sources[space] != file:
+                spaces[sources[space]] += (space,)
+        return dict(spaces)
+
     def _set_aside_after(self, number: int, *, through: int) -> list[str]:
         """Name what the later versions that are still kept have set aside, the latest first."""
         versions = self.leader.state.versions
@@ -303,7 +319,7 @@ class _Edit:
                 document = await leader.read_amended(document, kept.body, self._tenant)
             discarded.update(kept.discarded)
             orphaned += kept.orphaned
-        return document, discarded, tuple(map(orphaned_value_set, orphaned))
+        return document, discarded, tuple(map(orphaned_value_set, dict.fromkeys(orphaned)))
 
     async def _changed_meanings(self, document: Document) -> tuple[Reason, ...]:
         """Name the cells and rows that would keep their numbers, and lose what those stand for."""
@@ -342,7 +358,8 @@ class _Edit:
     async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
         blobs, latest = self.leader.blobs, self._version(self._origin)
         has_its_own = file == self._own_file
-        others = list({latest.file, *([] if has_its_own else [file])})
+        kept, last_kept = self.heritage.restored_files, self.heritage.kept_files
+        others = list({latest.file, *([] if has_its_own else [file]), *kept, *last_kept})
         given, *found = await asyncio.gather(
             self._given_by(document.body, *document.request.row_texts.values()),
             *(self._earlier_file(each, self._origin) for each in others),
@@ -352,7 +369,15 @@ class _Edit:
         passed_over = self._set_aside_after(self._origin + 1, through=self.known.version)
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
-        return Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())
+        edit = Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())
+        if self._stranded_in and latest.set_aside:
+            with contextlib.suppress(NotFoundError):  # The blob is damaged: all arguments count as written.
+                edit = replace(edit, filled=SetAside.decode(await blobs.get(latest.set_aside)).filled)
+        return replace(
+            edit,
+            kept={space: files[each] for space, each in _by_space(kept).items()},
+            last_kept={space: files[each] for space, each in _by_space(last_kept).items()},
+        )
 
     async def _serving(self) -> Serving | None:
         if (number := self._stranded_in) is None:
@@ -402,8 +427,10 @@ class _Edit:
 
     async def _ask(self, document: Document, change: EntriesChange) -> Any:
         row_texts = {*self.submission.entries.row_texts, *document.request.row_texts}
-        if change.file != self.submission.document:
+        if change.file != self.submission.document or change.kept_files:
             row_texts.update(self._version(self.submission.restores or self._origin).row_texts)
+        if change.kept_files and self._stranded_in:
+            row_texts.update(self._version(self._stranded_in).row_texts)
         change = replace(change, row_texts=tuple(sorted(row_texts)))
         submission = replace(self.submission, document=document.request.digest, entries=change)
         submission = replace(submission, heritage=None if self.dry else self.heritage)
@@ -423,6 +450,10 @@ class _Edit:
     @property
     def _tenant(self) -> str | None:
         return self.submission.caller.tenant
+
+
+def _by_space(files: KeptFiles) -> dict[Space, str]:
+    return {space: file for file, spaces in files.items() for space in spaces}
 
 
 def _reason(misfit: str) -> Reason:

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
+from tasuki.entries import Space
 from tasuki.fabric import Reason
 from tasuki.forwarding import Register
 from tasuki.place import (
@@ -22,6 +23,9 @@ from tasuki.place import (
 from tasuki.rollout.model.run_states import RunState
 from tasuki.shards import Sharding
 from tasuki.split.result import COMPILER_VERSION
+
+KeptFiles = Mapping[str, tuple[Space, ...]]
+"""By the digest of an earlier file, the spaces in which a version with `keep_entries` has that file's rows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +74,8 @@ class Version:
     """Whether an undo since the version that served has brought back rows, which that version lacks."""
     amends: bool = False
     """Whether it only adds a controller's settings to the version before it."""
+    kept_files: KeptFiles = field(default_factory=dict)
+    """Where the rows that it has kept came from. It is emptied once those rows count as written."""
 
     @property
     def submitted(self) -> str:
@@ -77,7 +83,7 @@ class Version:
 
     @property
     def blobs(self) -> set[str]:
-        documents = self.document, self.submitted, self.file
+        documents = self.document, self.submitted, self.file, *self.kept_files
         return {*documents, self.set_aside, self.given_presets or "", *self.row_texts} - {""}
 
 
@@ -94,6 +100,7 @@ class EntriesChange:
     restores_rows: bool = False
     orphaned_rows: tuple[Reason, ...] = ()
     """One reason for each table, profile, meter or value set that is gone, and had written rows."""
+    kept_files: KeptFiles = field(default_factory=dict)
     strands_writes: bool = False
 
 

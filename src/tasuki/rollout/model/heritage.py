@@ -13,7 +13,7 @@ from dataclasses import dataclass, field, replace
 
 from tasuki.errors import UnavailableError
 from tasuki.forwarding import Register
-from tasuki.rollout.model.deployment_records import Build, Deployment
+from tasuki.rollout.model.deployment_records import Build, Deployment, KeptFiles
 from tasuki.rollout.model.state import State, version_key
 from tasuki.shards import Sharding
 
@@ -43,6 +43,10 @@ class Heritage:
     """The version that serves, if it may have writes that version `entries_of` has no place for."""
     amends: bool = False
     """Whether it only adds settings to the latest version, whose presets are then the `restored_presets`."""
+    kept_files: KeptFiles = field(default_factory=dict)
+    """Those of version `entries_of`, if a pause holds it back."""
+    restored_files: KeptFiles = field(default_factory=dict)
+    """For an undo, the `kept_files` of a restored version that was only ever held."""
 
     @classmethod
     def of(cls, build: Build) -> "Heritage":
@@ -91,13 +95,32 @@ def heritage_of_next(
     if epoch > heritage.counter_epoch:
         heritage = Heritage(counter_epoch=epoch)
     elif serving and waiting and entries_of != serving.version:
-        may_hide_writes = deployment.paused and waiting.carries_writes  # Its file may have the same rows.
-        if waiting.strands_writes or may_hide_writes:
+        if deployment.paused:
+            heritage = replace(heritage, stranded_in=serving.version, kept_files=waiting.kept_files)
+        elif waiting.strands_writes and waiting.carries_writes:
             heritage = replace(heritage, stranded_in=serving.version)
+    heritage = replace(heritage, entries_of=entries_of)
+    if restored and restored.number not in _settled_versions(state, deployment, heritage):
+        heritage = replace(heritage, restored_files=restored.kept_files)
     restored_presets = restored.given_presets if restored else None
     if amends:  # The latest version may be an undo that has not flipped.
         restored_presets = latest.build.given_presets
-    return replace(heritage, entries_of=entries_of, restored_presets=restored_presets, amends=amends)
+    return replace(heritage, restored_presets=restored_presets, amends=amends)
+
+
+def _settled_versions(state: State, deployment: Deployment, heritage: Heritage) -> set[int]:
+    """Return the versions whose kept rows count as written for the next one."""
+    serving = state.release(deployment.serving)
+    settled = {serving.version} if serving else set()
+    return settled if heritage.kept_files else settled | {heritage.entries_of}
+
+
+def settle_kept_rows(state: State, deployment: Deployment, heritage: Heritage) -> None:
+    """Record in a draft which versions' kept rows an edit has taken for written, as any undo then must."""
+    for number in _settled_versions(state, deployment, heritage):
+        key = version_key(deployment.id, number)
+        if (version := state.versions.get(key)) and version.kept_files:
+            state.versions[key] = replace(version, kept_files={})
 
 
 def require_heritage(state: State, name: str, restores: int | None, expected: Heritage | None) -> None:

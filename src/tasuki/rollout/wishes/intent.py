@@ -16,7 +16,7 @@ from tasuki.rollout.model.deployment_records import (
     Version,
 )
 from tasuki.rollout.model.generation_records import Stage
-from tasuki.rollout.model.heritage import Heritage, require_heritage
+from tasuki.rollout.model.heritage import Heritage, require_heritage, settle_kept_rows
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, users_of_releases
@@ -170,6 +170,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         return Refusal(reasons)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
+    if edit.heritage:
+        settle_kept_rows(state, deployment, edit.heritage)
     is_held = deployment.paused or edit.pauses
     if reasons := _retarget(situation, deployment, edit.version, build, placement, is_held=is_held):
         return Refusal(reasons)
@@ -300,6 +302,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         amends=bool(edit.heritage and edit.heritage.amends),
         carries_writes=edit.entries.carries_writes,
         restores_rows=edit.entries.restores_rows,
+        kept_files=edit.entries.kept_files,
         strands_writes=edit.entries.strands_writes,
     )
     _forget_versions(state, state.deployments[edit.deployment])
