@@ -58,7 +58,6 @@ class Version:
     """The earlier files' rows that it has kept. They stand in for its own file until it serves."""
     filled: dict[object, tuple] = field(default_factory=dict)
     """What the routes do whose offsets nobody has written, until it serves."""
-    restores: bool = False
     number: int = 0
     passes_over: int = 0
 
@@ -156,6 +155,7 @@ class Change:
     restored: int = 0
     serving: Version | None = None
     """Only if a pause holds the latest version back."""
+    written_while_held: frozenset[tuple[str, object]] = frozenset()
 
     @property
     def stranded(self) -> Writes:
@@ -201,7 +201,6 @@ class Change:
             from_serving._merge(RULES)
             self.discarded += from_serving.discarded
             version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
-        version.restores = bool(self.restored) or (latest.restores and self.serving is not None)
         version.file = own_file
         self.version.set_aside = self.latest.shape, aside
         trims = self.undone is not None and latest.shape.has_offset > version.shape.has_offset
@@ -235,6 +234,7 @@ class Change:
     def _merge(self, table: str) -> Writes:
         latest, version, file = self.latest, self.version, self.version.file[table]
         writes, is_undo = latest.writes(table), self.undone is not None
+        writes |= {key: latest.tables[table].get(key) for own, key in self.written_while_held if own == table}
         is_gone = table == RULES and not version.capacity(table)
         rows, on_top, followed = dict(file), writes, {}
         if self.keeps:
@@ -350,19 +350,26 @@ class Model:
     versions: list[Version] = field(default_factory=list)
     is_paused: bool = False
     served: set[int] = field(default_factory=set)
+    written_while_held: set[tuple[str, object]] = field(default_factory=set)
+    """The table and the key of each write since the serving version began that has left a held file's row."""
 
     def change_to(
         self, version: Version, keeps: bool | None = None, undone: list[Version] | None = None
     ) -> Change:
         """An undo of all the versions that are held starts from the one that serves."""
-        latest = self.latest
-        if undone is not None and self.is_paused and len(undone) >= self.held > 0 and not latest.restores:
+        latest, written = self.latest, frozenset()
+        if undone is not None and self.is_paused and len(undone) >= self.held > 0:
             latest, undone = self.serving, undone[: -self.held]
-            version.passes_over = self.held
+            version.passes_over, written = self.held, frozenset(self.written_while_held)
         if undone is not None and version.number in self.served | {self.serving.number}:
             version.kept_file = {}
         return Change(
-            latest, version, keeps, undone, serving=None if latest is self.serving else self.serving
+            latest,
+            version,
+            keeps,
+            undone,
+            serving=None if latest is self.serving else self.serving,
+            written_while_held=written,
         )
 
     @property
@@ -373,6 +380,8 @@ class Model:
         for passed_over in self.versions[len(self.versions) - version.passes_over :]:
             passed_over.set_aside = passed_over.shape, {table: {} for table in KEYS}
             passed_over.returned = {table: set() for table in KEYS}
+        if not self.held:
+            self.written_while_held.clear()
         self.served.add(self.serving.number)
         self.latest, version.number = version, len(self.versions) + 1
         self.versions.append(copy.deepcopy(version))

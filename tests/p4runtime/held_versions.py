@@ -40,7 +40,10 @@ class HeldVersions(Comparison):
             with contextlib.suppress(api.RefusedError):
                 submit(self.switch, **self._keys_of(version), keep_entries=keeps, accept_loss=True)
                 self.history.append(f"held {version.shape} {version.file} {version.added_offset} {keeps=}")
-        if self.random.random() < 0.2 or not any(self._try_an_edit() for _ in range(3)):
+        if self.random.random() < 0.3 or not any(self._try_an_edit() for _ in range(3)):
+            abandoned = self.random.choice(self.client.versions(self.switch.name)).number
+            self.history.append(f"held undo to {abandoned}")
+            self.client.restore(self.switch.name, abandoned)
             self.undo_to_one_that_served()
 
     def _draw_edit(self) -> Version:

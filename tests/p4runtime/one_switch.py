@@ -159,6 +159,10 @@ class Comparison:
         if answer == "OK":
             assert expected, "it should have been refused"
             model.serving.tables[table], model.latest.tables[table] = expected[1], expected[0]
+            latest = replace(model.latest, file=model.latest.file | model.latest.kept_file)
+            model.written_while_held.discard((table, key))
+            if key in latest.writes(table) and model.serving.has_the_key(latest.shape, table, key):
+                model.written_while_held.add((table, key))
 
     def _try_write(self, verb: int, table: str, key, row: Row, idempotency_key: str) -> str:
         """Return why it was refused, if it was."""

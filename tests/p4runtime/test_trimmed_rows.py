@@ -158,3 +158,37 @@ def test_a_write_that_a_held_file_has_too_is_still_guarded_and_counted(new_switc
     assert losses(switch, **Shape(rules_size=0).keys()) == [("data_loss", "rules")]
     assert losses(switch, **WITH_OFFSET.keys()) == [("entry_does_not_fit",)]
     assert submit(switch, **PLAIN.keys(rule(1, 12))).discarded_rows == 1
+
+
+@pytest.mark.parametrize("restored", [[1], [2, 3]])
+def test_an_undo_keeps_the_writes_that_only_a_held_file_shows(new_switch, restored):
+    later = PLAIN.keys(route(1, 66), route(2, 77))
+    switch = new_switch(**later)
+    switch.deploy(**PLAIN.keys(route(1, 11)))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **later)
+    write(switch, modify=[route(1, 11)], delete=[route(2)])
+    for version in restored:
+        switch.rig.client.restore(switch.name, version)
+    assert switch.rig.client.entries(switch.name).table_entries == [route(1, 11)]
+
+
+def test_a_held_undo_that_is_undone_has_brought_no_row_back(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    client = switch.rig.client
+    write(switch, insert=[route(1, 11)])
+    switch.deploy(**PLAIN.keys(), keep_entries=False)
+    client.pause(switch.name)
+    for version, rows in ((1, [route(1, 11)]), (2, []), (1, [route(1, 11)])):
+        client.restore(switch.name, version)
+        assert client.entries(switch.name).table_entries == rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An undo ranks the file's rows first.")
+def test_an_undo_ranks_kept_rows_as_their_version_did(new_switch):
+    first, second = rule(1, 11), rule(1, 22, mask=1)
+    switch = new_switch(**PLAIN.keys(first, second))
+    switch.deploy(**PLAIN.keys(second, keep_entries=True))
+    switch.deploy(**PLAIN.keys(keep_entries=False))
+    undo(switch, 2)
+    assert met(switch, 1).rule == 11

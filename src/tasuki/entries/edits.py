@@ -103,6 +103,8 @@ class Edit:
     last_kept: Mapping[Space, Catalog] = field(default_factory=dict)
     filled: Mapping[Space, Filled] = field(default_factory=dict)
     """As in the `SetAside` of the version that it starts from, unless that serves."""
+    held: Sequence[SetAside] = ()
+    """For an undo that passes over held versions: see `held_writes.py`."""
 
     def file_of(self, space: Space) -> Catalog:
         return self.kept.get(space, self.file)

@@ -38,6 +38,7 @@ from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside, Successo
 from tasuki.entries.filling import Filled, filled_in, note_filled, parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
+from tasuki.entries.held_writes import keys_written_while_held
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
 from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, size_bytes_of, unshared
 from tasuki.entries.rows import (
@@ -70,12 +71,14 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
     return _Merge(latest, contents, edit).run()
 
 
-def writes_in(contents: Contents, schema: Schema, file: Catalog) -> Steps[SetAside]:
-    """Return all that a version's entries differ by from a file."""
+def writes_in(
+    contents: Contents, schema: Schema, file: Catalog, kept: Mapping[Space, Catalog] | None = None
+) -> Steps[SetAside]:
+    """Return all that a version's entries differ by from a file, or in some spaces from a `kept` one."""
     writes = {}
     for space in spaces_of(schema):
         present = yield from rows_in(contents.spaces, schema, space)
-        before = yield from file_rows(file, schema, space)
+        before = yield from file_rows((kept or {}).get(space, file), schema, space)
         if differences := (yield from written_rows(present, before, schema, space)):
             writes[space] = differences
     return SetAside(schema, writes)
@@ -100,6 +103,7 @@ class _Merge:
         self._hidden: dict[Space, _Hidden] = {}
         self._direct_keys: dict[Space, dict[bytes, bytes]] = {}
         """The new keys that present rows get from the version that serves, and not through the latest."""
+        self._written_while_held: dict[Space, list[bytes]] = {}
         self._originals: dict[Space, dict[bytes, Original]] = {}
         self._undoing = self._completing = Undoing(edit.undone, self._merged)
         """The writes that come back, and those that only give rows their lost arguments."""
@@ -122,6 +126,7 @@ class _Merge:
             elif stranded and ((yield from stranded.merge(space)) or space not in self._new_spaces):
                 continue
             yield from self._find_originals(space)
+            yield from self._find_held_writes(space)
             self._note_what_is_inherited(space)
             stays = self._stays_as_it_is(space)
             if stays and self._has_the_same_file(space):
@@ -139,6 +144,18 @@ class _Merge:
             why = f"a deployment's entries may take {MOST_BYTES >> 20} MiB"
             self._note_misfit(f"its entries, which would take {size_bytes >> 20} MiB: {why}")
         return self._merged
+
+    def _find_held_writes(self, space: Space) -> Steps[None]:
+        held, origin = self._edit.held, self._origin
+        if (
+            any(space in each.writes for each in held)
+            and space in self._old_spaces
+            and origin.is_writable(space)
+        ):
+            present = yield from rows_in(self._contents.spaces, origin, space)
+            keys = yield from keys_written_while_held(held, origin, present, space)
+            shown, _ = yield from self._writes_and_file(space)
+            self._written_while_held[space] = [key for key in keys if key not in shown]
 
     def _note_what_is_inherited(self, space: Space) -> None:
         edit, merged = self._edit, self._merged
@@ -176,6 +193,8 @@ class _Merge:
         if old != new[: len(old)] or (space == SESSIONS and old != new):
             return False
         if self._originals.get(space) or self._stranded.get(space) or self._hidden.get(space):
+            return False
+        if self._written_while_held.get(space):
             return False
         if space in self._edit.filled and origin.added_params != schema.added_params:
             return False
@@ -281,6 +300,7 @@ class _Merge:
             yield from self._uncover_writes(space, present, before)
         writes = yield from written_rows(present, before, self._origin, space)
         writes |= {key: present[key] for key in self._originals.get(space, ())}
+        writes |= {key: present.get(key) for key in self._written_while_held.get(space, ())}
         if space not in self._new_spaces:
             yield from self._set_aside(space, writes, {}, {}, {})
             self._merged.cut_off.update(item_spaces(self._origin, space) if writes else ())

@@ -34,6 +34,7 @@ from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, Space, View
 from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
 from tasuki.entries.items import encode
+from tasuki.entries.merging import writes_in
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, reconciler, version_key
@@ -150,7 +151,8 @@ class _Edit:
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
         is_plain &= not (self._stranded_in or self.heritage.restored_files)
-        if not (self.dry or is_plain or mode is Mode.REPLACE):
+        reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
+        if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes):
             entries.release_writes(self.known)
         document, discarded, orphans = await self._with_settings_kept()
         document, is_rekeyed = await self._with_key_changes(document)
@@ -188,7 +190,6 @@ class _Edit:
         change = replace(
             change,
             carries_writes=mode is not Mode.REPLACE and has_serving_writes,
-            restores_rows=bool(change.restored_rows or (waiting and waiting.restores_rows)),
             discarded_rows=discarded.total(),
             orphaned_rows=orphans + await self._changed_meanings(document),
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
@@ -375,9 +376,24 @@ class _Edit:
                 edit = replace(edit, filled=SetAside.decode(await blobs.get(latest.set_aside)).filled)
         return replace(
             edit,
+            held=await self._held_differences(),
             kept={space: files[each] for space, each in _by_space(kept).items()},
             last_kept={space: files[each] for space, each in _by_space(last_kept).items()},
         )
+
+    async def _held_differences(self) -> list[SetAside]:
+        """For an undo, return what the versions that it passes over have differed by from their files."""
+        if self._mode is not Mode.UNDO or self._origin == self.known.version:
+            return []
+        latest = self._version(self.known.version)
+        files = {
+            each: await self._earlier_file(each, latest.number) for each in (latest.file, *latest.kept_files)
+        }
+        kept = {space: files[each] for space, each in _by_space(latest.kept_files).items()}
+        copy = await self.leader.entries.as_serving(self.known, latest.number, files[latest.file])
+        present = await in_steps(writes_in(copy.contents, copy.catalog.schema, copy.file, kept))
+        earlier = self._set_aside_after(self._origin, through=latest.number)
+        return [present, *[SetAside.decode(await self.leader.blobs.get(each)) for each in earlier]]
 
     async def _serving(self) -> Serving | None:
         if (number := self._stranded_in) is None:

@@ -25,7 +25,7 @@ from tasuki.shards import Sharding
 from tasuki.split.result import COMPILER_VERSION
 
 KeptFiles = Mapping[str, tuple[Space, ...]]
-"""By the digest of an earlier file, the spaces in which a version with `keep_entries` has that file's rows."""
+"""By an earlier file's digest, the spaces in which a version with `keep_entries` has that file's rows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,8 +70,6 @@ class Version:
     """Whether it may have no place for some writes to the version that served, or for parts of them."""
     carries_writes: bool = False
     """Whether no version since the one that served has replaced the entries."""
-    restores_rows: bool = False
-    """Whether an undo since the version that served has brought back rows, which that version lacks."""
     amends: bool = False
     """Whether it only adds a controller's settings to the version before it."""
     kept_files: KeptFiles = field(default_factory=dict)
@@ -97,7 +95,6 @@ class EntriesChange:
     restored_rows: int = 0
     row_texts: tuple[str, ...] = ()
     carries_writes: bool = False
-    restores_rows: bool = False
     orphaned_rows: tuple[Reason, ...] = ()
     """One reason for each table, profile, meter or value set that is gone, and had written rows."""
     kept_files: KeptFiles = field(default_factory=dict)

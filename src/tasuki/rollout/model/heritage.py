@@ -88,7 +88,7 @@ def heritage_of_next(
     if restored:
         is_saved_again = deployment.paused and (serving is None or restored.number > serving.version)
         epoch = restored.counter_epoch if is_saved_again else heritage.counter_epoch
-        if serving and deployment.paused and not (is_saved_again or (waiting and waiting.restores_rows)):
+        if serving and deployment.paused and not is_saved_again:
             entries_of = serving.version
     elif serving and deployment.paused and epoch > heritage.counter_epoch >= deployment.committed_epoch:
         entries_of, epoch = serving.version, heritage.counter_epoch

@@ -301,7 +301,6 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         given_presets=build.given_presets,
         amends=bool(edit.heritage and edit.heritage.amends),
         carries_writes=edit.entries.carries_writes,
-        restores_rows=edit.entries.restores_rows,
         kept_files=edit.entries.kept_files,
         strands_writes=edit.entries.strands_writes,
     )
