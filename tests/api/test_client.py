@@ -4,6 +4,7 @@ import signal
 import socket
 import socketserver
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from urllib.parse import urlsplit
 
@@ -13,6 +14,7 @@ from tasuki import api
 from tasuki.client import Client
 from tasuki.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from tests.support.cluster import FABRIC, body, running_rig
+from tests.support.waiting import eventually
 
 
 @contextmanager
@@ -138,3 +140,25 @@ def test_a_tenant_carries_on_under_the_next_leader(tmp_path):
         assert tenant.apply("app", body(vni)).version == 1
         rig.cluster.signal(signal.SIGKILL, rig.client.cluster().leader)
         assert tenant.restore("app", 1, base_version=1).version == 2
+
+
+def test_more_threads_than_a_pool_has_connections_leave_a_paused_leader(tmp_path):
+    with running_rig(tmp_path) as rig, ThreadPoolExecutor(120) as threads:
+        paused = rig.client.cluster().leader
+        rig.cluster.signal(signal.SIGSTOP, paused)
+        asked = [threads.submit(rig.client.row_chunks, "absent", 1) for _ in range(120)]
+        try:
+            eventually(lambda: all(each.done() for each in asked))
+        finally:
+            rig.cluster.signal(signal.SIGCONT, paused)
+        assert all(isinstance(each.exception(), NotFoundError) for each in asked)
+
+
+def test_a_token_that_ends_before_the_repeat_leaves_the_outcome_in_doubt(rig):
+    token = rig.add_tenant("rotated", vni := rig.vni())
+    with (
+        losing_answers(rig.leader, lambda: rig.add_tenant("rotated", vni)) as lossy,
+        pytest.raises(ForbiddenError, match="may yet have taken effect"),
+    ):
+        Client([lossy, rig.leader], token).apply("app", body(vni))
+    assert rig.client.deployment("rotated.app").version == 1

@@ -98,3 +98,25 @@ def test_a_probe_is_answered_afresh_whatever_its_key(rig):
     assert trace()[0] == 404
     rig.deploy("late", rig.vni())
     assert trace()[0] == 200
+
+
+@pytest.mark.parametrize("path", [f"{PATH}?rows_of=1", f"{PATH}/versions/1/restore"])
+def test_a_copy_of_an_edit_gets_its_acknowledgement_although_what_it_names_is_gone(rig, path):
+    rig.deploy("late", vni := rig.vni())
+    edit = (
+        sender(rig, "POST", path) if path.endswith("restore") else sender(rig, "PUT", path, content=body(vni))
+    )
+    first = edit()
+    rig.client.delete("late")
+    assert first[0] == 200 and edit() == first
+
+
+def test_a_copy_of_an_edit_gets_its_acknowledgement_although_the_tenant_has_lost_a_right(rig):
+    token = rig.add_tenant("narrowed", vni := rig.vni())
+    content, headers = body(vni, deliver_to="127.0.0.1:9"), {"Authorization": f"Bearer {token}"}
+    edit = sender(rig, "PUT", PATH, content=content, headers=headers)
+    first = edit()
+    with rig.http() as http:
+        assert http.patch("/v1/tenants/narrowed", json={"receivers": ["127.9.0.0/16"]}).is_success
+    assert first[0] == 201 and edit() == first
+    assert sender(rig, "PUT", PATH, content=content, headers=headers)()[0] == 422

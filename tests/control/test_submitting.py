@@ -420,6 +420,55 @@ async def test_a_repeat_that_is_older_than_the_receipts_is_not_made_again(app):
     assert await app.rows() == [route(1, KEPT_RECEIPTS - 1)]
 
 
+@pytest.mark.parametrize("more", [{}, {"Idempotency-Age": "1"}], ids=["by the short cut", "by its route"])
+async def test_a_receipt_is_kept_for_as_long_as_its_repeat_is_under_way(app, more):
+    document = json.dumps({"modify": [route(1, 999)]}).encode()
+    headers = {"Idempotency-Key": "first", "Content-Length": str(len(document))}
+
+    async def after_its_receipt_is_due_to_go():
+        for value in range(KEPT_RECEIPTS):
+            await app.write(modify=[route(1, value)], key=str(value))
+        writes.replace_records(1, writes.revision, compact(writes.logs[1].records))
+        yield document
+
+    await app.put(PLAIN.keys(route(1, 0)))
+    writes = app.leader.entries._writer.deployment(app.leader.state.named("app").id)
+    post = partial(app.http.post, f"{PATH}/entries")
+    first = await post(content=document, headers=headers)
+    assert (
+        await post(content=after_its_receipt_is_due_to_go(), headers=headers | more)
+    ).json() == first.json()
+    assert await app.rows() == [route(1, KEPT_RECEIPTS - 1)]
+    writes.replace_records(1, writes.revision, compact(writes.logs[1].records))
+    assert len(writes.receipt_keys()) == KEPT_RECEIPTS
+
+
+async def test_a_rejected_write_stays_rejected_without_its_receipt(app):
+    await app.put(PLAIN.keys(route(1, 0)))
+    first = await app.write(insert=[route(1, 11)], key="k")
+    await app.write(delete=[route(1, 0)])
+    writes = app.leader.entries._writer.deployment(app.leader.state.named("app").id)
+    writes._forget_receipt(digest(b"k"))
+    assert (
+        first.status_code == 409 and (await app.write(insert=[route(1, 11)], key="k")).json() == first.json()
+    )
+    assert await app.rows() == []
+
+
+async def test_the_latest_version_says_whether_an_edit_is_yet_to_be_decided(app):
+    async def is_being_edited() -> bool:
+        return (await app.http.get(f"{PATH}/versions")).json()[-1]["is_being_edited"]
+
+    await app.put(PLAIN.keys())
+    assert not await is_being_edited()
+    abandoned = await app.begin(app.put(NO_OLD_RULE.keys()))
+    abandoned.cancel()
+    assert await is_being_edited()
+    app.go_on()
+    await app.leader.finish_abandoned_edit("app")
+    assert not await is_being_edited()
+
+
 async def test_the_rates_of_rows_that_a_kept_version_does_not_take_use_no_room(app):
     def rated(address: int) -> dict:
         return externs.host(address, meter_config=externs.bursts(1, 2))

@@ -167,6 +167,8 @@ class Version(Document):
     """How many writes the latest version's entries have had since they were only a file's."""
     has_only_its_file: bool = False
     """Whether the latest version's entries are its own file's, with no row written, kept or restored."""
+    is_being_edited: bool = False
+    """Whether an edit of the latest version is yet to be decided. Its sender may have given up."""
     discarded_rows: int = 0
     """How many written rows it did not keep."""
     metadata_bytes: int

@@ -129,7 +129,7 @@ class Client:
         if (stored or latest).digest != digest(as_stored(body, is_in_chunks=bool(stored and stored.chunks))):
             return None
         replaces = msgspec.json.decode(body).get("keep_entries") is False
-        return None if replaces and not latest.has_only_its_file else latest
+        return None if latest.is_being_edited or (replaces and not latest.has_only_its_file) else latest
 
     def document(
         self, name: str, version: int, *, with_kept_settings: bool = False, file: bool = False

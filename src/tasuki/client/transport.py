@@ -34,6 +34,7 @@ CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
 LOOK_AROUND_EVERY_S = 1.0
 _PIECE_BYTES = 1 << 20
+_IDLE_CONNECTIONS = 20
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4}
 """Probes begin after two idle seconds, and four that go unanswered end the connection."""
 
@@ -95,7 +96,11 @@ class Transport:
             else ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         )
         headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        connections = httpx.HTTPTransport(verify=context, trust_env=False, socket_options=_keepalive())
+        # Requests that await a paused leader must not use up the connections for finding the next.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=_IDLE_CONNECTIONS)
+        connections = httpx.HTTPTransport(
+            verify=context, trust_env=False, limits=limits, socket_options=_keepalive()
+        )
         self._http = httpx.Client(
             headers=headers, transport=connections, trust_env=False, event_hooks=checking_listeners(users)
         )
@@ -139,18 +144,16 @@ class Transport:
             else:
                 if response.is_success:
                     return response
+                if maybe_done and response.status_code == httpx.codes.UNAUTHORIZED:
+                    # This answer comes before the key is looked up, so it says nothing of an earlier copy.
+                    raise errors.ForbiddenError(f"{_error(response)}{_doubt_about(request)}")
                 if not _may_pass(response):
                     raise _error(response)
                 maybe_done |= response.is_server_error
                 trouble = str(_error(response))
             deadline_s = deadline_s or time.monotonic() + self._patience_s
             if time.monotonic() >= deadline_s or (maybe_done and not request.may_repeat):
-                doubt = (
-                    " The request may yet have taken effect."
-                    if maybe_done and request.method != "GET"
-                    else ""
-                )
-                raise errors.UnavailableError(trouble + doubt)
+                raise errors.UnavailableError(trouble + (_doubt_about(request) if maybe_done else ""))
             time.sleep(RETRY_AFTER_S)
             self._leader = self._origins[(self._origins.index(self._leader) + 1) % len(self._origins)]
 
@@ -218,6 +221,10 @@ class Transport:
                 "were given for the cluster, so it gets no token. Add it, if you trust it."
             )
         self._leader = origin
+
+
+def _doubt_about(request: Request) -> str:
+    return "" if request.method == "GET" else " The request may yet have taken effect."
 
 
 def _in_pieces(body: bytes, on_progress: Callable[[int, int], object]) -> Iterator[bytes]:

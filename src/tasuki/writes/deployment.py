@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict, deque
-from collections.abc import Generator, Iterator, Mapping
+from collections.abc import Container, Generator, Iterator, Mapping
 from dataclasses import dataclass
 
 from msgspec import structs
@@ -61,8 +61,9 @@ class DeploymentWrites:
     of them may be under way, and nothing else may look at the entries meanwhile.
     """
 
-    def __init__(self, deployment: str, stored: Stored) -> None:
-        self.id = deployment
+    def __init__(self, deployment: str, stored: Stored, keys_in_use: Container[str] = ()) -> None:
+        """`keys_in_use` are those of the requests that are under way at any time. Their receipts stay."""
+        self.id, self._keys_in_use = deployment, keys_in_use
         self.revision = stored.head.revision
         self._lineages_in_use: set[int] = set()
         self.written_bytes = 0
@@ -137,6 +138,10 @@ class DeploymentWrites:
             self._to_store[log.record_key(self.id, lineage, record.revision)] = None
         self._opened.pop(lineage, None)
         self._decided.pop(lineage, None)
+
+    @property
+    def has_a_receipt_in_use(self) -> bool:
+        return any(key in self._keys_in_use for key in self._receipts)
 
     def receipt_keys(self) -> set[str]:
         return {log.receipt_key(self.id, key) for key in self._receipts}
@@ -451,7 +456,6 @@ class DeploymentWrites:
         self._undated.clear()
         surplus = itertools.islice(self._noted_s.items(), max(0, len(self._noted_s) - KEPT_RECEIPTS))
         for key, _ in list(itertools.takewhile(lambda note: now_s - note[1] >= _KEEP_NOTES_S, surplus)):
-            del self._noted_s[key]
             self._forget_receipt(key)
 
     def give_up_cut_short(self) -> None:
@@ -460,7 +464,7 @@ class DeploymentWrites:
 
     def without_entries(self) -> "DeploymentWrites":
         """Return what is to be remembered of a deployment that is gone, which is only its receipts."""
-        return DeploymentWrites(self.id, Stored(receipts=self._receipts))
+        return DeploymentWrites(self.id, Stored(receipts=self._receipts), self._keys_in_use)
 
     def note_election_ids(
         self, highest: Mapping[str, str], vacant: frozenset[str], configs: Mapping[str, bytes]
@@ -481,7 +485,10 @@ class DeploymentWrites:
         self._to_store[log.receipt_key(self.id, key)] = encode(receipt)
 
     def _forget_receipt(self, key: str) -> None:
+        if key in self._keys_in_use:
+            return
         del self._receipts[key]
+        self._noted_s.pop(key, None)
         self.cut_short.discard(key)
         self.forgotten_s = math.inf
         self._to_store[log.receipt_key(self.id, key)] = None

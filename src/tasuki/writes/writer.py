@@ -9,8 +9,9 @@ depend on a write that is still on its way, or come from a leader that has been 
 """
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Iterable, Mapping
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from itertools import islice
 
@@ -112,7 +113,10 @@ class Writer:
     def __init__(
         self, stored: Mapping[str, bytes], situation: Situation, *, history_s: float = HISTORY_S
     ) -> None:
-        self._deployments = {name: DeploymentWrites(name, each) for name, each in log.load(stored).items()}
+        self._keys_in_use: Counter[str] = Counter()
+        self._deployments = {
+            name: DeploymentWrites(name, each, self._keys_in_use) for name, each in log.load(stored).items()
+        }
         self.is_behind = False
         self._history_s = history_s
         self._situation = situation
@@ -167,6 +171,17 @@ class Writer:
         """Say whether it is too early in the term to know that the store has all of a deployment's writes."""
         return self.deployment(deployment).feeding.awaits_an_inherited_host(self._situation)
 
+    @contextmanager
+    def keeping_receipt(self, key: str) -> Iterator[None]:
+        """Forget no receipt of this key, however long its request waits for a turn."""
+        self._keys_in_use[key] += 1
+        try:
+            yield
+        finally:
+            self._keys_in_use[key] -= 1
+            if not self._keys_in_use[key]:
+                del self._keys_in_use[key]
+
     def answer_of_a_predecessor(self, deployment: str, repeatable: Repeatable) -> Written | None:
         """Find what a request wrote to a deleted deployment of the same name."""
         name = deployment.rpartition("@")[0]
@@ -192,7 +207,11 @@ class Writer:
         self._situation, state = situation, situation.state
         changed = self._follow_plans(situation)
         while self._deleted and abs(situation.now_s - self._deleted[0][0]) > self._history_s:
-            self._to_delete.update(dict.fromkeys(self._deleted.popleft()[1].receipt_keys()))
+            _, gone = self._deleted.popleft()
+            if gone.has_a_receipt_in_use:
+                self._deleted.append((situation.now_s, gone))
+            else:
+                self._to_delete.update(dict.fromkeys(gone.receipt_keys()))
         for name in self._to_look_at(situation, changed):
             writes, generations = self._deployments[name], state.generations.by_deployment.get(name, [])
             if len(generations) > 1 or writes.feeding.awaits_ended_routes:  # Only then do the reports matter.
@@ -234,7 +253,7 @@ class Writer:
             if plan is None:
                 continue
             if name not in self._deployments:
-                self._deployments[name] = DeploymentWrites(name, log.Stored())
+                self._deployments[name] = DeploymentWrites(name, log.Stored(), self._keys_in_use)
             writes = self._deployments[name]
             if plan != earlier.get(name):
                 writes.follow(situation, plan.deployment, list(plan.generations))

@@ -6,7 +6,7 @@ import hmac
 import re
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -293,6 +293,7 @@ class GuardedRoute(APIRoute):
             is_read = request.method == "GET"
             async with AsyncExitStack() as held:
                 await held.enter_async_context(context.lasting())
+                held.enter_context(keeping_receipt(request, context))
                 # Writes that wait for a resume may hold all of the writes' turns.
                 queues_with_reads = is_read or self.path.endswith("/resume")
                 turn = context.server.queues.turn(context.tenant, is_read=queues_with_reads)
@@ -330,6 +331,10 @@ class GuardedRoute(APIRoute):
 
     async def _read_body(self, request: Request, held: AsyncExitStack) -> bytes:
         return await read_body(request, self.largest_body_bytes)
+
+
+def keeping_receipt(request: Request, context: RequestContext) -> AbstractContextManager[None]:
+    return context.leader.entries.keeping_receipt(context.tenant, request.headers.get("Idempotency-Key"))
 
 
 async def identify(

@@ -78,9 +78,9 @@ async def _poll(request: Request, name: str) -> api.Document:
 
 async def _write(request: Request, name: str) -> api.Document:
     context = await access.admit(request, confirm=False)
-    async with context.lasting(), context.server.queues.turn(context.tenant, is_read=False):
-        body = await access.read_body(request, LARGEST_INLINE_BYTES)
-        async with refusals.binding(
-            context.leader, await access.identify(request, context, body, by_path=True)
-        ):
-            return await entries.write(context, name, body, request.headers.get("Idempotency-Key"))
+    with access.keeping_receipt(request, context):
+        async with context.lasting(), context.server.queues.turn(context.tenant, is_read=False):
+            body = await access.read_body(request, LARGEST_INLINE_BYTES)
+            keyed = await access.identify(request, context, body, by_path=True)
+            async with refusals.binding(context.leader, keyed):
+                return await entries.write(context, name, body, request.headers.get("Idempotency-Key"))

@@ -9,7 +9,7 @@ import contextvars
 import itertools
 import time
 import weakref
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
@@ -188,6 +188,7 @@ class Leader:
         self._has_ended = False
         self._edit_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._key_turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._edits_being_read: list[str] = []
         self._edits: set[asyncio.Task[Any]] = set()
         self._abandoned_edits: dict[str, asyncio.Task[Any]] = {}
         self.write_audit = WriteAudit(self.change)
@@ -296,6 +297,20 @@ class Leader:
         finally:
             if not task.done():
                 self._abandoned_edits[name] = task
+
+    @contextlib.contextmanager
+    def reading_an_edit(self, name: str) -> Iterator[None]:
+        """Count an edit as under way before it asks for its turn."""
+        self._edits_being_read.append(name)
+        try:
+            yield
+        finally:
+            self._edits_being_read.remove(name)
+
+    def is_being_edited(self, name: str) -> bool:
+        """Say whether an edit has arrived that is neither acknowledged nor turned down yet."""
+        turn = self._edit_turns.get(name)
+        return name in self._edits_being_read or bool(turn and turn.locked())
 
     def turn_of_key(self, key: str) -> asyncio.Lock:
         """Return what makes a request wait while another with its idempotency key is under way."""

@@ -44,10 +44,6 @@ _FINAL_STATUSES = (
 )
 
 
-class RejectedWriteError(api.RefusedError):
-    """A refusal that the write's own receipt has already, so that it need not be stored again."""
-
-
 @contextlib.asynccontextmanager
 async def binding(leader: Leader, keyed: repeats.Keyed | None, *, variant: str = "") -> AsyncIterator[None]:
     """Serve a request that may change something, unless a copy of it has been turned down.
@@ -78,7 +74,7 @@ async def binding(leader: Leader, keyed: repeats.Keyed | None, *, variant: str =
 def _kind_of(error: Exception) -> str | None:
     """Return None for an error that leaves the outcome open, or that needs no record."""
     match error:
-        case RejectedWriteError() | errors.EndedTokenError() | errors.TooFastError():
+        case errors.EndedTokenError() | errors.TooFastError():
             return None
         case api.RefusedError():
             return _REFUSED

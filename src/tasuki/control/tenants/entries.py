@@ -161,6 +161,11 @@ class Entries:
         finally:
             self.documents_written[deployment.id] += 1
 
+    def keeping_receipt(self, tenant: str | None, key: str | None) -> contextlib.AbstractContextManager[None]:
+        """Keep what an earlier copy of a request was answered, from its arrival until its own answer."""
+        repeatable = self._repeatable(b"", tenant, key)
+        return self._writer.keeping_receipt(repeatable.key) if repeatable else contextlib.nullcontext()
+
     def _repeatable(self, document: bytes, tenant: str | None, key: str | None) -> Repeatable | None:
         """Receipts outlive a tenant, whose name may go to another."""
         rights = self._state.tenants.get(tenant or "")

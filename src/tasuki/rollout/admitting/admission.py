@@ -195,6 +195,7 @@ class Admission:
             arrived_s=submission.arrived_s,
             message=submission.message,
             sent=submission.sent,
+            copy=submission.copy,
             entries=submission.entries,
             as_submitted=submission.as_submitted,
             pauses=submission.pauses,

@@ -49,6 +49,7 @@ class Submission:
     arrived_s: float | None = None
     message: str = ""
     sent: str = ""
+    copy: str = ""
     entries: EntriesChange = field(default_factory=EntriesChange)
     as_submitted: str = ""
     pauses: bool = False

@@ -106,6 +106,7 @@ class Receipt:
     """What a request with an idempotency key was answered, for whoever asks again.
 
     `restores` is the number of the version that it asked for, if it did not bring its own document.
+    `copy` is the digest of the whole request, by which a repeat is known before anything in it is read.
     """
 
     document: str
@@ -116,6 +117,7 @@ class Receipt:
     discarded_rows: int = 0
     restored_rows: int = 0
     warnings: tuple[Reason, ...] = ()
+    copy: str = ""
 
 
 @dataclass(frozen=True, slots=True)

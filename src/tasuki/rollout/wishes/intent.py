@@ -57,6 +57,7 @@ class Edit:
     message: str = ""
     rights: Tenant | None = None
     sent: str = ""
+    copy: str = ""
     entries: EntriesChange = field(default_factory=EntriesChange)
     as_submitted: str = ""
     pauses: bool = False
@@ -78,6 +79,7 @@ class Edit:
             self.restores,
             *counts,
             release.warnings_on_acknowledgement,
+            self.copy,
         )
 
 

@@ -73,6 +73,7 @@ async def list_versions(name: str, context: Context) -> list[api.Version]:
     entries = context.leader.entries
     now = {
         "writes": entries.write_count(deployment.id),
+        "is_being_edited": context.leader.is_being_edited(deployment.name),
         "has_only_its_file": entries.has_only_its_file(deployment, deployment.version),
     }
     return [*earlier, latest.model_copy(update=now)]

@@ -16,7 +16,6 @@ from tasuki import api, p4
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
-from tasuki.control.leading.refusals import RejectedWriteError
 from tasuki.control.pacing import Pace
 from tasuki.control.tenants.entries import Reading
 from tasuki.entries import (
@@ -60,7 +59,8 @@ async def write_entries(
     age = request.headers.get("Idempotency-Age", "0")
     if not re.fullmatch("[0-9]{1,9}", age):
         raise InputError("Idempotency-Age is a whole number of seconds.")
-    written = await write(context, name, await request.body(), idempotency_key, int(age))
+    age_s = int(age) and int(age) + context.leader.situation().now_s - context.arrived_s
+    written = await write(context, name, await request.body(), idempotency_key, age_s)
     response.status_code = status_of(written)
     return written
 
@@ -70,7 +70,7 @@ def status_of(written: api.Written) -> int:
 
 
 async def write(
-    context: RequestContext, name: str, body: bytes, key: str | None, age_s: int = 0
+    context: RequestContext, name: str, body: bytes, key: str | None, age_s: float = 0
 ) -> api.Written:
     leader = context.leader
     try:
@@ -85,7 +85,7 @@ async def write(
     for index, rejection in written.rejections.items():
         message = f"{name_update(body, index)}: {rejection.message}."
         reason = api.Reason(code=_REASONS[rejection.code], message=message, proven=True)
-        raise RejectedWriteError(f"The write is refused. {message}", [reason])
+        raise api.RefusedError(f"The write is refused. {message}", [reason])
     if not written.is_a_predecessors:
         await leader.write_audit.note(deployment, context.caller.name)
     return api.Written(

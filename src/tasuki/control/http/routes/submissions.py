@@ -30,7 +30,7 @@ from tasuki.digests import digest, digest_of_file
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Proposal, Submission, reconciler, version_key
-from tasuki.rollout.model.deployment_records import EntriesChange
+from tasuki.rollout.model.deployment_records import EntriesChange, Receipt
 from tasuki.rollout.wishes import intent
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
@@ -71,7 +71,7 @@ async def put_deployment(
 ) -> api.Acknowledgement:
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
     body = await sent_deployment(request)
-    acknowledgement = await submit_version(
+    acknowledgement = _answer_to_a_copy(context, name, idempotency_key) or await submit_version(
         context, name, body, idempotency_key, base_version, message=message, rows_of=rows_of
     )
     response.status_code = 201 if acknowledgement.version == 1 else 200
@@ -87,6 +87,8 @@ async def restore_version(
     base_version: BaseVersion = None,
 ) -> api.Acknowledgement:
     """Submit an earlier version again, under a new number."""
+    if acknowledgement := _answer_to_a_copy(context, name, idempotency_key):
+        return acknowledgement
     deployment = context.find(name)
     version = context.state.versions.get(version_key(deployment.id, number))
     if version is not None:
@@ -301,12 +303,23 @@ def _own_key(context: RequestContext, key: str | None) -> str | None:
     return f"{context.state.tenants[context.tenant].created_s}/{key}" if key and context.tenant else key
 
 
+def _receipt(context: RequestContext, full_name: str, key: str | None) -> Receipt | None:
+    own_key = _own_key(context, key)
+    return context.leader.state.receipts.get(intent.receipt_key(full_name, own_key)) if own_key else None
+
+
+def _answer_to_a_copy(context: RequestContext, name: str, key: str | None) -> api.Acknowledgement | None:
+    """Return what this very request was answered before. It might not pass the checks of today."""
+    receipt = _receipt(context, context.full_name(name), key)
+    is_a_copy = receipt and context.keyed and receipt.copy == context.keyed.request
+    return api.Acknowledgement.model_validate(receipt) if is_a_copy else None
+
+
 async def _digest_for_receipt(
     context: RequestContext, wanted: Submission, body: Body, key: str | None
 ) -> str:
     """Return that of the stored form. A receipt from before 0.5.0 has that of the body as it was sent."""
-    own_key = _own_key(context, key)
-    receipt = context.state.receipts.get(intent.receipt_key(wanted.name, own_key)) if own_key else None
+    receipt = _receipt(context, wanted.name, key)
     if receipt is None or receipt.document == wanted.document:
         return wanted.document
     return await asyncio.to_thread(
@@ -336,7 +349,8 @@ async def submit_version(
     If the body was made from a deployment's own, `of` is that deployment's id, and `sent` may be the digest
     of what the caller sent instead.
     """
-    wanted, document = await _read(context, name, body, is_sent=of is None, rows_of=rows_of)
+    with context.leader.reading_an_edit(context.full_name(name)):
+        wanted, document = await _read(context, name, body, is_sent=of is None, rows_of=rows_of)
     caller = context.caller
     wanted = replace(
         wanted,
@@ -345,6 +359,7 @@ async def submit_version(
         restores=restores,
         message=message,
         sent=sent or await _digest_for_receipt(context, wanted, body, key),
+        copy=context.keyed.request if context.keyed else "",
         pauses=pauses,
         clears_arrays=clears_arrays,
         has_a_file=has_a_file,
