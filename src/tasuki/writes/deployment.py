@@ -438,6 +438,9 @@ class DeploymentWrites:
         if receipt and receipt.request != repeatable.request:
             raise InputError("This Idempotency-Key was already used, for a different request.")
 
+    def has_receipt(self, key: str) -> bool:
+        return key in self._receipts
+
     def earlier_answer(self, repeatable: Repeatable) -> Written | None:
         """Find what a request was answered before."""
         receipt = self._receipts.get(repeatable.key)

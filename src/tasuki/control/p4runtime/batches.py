@@ -16,7 +16,7 @@ import asyncio
 import contextlib
 import secrets
 from collections import deque
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
@@ -29,12 +29,13 @@ from tasuki import api, p4
 from tasuki.control.inspection import arrays, baselines, registers
 from tasuki.control.p4runtime import configs, framing, missing, numbering
 from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
-from tasuki.control.p4runtime.switch import Switch, binding
+from tasuki.control.p4runtime.switch import Switch, binding, deposed_midway
 from tasuki.control.pacing import BulkPace, Pace
 from tasuki.entries import Verb, View
 from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
-from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenError
+from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenError, UnavailableError
 from tasuki.forwarding.epochs import of_epoch
+from tasuki.forwarding.machine.custody.copies import ORDERS_LAST_S
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.runs import table_forms
 from tasuki.wire.p4runtime import calls
@@ -52,6 +53,7 @@ MOST_UNUSED_CELLS = 1 << 16
 The leader keeps such cells, so no switch's memory bounds them.
 """
 _FEWEST_READ_IN_RUNS = 32
+_REGISTERS_ARE_REPEATED_FOR_S = ORDERS_LAST_S - registers.LONGEST_WAIT_FOR_AN_OWNER_S
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,18 +91,19 @@ async def write(switch: Switch, call: Call) -> None:
         await missing.turn_down(switch.context, name, repeatable, request.election_id)
         raise
     async with binding(switch.context, switch.found.name, repeatable, request.election_id):
-        batch = await _outcome(planner, repeatable, calls.age_s(call))
+        batch = await _outcome(planner, repeatable)
     batch.report()
     await calls.send(call, p4r.WriteResponse())
 
 
-async def _outcome(planner: Planner, repeatable: Repeatable | None, age_s: float) -> Batch:
+async def _outcome(planner: Planner, repeatable: Repeatable | None) -> Batch:
     switch, batch = planner.switch, Batch(len(planner.updates), is_atomic=planner.is_atomic)
-    earlier = await switch.leader.entries.earlier_answer(switch.deployment.name, repeatable, age_s=age_s)
+    name = switch.deployment.name
+    earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=switch.age_s)
     # A repeat of a finished batch gets its outcome, whichever controller is the primary by now.
     if not (earlier and batch.follow(earlier)):
         switch.require_own(earlier)
-        await switch.require_primary(planner.request)
+        await _require_right_to_write(planner, repeatable, earlier)
         audit, author = switch.leader.write_audit, switch.context.caller.name
         with switch.controllers.changing(), audit.noting_doubt(switch.found, author):
             async with numbering.numbered(switch, planner.updates):
@@ -116,6 +119,33 @@ async def _outcome(planner: Planner, repeatable: Repeatable | None, age_s: float
     return batch
 
 
+async def _require_right_to_write(
+    planner: Planner, repeatable: Repeatable | None, earlier: Written | None
+) -> None:
+    """A batch that still has its turn is finished, whichever controller is the primary by now."""
+    switch = planner.switch
+    if earlier and repeatable and switch.leader.entries.is_cut_short(switch.deployment, repeatable):
+        return
+    try:
+        await switch.require_primary(planner.request)
+    except GRPCError:
+        if earlier or (repeatable and await _may_have_begun_with_no_receipt(planner, repeatable)):
+            raise deposed_midway() from None
+        raise
+
+
+async def _may_have_begun_with_no_receipt(planner: Planner, repeatable: Repeatable) -> bool:
+    """An edit of the program comes before a batch's receipt, and so does a lone cell of a register."""
+    if configs.has_added_settings(planner.switch, repeatable):
+        return True
+    pace = BulkPace()
+    for update in planner.updates if planner.switch.age_s else ():
+        if update.entity.HasField("register_entry"):
+            return True
+        await pace.step()
+    return False
+
+
 async def _write_once(planner: Planner, how: Write, earlier: Written | None) -> Batch:
     """Do what is left of a batch, which is all of it unless it is a repeat, and store its outcome."""
     switch, entries, repeatable = planner.switch, planner.switch.leader.entries, how.repeatable
@@ -123,9 +153,13 @@ async def _write_once(planner: Planner, how: Write, earlier: Written | None) -> 
         entries.require_unused(switch.deployment, repeatable)
     in_runs = None if earlier else await _write_in_runs(planner, how)
     batch = in_runs or await _write_by_plans(planner, how, earlier)
-    if repeatable and not batch.is_stored_as_done:
-        await entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
+    await _store_as_done(switch, batch, repeatable)
     return batch
+
+
+async def _store_as_done(switch: Switch, batch: Batch, repeatable: Repeatable | None) -> None:
+    if repeatable and not batch.is_stored_as_done:
+        await switch.leader.entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
 
 
 async def _write_in_runs(planner: Planner, how: Write) -> Batch | None:
@@ -197,6 +231,7 @@ async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Writte
         batch.follow(earlier)
         if batch.baseline:
             await baselines.add_replaced_rows(batch.baseline, planner.switch.leader, batch.revision)
+    _require_remembered_by_owners(planner.switch, batch, has_begun=earlier is not None)
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
     counts = await _read_counts(planner, batch)
     if counts and not earlier:
@@ -211,10 +246,26 @@ async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Writte
     if counts and only_clears and not await arrays.cells_to_change(counts, _counter_writes(batch)):
         counts = None
     steps = _write_in_order(planner, batch, how, earlier, counts)
-    await (_to_the_end(steps) if counts or batch.has_checks_or_registers else steps)
+    store = partial(_store_as_done, planner.switch, batch, how.repeatable)
+    await (_to_the_end(steps, if_cancelled=store) if counts or batch.has_checks_or_registers else steps)
 
 
-async def _to_the_end(steps: Coroutine[None, None, None]) -> None:
+def _require_remembered_by_owners(switch: Switch, batch: Batch, *, has_begun: bool) -> None:
+    """Raise if an earlier try may have written a register so long ago that its owner would write it again."""
+    plans = batch.plans.values()
+    if not any(plan.register for plan in plans) or switch.age_s <= _REGISTERS_ARE_REPEATED_FOR_S:
+        return
+    begins_with_a_receipt = batch.sets_cells_in_steps or any(plan.update for plan in plans)
+    if has_begun or not begins_with_a_receipt:
+        raise UnavailableError(
+            f"This write was first sent {switch.age_s:.0f} s ago, and whether its registers were set is no "
+            "longer known. They are not set again."
+        )
+
+
+async def _to_the_end(
+    steps: Coroutine[None, None, None], *, if_cancelled: Callable[[], Awaitable[None]]
+) -> None:
     """Put off a cancellation until the last step, so that a call's deadline leaves no update half done."""
     task, cancellation = asyncio.create_task(steps), None
     while not task.done():
@@ -224,6 +275,8 @@ async def _to_the_end(steps: Coroutine[None, None, None]) -> None:
             cancellation = error
     try:
         task.result()
+        if cancellation:
+            await if_cancelled()
     finally:
         if cancellation:
             raise cancellation

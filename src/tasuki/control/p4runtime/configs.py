@@ -16,7 +16,7 @@ from tasuki import api, p4
 from tasuki.control.compiling.pipeline_configs import program_in, with_config, with_settings
 from tasuki.control.http.routes import submissions
 from tasuki.control.p4runtime import framing
-from tasuki.control.p4runtime.switch import Switch, binding
+from tasuki.control.p4runtime.switch import Switch, binding, deposed_midway
 from tasuki.errors import ConflictError
 from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
@@ -56,21 +56,42 @@ async def _set_once(
     config: list[bytes],
     repeatable: Repeatable | None,
 ) -> None:
-    name, age_s = switch.deployment.name, calls.age_s(call)
+    name, age_s = switch.deployment.name, switch.age_s
     earlier = await switch.leader.entries.earlier_answer(name, repeatable, age_s=age_s)
     # A repeat of a finished request succeeds, whichever controller is the primary by now.
     if earlier and earlier.progress == _DONE:
         return
     switch.require_own(earlier)
-    await switch.require_primary(request)
+    key = calls.header(call, calls.IDEMPOTENCY_KEY)
+    try:
+        await switch.require_primary(request)
+    except GRPCError:
+        if not (version := earlier.version if earlier else _version_made_by(switch, key, repeatable)):
+            raise
+        if request.action != _Set.VERIFY_AND_SAVE:
+            await _see_commit_through(switch, version)
+        return
     if request.action not in (*_TAKE_A_CONFIG, _Set.COMMIT):
         raise invalid("The request has no action.")
     if bool(config) != (request.action in _TAKE_A_CONFIG):
         raise invalid("COMMIT takes no config, and every other action needs one.")
     if repeatable:
         switch.leader.entries.require_unused(switch.deployment, repeatable)
-    key = calls.header(call, calls.IDEMPOTENCY_KEY)
     await _set(switch, request, b"".join(config), key, repeatable, has_begun=earlier is not None)
+
+
+def _version_made_by(switch: Switch, key: str, repeatable: Repeatable | None) -> int | None:
+    """Return the version that an earlier try of a request has had acknowledged, if any."""
+    own_key = submissions.scoped_key(switch.context, key) or ""
+    receipt = switch.leader.state.receipts.get(intent.receipt_key(switch.found.name, own_key))
+    return receipt.version if receipt and repeatable and receipt.document == repeatable.request else None
+
+
+async def _see_commit_through(switch: Switch, version: int) -> None:
+    """Wait for a version that a former primary has committed. It may no longer end a pause."""
+    if switch.deployment.paused and (switch.deployment.live_version or 0) < version:
+        raise deposed_midway()
+    await until_live(switch, version)
 
 
 async def _set(
@@ -165,6 +186,14 @@ class HeldSettingsError(ConflictError):
     """The version with the settings is acknowledged, and a pause holds it back."""
 
 
+def _settings_key(switch: Switch, repeatable: Repeatable) -> str:
+    return f"{switch.found.id} {repeatable.name}"
+
+
+def has_added_settings(switch: Switch, repeatable: Repeatable) -> bool:
+    return _version_made_by(switch, _settings_key(switch, repeatable), repeatable) is not None
+
+
 async def add_settings(
     switch: Switch,
     settings: p4.Settings,
@@ -188,7 +217,9 @@ async def add_settings(
         body = await leader.workers.run(amend, context.tenant)
         if body is not None:
             _require_unpaused(switch)
-            key, sent = (f"{before.id} {repeatable.name}", repeatable.request) if repeatable else (None, None)
+            key, sent = (
+                (_settings_key(switch, repeatable), repeatable.request) if repeatable else (None, None)
+            )
             await submissions.submit_version(
                 context,
                 before.name,

@@ -137,8 +137,9 @@ class P4RuntimeServer:
                     await missing.turn_down_call(context, name, call, is_a_write=method is service.WRITE)
             raise
         async with context.lasting(), self._controllers_of(leader, deployment.id) as controllers:
-            switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines)
-            async with self._turn(context.tenant, method, deployment.id):
+            first_sent_s = began_s - age_s if (age_s := calls.age_s(call)) else None
+            switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines, first_sent_s)
+            async with self._turn(_queue_of(switch, method, call), method, deployment.id):
                 await _HANDLERS[method](switch, call)
 
     @contextlib.contextmanager
@@ -239,6 +240,14 @@ class P4RuntimeServer:
             self._awaited_until_s[switch] = until_s
         with contextlib.suppress(errors.NotFoundError):
             leader.entries.note_election_ids(deployment, awaited, frozenset(), controllers.arbiter.configs())
+
+
+def _queue_of(switch: Switch, method: Method, call: Call) -> str | None:
+    """Repeats queue apart, since their tenant's other writes may wait for one, or displace its receipt."""
+    tenant, key = switch.context.tenant, calls.header(call, calls.IDEMPOTENCY_KEY)
+    if tenant and method in _CHANGES and switch.leader.entries.has_receipt(switch.found, key):
+        return f"repeats of {tenant}"
+    return tenant
 
 
 def _explanation(error: errors.TasukiError) -> str:

@@ -143,6 +143,11 @@ class Controllers:
             await has_ended.wait()
 
 
+def deposed_midway() -> GRPCError:
+    """The answer to a former primary's repeat. A denial would say that nothing has changed."""
+    return GRPCError(Status.ABORTED, "This controller is no longer the primary. The call may be partly made.")
+
+
 def binding(
     context: RequestContext, full_name: str, repeatable: Repeatable | None, election_id: p4r.Uint128
 ) -> contextlib.AbstractAsyncContextManager[None]:
@@ -162,6 +167,12 @@ class Switch:
     device_id: int
     controllers: Controllers
     pipelines: Pipelines
+    first_sent_s: float | None = None
+    """When the call was first sent, if it says that it may be a repeat."""
+
+    @property
+    def age_s(self) -> float:
+        return 0.0 if self.first_sent_s is None else time.monotonic() - self.first_sent_s
 
     @property
     def leader(self) -> Leader:

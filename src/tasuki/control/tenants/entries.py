@@ -200,6 +200,14 @@ class Entries:
         writes.note_progress(repeatable, progress, leaves_cells=leaves_cells)
         await self._writing.wait(writes, live=0)
 
+    def has_receipt(self, deployment: Deployment, idempotency_key: str) -> bool:
+        repeatable = Repeatable.of(idempotency_key, b"")
+        return repeatable is not None and self._writer.deployment(deployment.id).has_receipt(repeatable.key)
+
+    def is_cut_short(self, deployment: Deployment, repeatable: Repeatable) -> bool:
+        """Say whether later requests for cells still wait for this one."""
+        return repeatable.key in self._writer.deployment(deployment.id).cut_short
+
     def has_cut_short(self, deployment: Deployment) -> bool:
         """Say whether an earlier leader began a request that has yet to set some of its cells."""
         return bool(self._writer.deployment(deployment.id).cut_short)

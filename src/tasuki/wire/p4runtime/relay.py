@@ -96,7 +96,10 @@ class _Orchestrator:
             raise _unavailable(f"The orchestrator did not answer: {error!r}.") from error
 
     async def probe(self, metadata: Metadata) -> GRPCError | None:
-        """Return None if the orchestrator leads and accepts the caller."""
+        """Return None if the orchestrator leads and accepts the caller.
+
+        The deployment may be missing: the leader must see a call itself, to give its copies the same answer.
+        """
         try:
             async with self._until_silent(), self._open(service.CAPABILITIES, metadata) as stream:
                 await stream.send_message(b"", end=True)
@@ -104,7 +107,7 @@ class _Orchestrator:
         except TimeoutError:
             return _unavailable("The orchestrator is silent.")
         except GRPCError as error:
-            return error
+            return None if error.status is Status.NOT_FOUND else error
         return None
 
     @contextlib.asynccontextmanager

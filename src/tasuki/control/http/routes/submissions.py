@@ -105,7 +105,7 @@ async def restore_version(
             of=deployment.id,
         )
     # Restoring the oldest kept version evicts that version, and the request must still be safe to repeat.
-    key = _own_key(context, idempotency_key) if 0 < number < deployment.version else None
+    key = scoped_key(context, idempotency_key) if 0 < number < deployment.version else None
     receipt = intent.earlier_answer(context.state, deployment.name, key, document=None, restores=number)
     if receipt is None:
         raise NotFoundError(f"{deployment.name} has no version {number}, or no longer keeps it.")
@@ -298,13 +298,13 @@ async def _read(
     return replace(wanted, entries=entries, accepts_loss=document.request.accepts_loss), document
 
 
-def _own_key(context: RequestContext, key: str | None) -> str | None:
+def scoped_key(context: RequestContext, key: str | None) -> str | None:
     """Scope an idempotency key to its tenant, since receipts outlive a tenant and its name may be reused."""
     return f"{context.state.tenants[context.tenant].created_s}/{key}" if key and context.tenant else key
 
 
 def _receipt(context: RequestContext, full_name: str, key: str | None) -> Receipt | None:
-    own_key = _own_key(context, key)
+    own_key = scoped_key(context, key)
     return context.leader.state.receipts.get(intent.receipt_key(full_name, own_key)) if own_key else None
 
 
@@ -354,7 +354,7 @@ async def submit_version(
     caller = context.caller
     wanted = replace(
         wanted,
-        idempotency_key=_own_key(context, key),
+        idempotency_key=scoped_key(context, key),
         base_version=base_version,
         restores=restores,
         message=message,
