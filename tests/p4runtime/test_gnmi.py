@@ -5,13 +5,14 @@ import itertools
 import queue
 import signal
 from contextlib import ExitStack
+from unittest.mock import AsyncMock
 
 import finsy
 import grpc
 import pytest
 from finsy.proto import gnmi, gnmi_grpc, p4r
 
-from tasuki.wire.p4runtime import calls
+from tasuki.wire.p4runtime import calls, subscriptions
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_packets import packet_out
 from tests.support.cluster import RACKS, running_rig
@@ -198,3 +199,21 @@ def test_a_switch_answers_a_compressed_read(switch):
         plain = controller.read(*[p4r.TableEntry()] * 50)
         controller.options["compression"] = grpc.Compression.Gzip
         assert controller.read(*[p4r.TableEntry()] * 50) == plain
+
+
+async def test_each_poll_finds_the_ports_afresh(monkeypatch):
+    async def note_once(ports: subscriptions.Ports) -> None:
+        ports.note(frozenset(present))
+        await asyncio.Event().wait()
+
+    async def poll_after_an_edit(_call) -> bytes | None:
+        present.add(len(present) + 1)
+        return gnmi.SubscribeRequest(poll={}).SerializeToString() if len(present) == 2 else None
+
+    present, asked = {1}, {"mode": "POLL", "subscription": [{"path": path_of(STATUSES)}]}
+    request = gnmi.SubscribeRequest(subscribe=asked).SerializeToString()
+    monkeypatch.setattr(calls, "receive_request", AsyncMock(return_value=request))
+    monkeypatch.setattr(calls, "receive", poll_after_an_edit)
+    monkeypatch.setattr(calls, "send", send := AsyncMock())
+    await subscriptions.serve(None, note_once)
+    assert shown(send.call_args_list[-2].args[1].update) == BOTH_UP

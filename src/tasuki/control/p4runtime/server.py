@@ -139,8 +139,10 @@ class P4RuntimeServer:
         async with context.lasting(), self._controllers_of(leader, deployment.id) as controllers:
             first_sent_s = began_s - age_s if (age_s := calls.age_s(call)) else None
             switch = Switch(context, deployment, _device_id(call), controllers, self._pipelines, first_sent_s)
-            async with self._turn(_queue_of(switch, method, call), method, deployment.id):
-                await _HANDLERS[method](switch, call)
+            key = calls.header(call, calls.IDEMPOTENCY_KEY) if method in _CHANGES else None
+            with leader.entries.keeping_receipt(None, key):
+                async with self._turn(_queue_of(switch, method, call), method, deployment.id):
+                    await _HANDLERS[method](switch, call)
 
     @contextlib.contextmanager
     def _probed(self, leader: Leader, call: Call, token: str) -> Iterator[None]:

@@ -127,6 +127,8 @@ async def serve(call: Call, keep_current: Callable[[Ports], Coroutine[None, None
             while mode == gnmi.SubscriptionList.POLL and (encoded := await calls.receive(call)) is not None:
                 if not calls.parse(gnmi.SubscribeRequest, encoded).HasField("poll"):
                     raise invalid("After its list of paths, a subscription that polls sends only polls.")
+                keeping.cancel()  # What it has noted may be from before an edit that is live by now.
+                keeping = tasks.create_task(keep_current(ports := Ports()))
                 await _send_all(call, () if updates_only else selections, await ports.present())
             keeping.cancel()
     except ExceptionGroup as errors:
