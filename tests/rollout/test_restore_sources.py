@@ -10,11 +10,12 @@ from tasuki.rollout.model.records import MOVE, RESTART, Machine, OperatorToken
 from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.operations import restoring
 from tasuki.rollout.operations.restore_sources import SOURCES
+from tasuki.rollout.wishes import intent
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import small_clos
 from tests.rollout.test_departures import Moving
-from tests.rollout.test_partitions import idle
-from tests.rollout.test_stops import restore
+from tests.rollout.test_partitions import idle, progress
+from tests.rollout.test_stops import restore, version_met
 from tests.support.fabrics import without
 
 
@@ -75,6 +76,39 @@ def test_a_switch_that_was_ordered_to_restart_stays_out_of_service():
     idle(cluster, 1)
     restore(cluster, backup)
     expect_to_go_unused(cluster, host)
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+@pytest.mark.parametrize("is_unplugged", [False, True])
+def test_a_switch_that_was_drained_after_the_backup_stays_drained_throughout(copies, is_unplugged):
+    cluster, backup, host = with_a_backup(copies)
+    cluster.change(intent.request_maintenance, "m", (host,), "operator", allow_drops=False)
+    cluster.until(lambda: progress(cluster).state == "ready")
+    idle(cluster, 1)
+    if is_unplugged:
+        cluster.wiring.processes[host].paused = True
+    restore(cluster, backup)
+    for _ in range(200):
+        idle(cluster, 0.1)
+        assert cluster.stored.node(host).admin_state is AdminState.DRAINED
+        assert not cluster.stored.generations.on(host)
+    assert progress(cluster).state == "ready"
+    assert version_met(cluster, "a") == 1
+
+
+@pytest.mark.parametrize("is_same_store", [True, False])
+def test_present_maintenance_goes_on_beside_the_backups(is_same_store):
+    fabric, backup, latest = small_clos(), State(), State(serial=1)
+    first, second, *_ = (Maintenance((switch,), False, 0.0) for switch in sorted(fabric.switches))
+    backup.maintenance = {"earlier": first, "both": first}
+    latest.maintenance = {
+        "both": second,
+        "link": replace(first, switches=(), links=(min(fabric.capacity_mbps),)),
+    }
+    state = restoring.restored(
+        backup, fabric, after_serial=1, now_s=0, latest=latest, is_same_store=is_same_store
+    )
+    assert state.maintenance == {"earlier": first, **latest.maintenance}
 
 
 def test_a_retirement_goes_on_and_moves_the_backups_copies():

@@ -77,7 +77,9 @@ def with_hardware(
     state.nodes = Nodes()
     for switch in state.requested():
         # The operator may have unplugged the switch. But one that has served since must be drained again.
-        if _is_drained(saved, switch) and _is_drained(latest or saved, switch):
+        if _is_drained(running, switch):
+            state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=running.node(switch).recalled)
+        elif _is_drained(saved, switch) and latest is None:
             state.nodes[switch] = Node(admin_state=AdminState.DRAINED, recalled=saved.node(switch).recalled)
     for name, node in replaced.nodes.items():
         if is_going(replaced, name):
@@ -101,25 +103,23 @@ def _machines(saved: State, replaced: State, fabric: Fabric) -> dict[str, Machin
 
 
 def _maintenance(saved: State, replaced: State, running: State, fabric: Fabric) -> dict[str, Maintenance]:
-    """The word that a switch is off covers one silence, so only the `running` state can give it."""
+    """A restore ends no maintenance, since somebody may be at work on its switches and links.
+
+    The word that a switch is off covers one silence, so only the `running` state can give it.
+    """
     requests = {name: each for name, each in replaced.maintenance.items() if _is_the_clusters_own(name)}
-    requests |= {name: each for name, each in running.maintenance.items() if is_about_a_machine(name)}
     for name, request in saved.maintenance.items():
         if not (_is_the_clusters_own(name) or is_about_a_machine(name)):
-            requests[name] = _fitted(request, running.maintenance.get(name), fabric)
-    return requests
+            requests[name] = _fitted(request, fabric)
+    return requests | running.maintenance
 
 
 def _is_the_clusters_own(request_name: str) -> bool:
     return request_name in (RETIREMENT, RESTART, MOVE)
 
 
-def _fitted(saved: Maintenance, present: Maintenance | None, fabric: Fabric) -> Maintenance:
+def _fitted(saved: Maintenance, fabric: Fabric) -> Maintenance:
     """Return an operator's request from the backup, for the parts that the fabric still has."""
-    if present and present.said_off and saved.allow_drops and present.switches == saved.switches:
-        request = present
-    else:
-        request = replace(saved, said_off=(), said_off_s=0.0, given_up=())
     switches = tuple(switch for switch in saved.switches if switch in fabric.switches)
     links = tuple((a, b) for a, b in saved.links if b in fabric.neighbours.get(a, ()))
-    return replace(request, switches=switches, links=links)
+    return replace(saved, switches=switches, links=links, said_off=(), said_off_s=0.0, given_up=())
