@@ -238,14 +238,12 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
-- [Left cells that lack room hold up the start](bugs/operations/left-cells-that-lack-room-hold-up-the-start.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A restore to a running cluster can move the programs' clock](bugs/stop-and-restore/a-restore-moved-the-programs-clock.md)
 - [A rack that wakes just after new routes loses the packets that waited](bugs/buffering/a-woken-rack-loses-what-waited.md)
 - [Packets that wait for a silent rack hold up another deployment's edits](bugs/buffering/waiting-packets-hold-up-others-edits.md)
 - [Packet-outs for a rack that is down are in no count for 28 s](bugs/controllers/waiting-packet-outs-are-in-no-count.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
-- [A start after a restore does not wait for left cells](bugs/stop-and-restore/a-restore-does-not-wait-for-left-cells.md)
 - [A restore can end the operator's token with no warning](bugs/access/a-restore-can-end-the-operators-token.md)
 - [Some edits still renumber an enum unasked](bugs/controllers/a-reordered-enum-changes-written-cells.md)
 - [Parting merged string types can give a row another string](bugs/controllers/merged-string-types-can-disagree.md)

@@ -4,11 +4,13 @@ import shutil
 import signal
 from contextlib import ExitStack
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from tasuki.cluster import StateFolder, running_machine
 from tasuki.cluster.state import Role
+from tasuki.emulator.device.left_cells import LeftCells
 from tests.cluster.test_backups import store
 from tests.cluster.test_old_state import FRAME
 from tests.cluster.test_planned_stop import with_a_written_register
@@ -60,6 +62,18 @@ def test_an_old_disk_does_not_undo_later_writes(tmp_path):
     shutil.copytree(tmp_path / "old", state / "disks", dirs_exist_ok=True)
     with running_rig(state) as rig:
         assert cells_and_losses(rig) == ({3: 9}, 0)
+
+
+def test_left_cells_stay_on_the_disk_for_as_long_as_they_are_kept(tmp_path):
+    file = next(stopped_with_no_leader(tmp_path).glob("disks/*/cells"))
+    left = LeftCells(file.parent)
+    left.keep_only(frozenset(offered := left.holdings()))
+    assert LeftCells(file.parent).holdings() == offered != {}
+    file.unlink()  # A process that ends replaces the file.
+    left.leave(SimpleNamespace(holdings=dict))
+    assert LeftCells(file.parent).holdings() == offered
+    left.keep_only(frozenset(["another"]))
+    assert not file.exists()
 
 
 def test_one_damaged_disk_loses_no_write(tmp_path):

@@ -4,15 +4,11 @@ import random
 from dataclasses import replace
 from unittest.mock import AsyncMock
 
-import pytest
-from msgspec import structs
-
 from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.tenants import saving
 from tasuki.forwarding import Page
-from tasuki.forwarding.terms import Holding, LeftCopy, Standing
-from tasuki.rollout import CellsRead, ReadCellsJob, Situation, State, reconciler
-from tasuki.rollout.routing import custody, left_cells
+from tasuki.rollout import CellsRead, ReadCellsJob, State, reconciler
+from tasuki.rollout.routing import custody
 from tasuki.rollout.wishes import intent
 from tasuki.store import Usage
 from tests.control.test_store_room import MIB, term
@@ -94,33 +90,3 @@ async def test_a_drain_ends_although_the_store_will_not_take_the_new_owners_cell
     await checkpoints._store_cells(current, custody.to_store(cluster.situation, current), 1)
     cluster.until(lambda: progress(cluster).state == "ready", within_s=10)
     assert dict(cluster.stored.saved_cells) == saved
-
-
-def may_start_beside_left_cells_that_lack_room(*, is_deleted: bool) -> bool:
-    cluster = Scenario()
-    cluster.deploy("a", "X", copies=1)
-    [owner] = holders(cluster)
-    now: Situation = cluster.situation.draft()
-    stamp = cluster.wiring.processes[owner].machine.stamp("a:r0")
-    left = LeftCopy(stamp, {now.state.current("a").number: Standing(is_over=True)})
-    report = structs.replace(
-        now.observed.reports[owner], boot="next", revision=0, registers={"a:r0": Holding(left=left)}
-    )
-    now = replace(now, observed=replace(now.observed, reports={**now.observed.reports, owner: report}))
-    if is_deleted:
-        now.update_deployment(now.state.deployments["a"], target=None)
-    taking_up = left_cells.take_up(now)
-    next(taking_up)
-    with pytest.raises(StopIteration) as ended:
-        taking_up.send({"a:r0": NO_ROOM})
-    return ended.value.value
-
-
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_left_cells_that_lack_room_are_given_up_only_with_their_deployment(is_deleted):
-    assert may_start_beside_left_cells_that_lack_room(is_deleted=is_deleted) == is_deleted
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Left cells reach an owner only by the store.")
-def test_other_deployments_start_beside_left_cells_that_lack_room():
-    assert may_start_beside_left_cells_that_lack_room(is_deleted=False)

@@ -4,15 +4,16 @@ import json
 import random
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.fabric import Fabric
-from tasuki.forwarding import BufferNote, NodeReport, NodeRoutes, Pipeline
+from tasuki.forwarding import BufferNote, NodeReport, NodeRoutes, Page, Pipeline
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
 from tasuki.forwarding.packets import split_records
+from tasuki.forwarding.terms import Holding, LeftCopy
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
 from tests.simulator.promises import Promises, Sighting
 
@@ -100,6 +101,8 @@ class Process:
         self.revision = self._sequence = 0
         self._last_report: tuple = ()
         self.inherited_notes: tuple[BufferNote, ...] = ()
+        self.disk: dict[str, tuple[LeftCopy, Page]] = {}
+        """What terminated processes of this node have left, by register."""
 
     def _new_cells(self, width_bits: int, size: int) -> Cells:
         cells = Cells(self.name, width_bits, size)
@@ -144,6 +147,16 @@ class Process:
         check_room(self.name, switch and switch.model, routes.values(), self.stages)
         apply_routes(self.machine, change, self.routes, routes)
         self.routes, self.revision, self.stirred = routes, change.revision, True
+        for register in self.disk.keys() - change.kept_registers:
+            del self.disk[register]
+
+    def leave_cells(self) -> None:
+        for register, holding in self.machine.holdings().items():
+            if cells := self.machine.cells(register):
+                standings = {n: replace(each, is_over=True) for n, each in holding.standings.items()}
+                stamp, marks = self.machine.stamp(register), self.machine.marks(register)
+                page = Page(0, 0, cells.snapshot(), term=stamp.term, marks=marks)
+                self.disk[register] = LeftCopy(stamp, standings), page
 
     def report(self, *, even_if_unchanged: bool = False) -> NodeReport | None:
         if not self.stirred and not even_if_unchanged:
@@ -168,7 +181,7 @@ class Process:
             probed=content[4],
             strays=content[5],
             last_transfer=content[6],
-            registers=content[7],
+            registers={name: Holding(left=left) for name, (left, _) in self.disk.items()} | content[7],
             waiting=content[8],
             has_left=self.has_left,
             once_admitted=self.machine.once_admitted(),
@@ -215,6 +228,7 @@ class Wiring:
         self.after_reading: Callable[[], None] | None = None
         """Is called between each node's reading and its sending. It may kill or pause any node."""
         self._posted_notes: dict[str, tuple[BufferNote, ...]] = {}
+        self.disks: dict[str, dict[str, tuple[LeftCopy, Page]]] = {}
         for name in fabric.neighbours:
             self.start(name)
 
@@ -226,6 +240,11 @@ class Wiring:
     def start(self, name: str) -> None:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
         self.processes[name].inherited_notes = self._posted_notes.get(name, ())
+        self.processes[name].disk = self.disks.setdefault(name, {})
+
+    def terminate(self, name: str) -> None:
+        self.processes[name].leave_cells()
+        self.kill(name)
 
     def kill(self, name: str) -> None:
         process = self.processes.pop(name)

@@ -36,8 +36,7 @@ def step(given: Situation) -> Procedure[State]:
     if stopping.has_restarted(given):
         return stopping.resume(given)
     situation = given.draft()
-    if not (yield from left_cells.take_up(situation)):
-        return given.state
+    yield from left_cells.take_up(situation)
     situation.memory.orders.forget_unused(situation.now_s)
     clock.restart_future_timers(situation)
     yield from _take_in_reports(situation, before=given.state)

@@ -121,7 +121,7 @@ def _only_declared(
     for register in build.unused_registers:
         own, is_on_its_way = (
             build.sharding.slice_of(register.name),
-            current and register.id in current.keepers,
+            current and (register.id in current.keepers or register.id in current.left_on),
         )
         if own.array == named or register.presets or register.id in state.saved_cells or is_on_its_way:
             found[own] = register

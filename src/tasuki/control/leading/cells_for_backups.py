@@ -68,7 +68,7 @@ async def _store_the_rest(
         await leader.change(partial(_with_cells, read_in=current, found=found))
         if (latest := leader.state.current(deployment)) and latest.number == current.number:
             stored.update(whole.intersection(found))
-    return rest <= stored
+    return rest <= stored and not current.left_on
 
 
 def _is_no_older(situation: Situation, register: str, read: CellsRead) -> bool:

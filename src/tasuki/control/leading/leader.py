@@ -359,6 +359,7 @@ class Leader:
                 self._tasks.create_task(self._refresh_mirrors())
                 self._tasks.create_task(self.checkpoints.keep_up())
                 self._tasks.create_task(self.checkpoints.stand_in_for_standbys())
+                self._tasks.create_task(self.checkpoints.retry_left_cells())
                 self._tasks.create_task(self.checkpoints.follow_returns())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
                 while True:

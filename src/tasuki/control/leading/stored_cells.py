@@ -32,7 +32,7 @@ async def cells_of_unused(leader: Leader, deployment: Deployment, register: Regi
         segments = serving.chain.segments if serving else ()
         if any(each.id == register.id for segment in segments for each in segment.registers):
             return None
-        if current is None or not current.keepers.get(register.id):
+        if current is None or not (current.keepers.get(register.id) or register.id in current.left_on):
             return leader.state.saved_cells.get(register.id, ())
         await asyncio.sleep(_RETRY_AFTER_S)
     raise UnavailableError(f"The cells of register {register.name!r} have yet to be stored.")

@@ -50,7 +50,7 @@ class CellRoom:
         return self._admit(state, found, used_bytes, lambda new, old: 2 * max(0, new - old))[0]
 
     def admit_left(self, state: State, found: Readings) -> Readings:
-        """The whole cluster waits for what ended processes have left, so one copy's room is enough."""
+        """A deployment waits for what ended processes have left, so one copy's room is enough."""
         return self._admit(state, found, self._term.used_bytes, lambda new, _: new)[0]
 
     def _admit(self, state: State, found: Readings, used_bytes: int, cost: _Cost) -> tuple[Readings, int]:

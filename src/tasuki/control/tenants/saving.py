@@ -19,7 +19,7 @@ from tasuki.rollout import CellsRead, Generation, Situation, State, owner_of, pa
 from tasuki.rollout.counts.counters import CopyId, counting_copies, take_checkpoints
 from tasuki.rollout.model.count_records import Arrays
 from tasuki.rollout.model.indexed import mapped
-from tasuki.rollout.routing import custody
+from tasuki.rollout.routing import custody, left_cells
 from tasuki.wire.p4runtime.externs import NextPage, RegisterQuery
 
 _REGISTERS_AT_ONCE = 8
@@ -177,6 +177,21 @@ class Checkpoints:
                 with contextlib.suppress(TasukiError):
                     await self._change(partial(custody.store_cells, read_in=current, found=settled))
         return time.monotonic() + max(_STORE_LONE_CELLS_EVERY_S, cost_s * sharing)
+
+    async def retry_left_cells(self) -> None:
+        """Until cancelled, try again to store the cells that wait on the nodes' disks."""
+        while True:
+            rest_s = await self._store_left_cells()
+            await asyncio.sleep(max(_STORE_LONE_CELLS_EVERY_S, rest_s))
+
+    async def _store_left_cells(self) -> float:
+        """Return how long to rest after the reading."""
+        found = await read_cells(self._fleet, left_cells.to_read(self._situation()), are_left=True)
+        admitted = self._room.admit_left(self._situation().state, found)
+        if any(read.answered for read in admitted.values()):
+            with contextlib.suppress(TasukiError):
+                await self._change(partial(left_cells.store, found=admitted))
+        return sum(len(read.pages) for read in found.values()) / _PAGES_PER_S
 
     async def follow_returns(self) -> None:
         """Until cancelled, read each copy that had cells set without it, as soon as it is back."""

@@ -33,6 +33,7 @@ class LeftCells:
     def __init__(self, disk: Path | None = None) -> None:
         self._file = disk / "cells" if disk else None
         self._copies = _read(self._file) if self._file else {}
+        self._needed = set(self._copies)
 
     def holdings(self) -> dict[str, Holding]:
         return {register: Holding(left=left) for register, (left, _) in self._copies.items()}
@@ -43,15 +44,16 @@ class LeftCells:
         left, pages = self._copies[register]
         return NextPage(next((page for page in pages if page.start >= start), None), left.stamp)
 
-    def clear_the_disk(self) -> None:
-        """Call this once a leader has configured this process. It has stored what it needs by then."""
-        if self._file and self._copies:
+    def keep_only(self, registers: frozenset[str]) -> None:
+        """Call this with the kept registers of each config. The leader needs no other left copy."""
+        if self._file and self._needed and self._needed.isdisjoint(registers):
             with suppress(OSError):
                 self._file.unlink()
+        self._needed &= registers
 
     def leave(self, node: Node) -> None:
         """Write every copy to the disk. The caller holds the node's turn, and ends the process within it."""
-        copies: _Copies = {}
+        copies = {register: self._copies[register] for register in self._needed}
         for register, holding in node.holdings().items():
             stamp = node.stamp(register)
             if cells := node.cells(register):

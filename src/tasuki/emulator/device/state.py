@@ -285,7 +285,7 @@ class Device:
                 apply_routes(self.node, change, before, routes)
             self._digests.follow(routes, tables)
             self._drop_cleared_counts(change.commits)
-            self.left_cells.clear_the_disk()
+            self.left_cells.keep_only(change.kept_registers)
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()

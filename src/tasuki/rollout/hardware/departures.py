@@ -16,7 +16,7 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.routing import custody, generations, left_cells
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 
@@ -42,6 +42,7 @@ def waiting_for(situation: Situation, node: str, departure: Departure) -> Wait |
         held_by_traffic(situation, node, departure)
         or _held_unheard(situation, node, departure)
         or _held_by_queues(situation, node, departure)
+        or _held_by_its_disk(situation, node, departure)
     )
 
 
@@ -50,8 +51,9 @@ def may_go(situation: Situation, node: str, departure: Departure) -> bool:
 
 
 def blocks(situation: Situation, node: str, departure: Departure) -> tuple[Reason, ...]:
-    """Say why a node that is out of reach cannot go, however long the operation waits."""
+    """Say why a node cannot go, however long the operation waits."""
     wait = _held_unheard(situation, node, departure) or _held_by_queues(situation, node, departure)
+    wait = wait or _held_by_its_disk(situation, node, departure)
     return wait.reasons if wait else ()
 
 
@@ -143,6 +145,14 @@ def _held_unheard(situation: Situation, node: str, departure: Departure) -> Wait
     elif allows_drops(situation.state, node):
         return None
     return Wait(f"{node} to answer", reasons) if reasons else None
+
+
+def _held_by_its_disk(situation: Situation, node: str, departure: Departure) -> Wait | None:
+    """Say whether a node would take away cells that its earlier process left, and that the store lacks."""
+    if departure in (Departure.REPROGRAMMING, Departure.RESTART):
+        return None
+    reasons = left_cells.held_on(situation.state, node)
+    return Wait(f"the store to take the cells on the disk of {node}", reasons) if reasons else None
 
 
 def _held_by_queues(situation: Situation, node: str, departure: Departure) -> Wait | None:

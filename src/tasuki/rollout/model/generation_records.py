@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from tasuki.forwarding import Deliver, Run
-from tasuki.forwarding.terms import NO_VOTE, ReplicaSet
+from tasuki.forwarding.terms import NO_VOTE, ReplicaSet, Stamp
 from tasuki.place import (
     Routing,
 )
@@ -74,8 +74,10 @@ class Generation:
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
     stored_whole: frozenset[str] = frozenset()
     """The registers whose members have ended, and left every write to the store. See `left_cells.py`."""
-    ended_by_restore: Mapping[str, frozenset[int]] = field(default_factory=dict)
-    """By register: the generations that a restore has ended, and whose left cells are still of use."""
+    left_on: Mapping[str, Mapping[str, Stamp]] = field(default_factory=dict)
+    """By register and node: the left copies that the store has yet to take. Such a register gets no owner."""
+    restore_serial: int = 0
+    """A restore has ended the generations below this number. Their `keepers` hand over through the store."""
     fenced: frozenset[str] = frozenset()
     """The switches that the operator has given up. A switch that returns is to drop these routes."""
     awaits_machine_code: bool = False
@@ -102,7 +104,7 @@ class Generation:
     def is_usual(self) -> bool:
         """Whether it is committed, with a path for every flow, and holds nothing beyond its own routes."""
         lacks_paths = self.routing.stranded or self.waits or self.silent_waits
-        holds_more = self.keepers or self.borrows_from or self.routing.cells_only
+        holds_more = self.keepers or self.left_on or self.borrows_from or self.routing.cells_only
         return self.stage is Stage.COMMITTED and not (lacks_paths or holds_more)
 
 

@@ -26,6 +26,7 @@ from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import Event, State, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
 from tasuki.rollout.operations.restore_sources import with_hardware
+from tasuki.rollout.routing.custody import is_the_tenants
 from tasuki.rollout.routing.generations import empty_generation, empty_successor, vnis_of
 from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.observed import Observed
@@ -65,7 +66,7 @@ def restored(
     for deployment in saved.deployments.values():
         _take_back(situation, deployment, latest, running)
         if latest and is_its_past and _has_same_versions(deployment, saved, latest):
-            _await_left_cells(situation, deployment.id, in_switches(saved, deployment.id), latest)
+            _keep_in_custody(situation, deployment.id, in_switches(saved, deployment.id), latest)
     forget_lost_detours(state, fabric)
     state = with_hardware(state, replaced, fabric, latest=latest, running=running)
     situation = replace(situation, state=state)
@@ -100,21 +101,22 @@ def _take_back(situation: Situation, deployment: Deployment, latest: State | Non
         _end_routes(situation, replaced, running)
     if saved_current:
         empty = empty_successor(situation, saved_current)
-        state.generations[empty.number] = empty
+        state.generations[empty.number] = replace(empty, left_on=saved_current.left_on)
     situation.change_run_state(deployment, RunCause.RESTORE)
     situation.update_deployment(deployment, stuck=())
 
 
-def _await_left_cells(situation: Situation, deployment: str, registers: set[str], latest: State) -> None:
-    """Have registers go on with any cells that a stop with no leader has left on the nodes' disks."""
+def _keep_in_custody(situation: Situation, deployment: str, registers: set[str], latest: State) -> None:
+    """Make the members of registers their keepers, as a stop does. They may be running, silent or ended."""
     empty, replaced = situation.state.current(deployment), latest.current(deployment)
     if empty and replaced:
-        ended = {
-            register: frozenset(each.generation for each in as_stored(replaced, register))
-            | replaced.ended_by_restore.get(register, frozenset())
-            for register in sorted(registers)
+        keepers = {
+            register: kept
+            for register in filter(is_the_tenants, sorted(registers))
+            if (kept := tuple(as_stored(replaced, register)))
         }
-        situation.update_generation(empty, ended_by_restore=ended)
+        left_on = {each: copies for each, copies in replaced.left_on.items() if each in registers}
+        situation.update_generation(empty, keepers=keepers, left_on=left_on, restore_serial=empty.number)
 
 
 def _keep_routes_that_the_backup_lacks(situation: Situation, latest: State) -> None:
@@ -335,7 +337,7 @@ def registers_of(state: State, deployment: Deployment) -> set[str]:
 
 def in_switches(state: State, deployment: str) -> set[str]:
     current = state.current(deployment)
-    return {*current.routing.holders, *current.keepers} if current else set()
+    return {*current.routing.holders, *current.keepers, *current.left_on} if current else set()
 
 
 def _has_changed(register: str, deployment: str, saved: State, latest: State) -> bool:

@@ -254,6 +254,8 @@ def _unsaved(situation: Situation, deployment: Deployment, too_large: Collection
             switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
             why = " (the store has no room for it)" if register in too_large else ""
             unsaved.append(f"the register {register} on {switches}{why}")
+        for register, nodes in sorted(empty.left_on.items()):
+            unsaved.append(f"the register {register} on the disk of {', '.join(sorted(nodes))}")
     unsaved += (
         f"the messages for controllers on {node}" for node in sorted(_with_messages(situation, deployment))
     )

@@ -7,7 +7,7 @@ tell each generation of all earlier ones that may have the latest writes. Those 
    drained.
 2. They are let go when both new holders have cells of their own generation. If the owner has no standby, or
    one failure could take both, the store takes the standby's place. So it does for a register that is still
-   declared and no longer used.
+   declared and no longer used, and for one whose keepers a restore is to load afresh.
 3. A member is *written off* only if it is known to have lost its memory, or the operator has given it up.
    Silence is not death. That is the one decision here on which a right answer depends.
 4. With `copies` above 1, no owner runs without a standby, for it would show writes that have one copy.
@@ -164,8 +164,10 @@ def with_latest_writes(situation: Situation, generation: Generation, register: s
 
 def irreplaceable(situation: Situation, generation: Generation, register: str, gone: Set[str]) -> set[str]:
     """Return the members that are `gone`, of each replica set whose other members may lack a shown write."""
-    found: set[str] = set()
-    for replicas, _ in _latest(situation, generation, register) if _is_the_tenants(register) else ():
+    on_disks = generation.left_on.get(register, {})
+    best = {node for node, stamp in on_disks.items() if stamp == max(on_disks.values())}
+    found = best if best <= gone else set()
+    for replicas, _ in _latest(situation, generation, register) if is_the_tenants(register) else ():
         remaining = set(replicas.members) - gone
         deciders = remaining.intersection(_expected_to_conclude(situation, register, replicas))
         if len(remaining) < 2 and not any(
@@ -178,9 +180,11 @@ def irreplaceable(situation: Situation, generation: Generation, register: str, g
 def keepers_of(state: State) -> dict[str, set[str]]:
     """Return, by switch, the registers whose cells or votes it must keep."""
     kept: dict[str, set[str]] = {}
-    for register, replicas in _all_kept(state):
-        for switch in replicas.members:
-            kept.setdefault(switch, set()).add(register)
+    in_memory = ((register, replicas.members) for register, replicas in _all_kept(state))
+    on_disks = (each.left_on.items() for each in state.generations.unusual)
+    for register, nodes in chain[tuple[str, Collection[str]]](in_memory, *on_disks):
+        for node in nodes:
+            kept.setdefault(node, set()).add(register)
     return kept
 
 
@@ -219,7 +223,7 @@ def held_for_want_of_an_owner(situation: Situation, switch: str) -> tuple[Reason
         newest = state.generations_of(owner_of(register))[-1]
         release = state.release(newest.release)
         is_ownerless = release and register in _registers(release) and register not in newest.routing.holders
-        if is_ownerless and newest.created_s < long_ago_s:
+        if (is_ownerless or register in _kept_through_a_restore(newest)) and newest.created_s < long_ago_s:
             message = f"No other switch can take over the register {register} from {switch} yet."
             return (Reason("registers", message, subjects=(register,)),)
     return ()
@@ -261,7 +265,7 @@ def awaited_standbys(
     """
     found = {}
     for register, (owner, *standby) in routing.holders.items():
-        if not standby and _is_the_tenants(register):
+        if not standby and is_the_tenants(register):
             view = situation.network.without(replace(situation.outage(), draining=frozenset()))
             others = {node for each in replica_sets(situation, current, register) for node in each.switches}
             invited = situation.silent_endpoints().intersection(routing.entries)
@@ -297,24 +301,26 @@ def usable_hosts(
 ) -> Hosts:
     """Return the copies that could take traffic, now or once some switches are `back` from loading.
 
-    A segment whose cells are out of reach has no usable copy.
+    A segment whose cells are out of reach, or only on a disk, has no usable copy.
     """
     hosts = early_routes.hosts(situation, release, back) if back else situation.hosts(release)
     hosts = without_returned_hosts(situation, release, hosts)
-    if not situation.observed.down:
+    on_disks = set(current.left_on if current else ())
+    if not (situation.observed.down or on_disks):
         return hosts
     rows = []
     for segment, row in zip(release.chain.segments, hosts, strict=True):
-        registers = filter(_is_the_tenants, (register.id for register in segment.registers))
+        registers = [register.id for register in segment.registers if is_the_tenants(register.id)]
         sets = (each for register in registers for each in needed(situation, current, register))
-        rows.append(row if all(any(map(situation.up, each)) for each in sets) else ())
+        is_in_reach = all(any(map(situation.up, each)) for each in sets)
+        rows.append(row if is_in_reach and on_disks.isdisjoint(registers) else ())
     return tuple(rows)
 
 
 def left_behind(situation: Situation, current: Generation | None, routing: Routing) -> set[str]:
     """Return the registers whose owner on these routes would run without cells that still exist."""
     registers = set()
-    for register in filter(_is_the_tenants, routing.holders):
+    for register in filter(is_the_tenants, routing.holders):
         passing_on = _all_passing_on(routing)[register]
         if any(passing_on.isdisjoint(each) for each in needed(situation, current, register)):
             registers.add(register)
@@ -328,6 +334,8 @@ def is_outdated(situation: Situation, current: Generation | None, pending: Gener
         for replicas, _ in _latest(situation, current, register):
             if not all((replicas.generation, switch) in expected for switch in replicas.members):
                 return True
+    if current and not current.left_on.keys().isdisjoint(pending.routing.holders):
+        return True
     return bool(left_behind(situation, current, pending.routing))
 
 
@@ -357,7 +365,7 @@ def pinned_by(
     return ()
 
 
-def _is_the_tenants(register: str) -> bool:
+def is_the_tenants(register: str) -> bool:
     """Say whether a register is worth dropping packets for. A meter's buckets, or a stash, are not."""
     return not is_added(register.partition(":")[2])
 
@@ -368,7 +376,7 @@ def _registers(release: Release) -> list[str]:
 
 @cached_while_alive
 def _all_passing_on(routing: Routing) -> dict[str, set[str]]:
-    return {register: _passing_on(routing, register) for register in filter(_is_the_tenants, routing.holders)}
+    return {register: _passing_on(routing, register) for register in filter(is_the_tenants, routing.holders)}
 
 
 def _passing_on(routing: Routing, register: str) -> set[str]:
@@ -408,8 +416,10 @@ def pass_on(
     keepers = keepers_for(situation, current, release)
     if current:
         _write_off(situation, current, keepers)
-    if current and current.keepers:
-        situation.update_generation(current, keepers={})
+    if current and (current.keepers or current.left_on):
+        left_on = {register: copies for register, copies in current.left_on.items() if register in keepers}
+        situation.update_generation(new, left_on=left_on, restore_serial=current.restore_serial)
+        situation.update_generation(current, keepers={}, left_on={})
     if keepers != new.keepers:
         situation.update_generation(new, keepers=keepers)
 
@@ -462,7 +472,7 @@ def leave_to_the_store(situation: Situation, current: Generation, registers: Col
     for register in stored.difference(current.routing.holders):
         for replicas, _ in _latest(situation, current, register):
             is_whole = concluded(replicas, _standings(situation, register, replicas)) is Conclusion.WHOLE
-            if replicas.is_short and len(replicas.members) < 2 and not is_whole and _is_the_tenants(register):
+            if replicas.is_short and len(replicas.members) < 2 and not is_whole and is_the_tenants(register):
                 doubtful.add(register)
     _write_off(situation, current, stored)
     book_lost_registers(situation, current, doubtful)
@@ -498,6 +508,21 @@ def _unused(state: State, generation: Generation) -> list[str]:
     return [register.id for register in release.build.unused_registers] if release else []
 
 
+def _kept_through_a_restore(generation: Generation) -> set[str]:
+    """Return the registers that have had no owner since a restore, and whose keepers cannot yet be loaded."""
+    return {
+        register
+        for register, kept in generation.keepers.items()
+        if kept
+        and register not in generation.routing.holders
+        and all(each.generation < generation.restore_serial for each in kept)
+    }
+
+
+def _bound_for_the_store(state: State, generation: Generation) -> set[str]:
+    return _kept_through_a_restore(generation).union(_unused(state, generation))
+
+
 def is_exposed(situation: Situation, generation: Generation, register: str) -> bool:
     """Say whether one failure of a switch, a domain or a machine could leave a register with no holder."""
     holders = generation.routing.holders.get(register, ())
@@ -506,7 +531,7 @@ def is_exposed(situation: Situation, generation: Generation, register: str) -> b
 
 def _needs_the_store(situation: Situation, generation: Generation, register: str) -> bool:
     """A meter's buckets count too. A stash holds nothing that outlasts a packet."""
-    is_worth_storing = _is_the_tenants(register) or register.partition(":")[2].startswith(BUCKETS_PREFIX)
+    is_worth_storing = is_the_tenants(register) or register.partition(":")[2].startswith(BUCKETS_PREFIX)
     return (
         is_worth_storing
         and register in generation.routing.holders
@@ -528,7 +553,7 @@ def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, 
             found[register] = in_reach
     if situation.state.pending(current.deployment):
         return found
-    for register in sorted(current.keepers.keys() & _unused(situation.state, current)):
+    for register in sorted(current.keepers.keys() & _bound_for_the_store(situation.state, current)):
         keepers = with_latest_writes(situation, current, register)
         if keepers and all(_has_finished(situation, keeper, current) for keeper in keepers):
             found[register] = keepers
@@ -537,10 +562,12 @@ def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, 
 
 def _has_finished(situation: Situation, switch: str, current: Generation) -> bool:
     """Say whether a switch is in reach, and has closed all of a deployment's earlier generations."""
+    if not situation.up(switch) or situation.observed.reports[switch].revision < current.restore_serial:
+        return False
     older = [
         each for each in situation.state.generations_of(current.deployment) if each.number < current.number
     ]
-    return situation.up(switch) and all(situation.reached(switch, old, Phase.CLOSED) for old in older)
+    return all(situation.reached(switch, old, Phase.CLOSED) for old in older)
 
 
 def save_unless_older(state: State, register: str, read: CellsRead) -> None:
@@ -581,6 +608,6 @@ def store_cells(given: Situation, read_in: Generation, found: Mapping[str, Cells
     if state.pending(
         current.deployment
     ):  # The pending generation may have been installed without the cells, expecting them from the keepers.
-        stored.difference_update(_unused(state, current))
+        stored -= _bound_for_the_store(state, current)
     leave_to_the_store(situation, current, stored)
     return state

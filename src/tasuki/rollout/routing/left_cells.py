@@ -2,17 +2,25 @@
 
 A left copy is the last state of a member whose process has ended. So it stays true however old the disk is,
 and `terms.py` judges it like any member that is over. It counts only for a generation that is still in
-custody, or whose cells a restore was to keep. So it cannot undo a later stop, a restore or an edit.
+custody. So it cannot undo a later stop, a restore or an edit.
+
+**A left copy that counts is in the store, or is listed in `left_on`, before its node is configured.** A node
+keeps a listed copy on its disk, and the register gets no owner until the store has taken it. The node is
+free to serve other deployments meanwhile.
 """
 
 from collections.abc import Mapping
 
-from tasuki.forwarding.terms import Conclusion, LeftCopy, ReplicaSet, concluded
+from tasuki.fabric import Reason
+from tasuki.forwarding.terms import Conclusion, LeftCopy, ReplicaSet, Stamp, concluded
+from tasuki.rollout.counts.accounts import book_lost_registers
 from tasuki.rollout.model.generation_records import Generation, as_stored
+from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import custody
+from tasuki.rollout.view.giving_up import is_given_up
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob
-from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.view.situation import Situation, in_words
 
 _ByNode = dict[str, LeftCopy]
 
@@ -28,29 +36,109 @@ def newly_offered(situation: Situation) -> set[str]:
     return {register for report in restarted for register, each in report.registers.items() if each.left}
 
 
-def take_up(situation: Situation) -> Procedure[bool]:
-    """Store the best left copy of each register that may need it. Return False if one could not be read."""
-    if not (wanted := _wanted(situation)):
-        return True
-    best = {register: (_with_the_latest(copies),) for register, copies in wanted.items()}
-    found: Mapping[str, CellsRead] = yield ForJob(ReadCellsJob(best, are_left=True))
-    for register, read in found.items():
-        if read.lacks_room and situation.state.deployments[owner_of(register)].target is None:
-            continue  # Any other is waited for, since a node that is configured clears its disk.
-        if not read.answered:
-            return False
-        custody.save_unless_older(situation.state, register, read)
+def take_up(situation: Situation) -> Procedure[None]:
+    """Store the best left copy of each register that may need it, or else list its copies in `left_on`."""
+    state = situation.state
+    _write_off_lost_disks(situation)
+    for register, copies in (wanted := _wanted(situation)).items():
+        if current := state.current(owner_of(register)):
+            _take_into_custody(situation, current, register, copies)
+    if not wanted:
+        return
+    if sources := {register: node for register, node in to_read(situation).items() if register in wanted}:
+        _store(situation, (yield ForJob(ReadCellsJob(sources, are_left=True))))
+    for register in wanted:
+        if not custody.is_the_tenants(register):
+            _list_copies(situation, register, {})
+        elif nodes := _listed(state).get(register):
+            message = f"Flows wait for {_awaited(register, nodes)}."
+            situation.record("stranded", message, deployment=owner_of(register))
+
+
+def _take_into_custody(situation: Situation, current: Generation, register: str, copies: _ByNode) -> None:
+    stamps = {node: left.stamp for node, left in copies.items()}
+    _list_copies(situation, register, {**current.left_on.get(register, {}), **stamps})
+    if _have_every_write(current, register, copies):
+        keepers = {each: kept for each, kept in current.keepers.items() if each != register}
+        situation.update_generation(current, keepers=keepers, stored_whole=current.stored_whole | {register})
+
+
+def _listed(state: State) -> dict[str, Mapping[str, Stamp]]:
+    return {register: each for laid in state.generations.unusual for register, each in laid.left_on.items()}
+
+
+def _list_copies(situation: Situation, register: str, stamps: Mapping[str, Stamp]) -> None:
+    current = situation.state.current(owner_of(register))
+    if current and stamps != current.left_on.get(register, {}):
+        listed = {**current.left_on, register: stamps}
+        situation.update_generation(current, left_on={name: each for name, each in listed.items() if each})
+
+
+def _write_off_lost_disks(situation: Situation) -> None:
+    """Stop waiting for a listed copy if its node answers without it, or has been given up."""
+    for register, stamps in _listed(situation.state).items():
+        remaining = {
+            node: each for node, each in stamps.items() if _may_have(situation, node, register, each)
+        }
+        _list_copies(situation, register, remaining)
         current = situation.state.current(owner_of(register))
-        if (
-            current
-            and register not in current.ended_by_restore
-            and _have_every_write(current, register, wanted[register])
-        ):
-            keepers = {each: kept for each, kept in current.keepers.items() if each != register}
-            situation.update_generation(
-                current, keepers=keepers, stored_whole=current.stored_whole | {register}
-            )
-    return True
+        if current and max(stamps.values()) not in remaining.values():
+            book_lost_registers(situation, current, {register})
+
+
+def _may_have(situation: Situation, node: str, register: str, stamp: Stamp) -> bool:
+    if not situation.up(node):
+        return node in situation.fabric.neighbours and not is_given_up(situation, node)
+    left = custody.holding_of(situation, node, register).left
+    return left is not None and left.stamp == stamp
+
+
+def to_read(situation: Situation) -> dict[str, tuple[str, ...]]:
+    """Return the listed registers whose best copy is in reach, each with the nodes that have it."""
+    sources = {}
+    for register, stamps in _listed(situation.state).items():
+        best = max(stamps.values())
+        in_reach = filter(situation.up, stamps)
+        if nodes := tuple(node for node in in_reach if _may_have(situation, node, register, best)):
+            sources[register] = nodes
+    return sources
+
+
+def store(given: Situation, found: Mapping[str, CellsRead]) -> State:
+    """Store listed copies that have been read at a later try."""
+    situation = given.draft()
+    _store(situation, found)
+    return situation.state
+
+
+def _store(situation: Situation, found: Mapping[str, CellsRead]) -> None:
+    """A node with a better copy may have been heard during the reading. Then the register stays listed."""
+    sources = to_read(situation)
+    for register, read in found.items():
+        if not read.answered.isdisjoint(sources.get(register, ())):
+            custody.save_unless_older(situation.state, register, read)
+            _list_copies(situation, register, {})
+
+
+def awaited_by(state: State, deployment: str) -> str | None:
+    """Say in words which left copies a deployment waits for."""
+    current = state.current(deployment)
+    listed = sorted(current.left_on.items()) if current else ()
+    return "; ".join(_awaited(register, nodes) for register, nodes in listed) or None
+
+
+def held_on(state: State, node: str) -> tuple[Reason, ...]:
+    """Say why a node's disk must stay where it is."""
+    remedy = "Give the store more room, or delete that deployment."
+    return tuple(
+        Reason("registers", f"It waits for {_awaited(register, nodes)}.", subjects=(register,), remedy=remedy)
+        for register, nodes in _listed(state).items()
+        if node in nodes
+    )
+
+
+def _awaited(register: str, nodes: Mapping[str, Stamp]) -> str:
+    return f"the store to have room for the register {register}, which is on the disk of {in_words(nodes)}"
 
 
 def _wanted(situation: Situation) -> dict[str, _ByNode]:
@@ -58,16 +146,15 @@ def _wanted(situation: Situation) -> dict[str, _ByNode]:
     offered: dict[str, _ByNode] = {register: {} for register in sorted(newly_offered(situation))}
     for node, report in situation.observed.reports.items() if offered else ():
         for register, holding in report.registers.items():
-            if holding.left and register in offered and situation.up(node):
+            if holding.left and register in offered:
                 offered[register][node] = holding.left
     wanted = {}
     for register, copies in offered.items():
         current = situation.state.current(owner_of(register))
         sets = custody.replica_sets(situation, current, register)
-        ended = current.ended_by_restore.get(register, ()) if current else ()
-        numbers = {each.generation for each in sets}.union(ended)
+        numbers = {each.generation for each in sets}
         of_members = {node: left for node, left in copies.items() if not numbers.isdisjoint(left.standings)}
-        if of_members and (ended or any(_count_living(situation, register, each) < 2 for each in sets)):
+        if of_members and any(_count_living(situation, register, each) < 2 for each in sets):
             wanted[register] = of_members
     return wanted
 
@@ -78,10 +165,6 @@ def _count_living(situation: Situation, register: str, replicas: ReplicaSet) -> 
         custody.holding_of(situation, each, register) for each in filter(situation.up, replicas.members)
     )
     return sum(replicas.generation in holding.standings for holding in in_reach)
-
-
-def _with_the_latest(copies: _ByNode) -> str:
-    return max(copies, key=lambda node: copies[node].stamp)
 
 
 def _have_every_write(current: Generation, register: str, copies: _ByNode) -> bool:
