@@ -244,7 +244,6 @@ One that is *superseded in part* says at its top by what.
 - [Packets that wait for a silent rack hold up another deployment's edits](bugs/buffering/waiting-packets-hold-up-others-edits.md)
 - [Packet-outs for a rack that is down are in no count for 28 s](bugs/controllers/waiting-packet-outs-are-in-no-count.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
-- [A restore can end the operator's token with no warning](bugs/access/a-restore-can-end-the-operators-token.md)
 - [Some edits still renumber an enum unasked](bugs/controllers/a-reordered-enum-changes-written-cells.md)
 - [Parting merged string types can give a row another string](bugs/controllers/merged-string-types-can-disagree.md)
 - [An undo can bring back the rows of a file that never served](bugs/controllers/an-undo-revives-a-held-files-rows.md)

@@ -118,7 +118,7 @@ def restore(
       tasuki store restore monday.backup --state fresh
     """
     from tasuki import api, store
-    from tasuki.cluster import StateFolder, clock_origin
+    from tasuki.cluster import StateFolder, clock_origin, ended_token
     from tasuki.control import recovery
     from tasuki.control.domain.fleet import highest_epoch
     from tasuki.fabric import load_fabric
@@ -157,6 +157,8 @@ def restore(
             "Stop the cluster, and restore again." if blueprint.is_alone else "Clear any that hold times."
         )
         _warn([f"The backup's registers may hold timestamps from another clock than this one. {remedy}"])
+    if oldest := recovery.state_of(copy).operator_tokens.get(blueprint.id):
+        _warn(ended_token.after_a_restore(blueprint, StateFolder(state), oldest.number))
     typer.echo(f"Restored {_summary(copy)} from {file}.")
 
 

@@ -19,6 +19,7 @@ import structlog
 from tasuki import api
 from tasuki.addresses import host_and_port
 from tasuki.api.hardware import ROTATION_PATIENCE_S
+from tasuki.cluster import ended_token
 from tasuki.cluster.layout import rotation
 from tasuki.cluster.layout.blueprint import PORTS_OF, Blueprint, Process
 from tasuki.cluster.processes.starting import SURVIVES_FOR_S, Starting
@@ -140,6 +141,7 @@ class Agent:
     async def _exchange(self, client: httpx.AsyncClient) -> bool:
         """Report once, and obey. Say whether to report again soon."""
         supervisor = self._supervisor
+        await ended_token.renew(supervisor, self._state)
         report = api.MachineReport(
             software=_SOFTWARE,
             edition=self._edition,

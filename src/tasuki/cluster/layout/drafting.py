@@ -23,6 +23,10 @@ TakePort = Callable[[str], int]
 """Gives a port on the named machine that nothing else has."""
 
 
+def new_operator_token() -> str:
+    return secrets.token_hex(24)
+
+
 def blank(
     machines: Mapping[str, Machine],
     store: str,
@@ -35,7 +39,7 @@ def blank(
         raise InputError(f"The store {store!r} is none of sqlite, etcd and etcd:HOST:PORT,HOST:PORT.")
     if store == "sqlite" and len(machines) > 1:
         raise InputError("Several machines cannot share SQLite: use etcd.")
-    token, secret = secrets.token_hex(24), secrets.token_bytes(32)
+    token, secret = new_operator_token(), secrets.token_bytes(32)
     return Blueprint(machines, store, token, secret, authority, networks(deliver_to_networks), {}, {})
 
 

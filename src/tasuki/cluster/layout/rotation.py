@@ -79,6 +79,18 @@ def follow_stored_token(blueprint: Blueprint, oldest_token: int) -> Blueprint:
     return end_old_token(blueprint, [each.label for each in both if each.number == oldest_token])
 
 
+def with_a_token_after(blueprint: Blueprint, oldest_token: int, token: str) -> Blueprint:
+    """Give one machine a token that outranks the store's oldest. Any rotation that is under way goes on."""
+    if (lead := oldest_token + 1 - max(blueprint.keys().token_numbers)) <= 0:
+        return blueprint
+
+    def renewed(old: Secrets) -> Secrets:
+        return replace(old, number=old.number + lead, operator_token=token)
+
+    other = blueprint.also_accepted
+    return replace(_showing(blueprint, renewed(blueprint.secrets())), also_accepted=other and renewed(other))
+
+
 def resumed(from_file: Blueprint, last: Blueprint) -> Blueprint:
     """Return what a machine starts with, given a cluster file and the blueprint that it last ran.
 
