@@ -20,7 +20,7 @@ class ProgramClock:
     def __init__(self) -> None:
         self._booted_us = booted_us()
         self.origin_us = 0
-        """The time of day at which the clock showed 0. A process sets it before it runs any program."""
+        """The time of day at which the clock showed 0. It comes from the store."""
 
     @property
     def lead_us(self) -> int:

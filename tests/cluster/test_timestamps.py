@@ -11,8 +11,9 @@ from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
 from tasuki.store import Backup, read_backup, write_backup
 from tests.cluster.test_backups import store
 from tests.support import externs
-from tests.support.cluster import Rig, running_rig
+from tests.support.cluster import FABRIC, Rig, running_rig
 from tests.support.p4runtime import document
+from tests.support.streams import running_machines
 from tests.support.waiting import eventually
 
 
@@ -64,8 +65,9 @@ def test_a_restore_to_a_fresh_folder_keeps_the_clock(
 ):
     old = read_backup(file := backup_counting_from_the_boot)
     if not names_its_origin:
+        values = {key: value for key, value in old.values.items() if not key.startswith("clock_origins/")}
         asyncio.run(
-            write_backup(Backup(old.epoch, old.values, old.blobs, old.differences, old.last_commit), file)
+            write_backup(Backup(old.epoch, values, old.blobs, old.differences, old.last_commit), file)
         )
     with running_rig(tmp_path / "fresh") as rig:
         pass
@@ -74,10 +76,16 @@ def test_a_restore_to_a_fresh_folder_keeps_the_clock(
         expect_packets_to_read(time.monotonic_ns, rig, "restored", 200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Running processes keep their clock's origin.")
 def test_a_restore_to_a_running_cluster_keeps_the_clock(tmp_path, backup_counting_from_the_boot):
     with running_rig(tmp_path / "fresh") as rig:
-        (done := store(rig, "restore", backup_counting_from_the_boot, "--yes")).check_returncode()
-        if "timestamps" not in done.stderr:
-            pytest.fail("The restore did not warn of the clock.")
+        expect_packets_to_read(time.time_ns, rig, "replaced", 300)
+        store(rig, "restore", backup_counting_from_the_boot, "--yes").check_returncode()
+        expect_packets_to_read(time.monotonic_ns, rig, "restored", 200)
+
+
+def test_a_restore_to_several_machines_keeps_the_clock(tmp_path, backup_counting_from_the_boot):
+    (folder := tmp_path / "machines").mkdir()
+    with running_machines(FABRIC, folder) as (machines, client):
+        rig = Rig(machines["a"], client)
+        store(rig, "restore", backup_counting_from_the_boot, "--yes").check_returncode()
         expect_packets_to_read(time.monotonic_ns, rig, "restored", 200)

@@ -6,13 +6,12 @@
 
 **Cause.** The clock's origin was only in the folder. An upgraded folder counts from a boot, and a fresh one from 1970.
 
-**Fix.** A backup names its origin, and a restore gives it to a stopped cluster on one machine: see `cluster/clock_origin.py`.
-An earlier release's backup is taken to count from the folder's boot, or else the present one, as in an upgrade.
+**Fix.** The origin is a record in the store, so it goes wherever the registers go. A switch gets it with its pipeline. A restore reprograms every switch, and a switch
+holds no cells at that moment. The folder's origin only seeds a store that has none. An earlier release's backup does not say when its machine booted. It is taken to count from the folder's boot, or else the present one.
 
-**Still open.** A running process keeps its origin, and a restore reaches only one machine's folder. So with a backup of another origin, a running cluster,
-or one on several machines, still sees the jump. So does a folder that root restores for another user. The command warns of it.
-The full fix is to keep the origin in the store, and send it to nodes with their config. There was no time to try that.
+**What failed.** The first fix wrote the backup's origin to the folder. That reached no running process, and no other machine.
+The origin could also have gone with routes. But stored meters' buckets arrive ahead of their routes, and would have been converted to the old clock.
 
-**Test.** `tests/cluster/test_timestamps.py`. The running cluster's case is expected to fail.
+**Test.** `tests/cluster/test_timestamps.py`.
 
 **Cost.** None.

@@ -118,7 +118,7 @@ def restore(
       tasuki store restore monday.backup --state fresh
     """
     from tasuki import api, store
-    from tasuki.cluster import StateFolder, clock_origin, ended_token
+    from tasuki.cluster import StateFolder, ended_token
     from tasuki.control import recovery
     from tasuki.control.domain.fleet import highest_epoch
     from tasuki.fabric import load_fabric
@@ -129,6 +129,7 @@ def restore(
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
     copy, faults = asyncio.run(recovery.converted(copy))
     _warn([*(loss.message for loss in lost), *faults])
+    copy = _with_a_clock_origin(copy, blueprint)
     directory = blueprint.directory(StateFolder(state))
     fabric, homes = load_fabric(blueprint.fabric), recovery.homes_of(directory.nodes)
     is_moved = bool(claim := blueprint.claim_on_store) and _on_store(
@@ -152,11 +153,6 @@ def restore(
             typer.echo(f"  {reason.message}", err=True)
         typer.echo("Restore it onto the fabric that it was made on, and then change that.", err=True)
         raise typer.Exit(ExitCode.REFUSED) from None
-    if recovery.has_registers(copy) and not clock_origin.adopt(StateFolder(state), copy.clock_origin_us):
-        remedy = (
-            "Stop the cluster, and restore again." if blueprint.is_alone else "Clear any that hold times."
-        )
-        _warn([f"The backup's registers may hold timestamps from another clock than this one. {remedy}"])
     if oldest := recovery.state_of(copy).operator_tokens.get(blueprint.id):
         _warn(ended_token.after_a_restore(blueprint, StateFolder(state), oldest.number))
     typer.echo(f"Restored {_summary(copy)} from {file}.")
@@ -196,6 +192,17 @@ def _store_registers(state: Path) -> list[str] | None:
         return None
     _warn([f"The present registers of {name} could not all be stored." for name in missed])
     return missed
+
+
+def _with_a_clock_origin(copy: "Backup", blueprint: "Blueprint") -> "Backup":
+    from tasuki.cluster import clock_origin
+    from tasuki.control import recovery
+    from tasuki.control.persistence import ledger
+
+    added = ledger.first_clock_origin(copy.values, clock_origin.of_a_backup(copy.clock_origin_us, blueprint))
+    if added and copy.clock_origin_us is None and not blueprint.is_alone and recovery.has_registers(copy):
+        _warn(["The backup's timestamps count from each machine's boot. Clear registers that hold times."])
+    return replace(copy, values=copy.values | added)
 
 
 def _earlier_backup(file: Path) -> "Backup | None":

@@ -29,6 +29,7 @@ from tasuki.control.settings import OrchestratorSettings
 from tasuki.errors import DamagedError, DeposedError, IncompatibleError
 from tasuki.fabric import Fabric
 from tasuki.place import Network
+from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.rollout.model.records import Home
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import Term, campaign, open_store
@@ -167,9 +168,11 @@ async def is_out_of_reach(address: str) -> bool:
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     stored = await term.load()
     migration = await opening.changes_to_open(term, stored, now_s=time.time())
+    migration |= ledger.first_clock_origin(stored, server.settings.clock_origin_us)
     await term.commit(migration | lineage.new_stretch(stored, after_commit=term.last_commit))
     stored = await term.load()
     state = await asyncio.to_thread(ledger.load_state, stored)
+    PROGRAM_CLOCK.origin_us = state.clock_origin_us
     if topology := state.topology:
         directory, homes = server.settings.directory, topology.homes.items()
         directory.learn({name: _addresses(home) for name, home in homes if home.addresses})

@@ -29,3 +29,5 @@ class OrchestratorSettings:
     layout: str = "1"
     certificate_files: tuple[Path, ...] = ()
     claim_on_store: str = ""
+    clock_origin_us: int = 0
+    """For a store that has yet to record the origin of programs' timestamps."""

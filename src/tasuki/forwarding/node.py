@@ -63,6 +63,8 @@ class Pipeline:
 
     number: int = 0
     segments: tuple[LoadedSegment, ...] = ()
+    clock_origin_us: int = 0
+    """The time of day from which its programs' timestamps count. It changes only on an empty switch."""
 
 
 @dataclass(frozen=True, slots=True)

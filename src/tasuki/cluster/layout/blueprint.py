@@ -100,7 +100,7 @@ class Blueprint:
     vxlan_host: str | None = None
     exact_timing: bool = False  # For its gain and its price, see `ExactTiming` in cli/cluster.py.
     clock_origin_us: int | None = None
-    """The time of day from which programs' timestamps count, if not 0. See `clock_origin.py`."""
+    """The time of day from which programs' timestamps count, unless the store says. See `clock_origin.py`."""
     local_store_tls: bool = False  # No choice: `tasuki up` sets it for every etcd on one machine.
     inherited_id: str = ""
     secrets_number: int = 1

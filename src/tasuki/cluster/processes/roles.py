@@ -15,7 +15,6 @@ from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.fabric import load_fabric
 from tasuki.logs import configure_logging
-from tasuki.program_clock import PROGRAM_CLOCK
 
 if TYPE_CHECKING:
     from tasuki.emulator import LoaderSlots
@@ -38,7 +37,6 @@ class NodeRunner:
 
         blueprint = Blueprint.read(self._state.blueprint_file)
         fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
-        PROGRAM_CLOCK.origin_us = blueprint.clock_origin_us or 0
         _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
         nodes_by_machine = Counter(node.machine for node in directory.nodes.values())
         slots = self._slots = self._slots or LoaderSlots(
@@ -64,7 +62,6 @@ def _run_control(state: StateFolder, name: str) -> None:
     configure_logging(name)
     blueprint = Blueprint.read(state.blueprint_file)
     fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(state)
-    PROGRAM_CLOCK.origin_us = blueprint.clock_origin_us or 0
     if blueprint.processes[name].role is Role.CONTROLLER:
         from tasuki.control.domain import run_controller
 
@@ -87,6 +84,7 @@ def _run_control(state: StateFolder, name: str) -> None:
             machines_for_nodes=tuple(blueprint.all_probe_ports()),
             removed_machines=blueprint.removed_machines,
             layout=blueprint.layout,
+            clock_origin_us=blueprint.clock_origin_us or 0,
             certificate_files=tuple(
                 file for file in state.tls_folder.glob("*.pem") if "key" not in file.name
             ),

@@ -16,6 +16,7 @@ from tasuki.rollout.model.records import Topology
 
 _SERIAL = "serial"
 _IDLE_COUNTS = "idle_counts"
+_CLOCK_ORIGIN = "clock_origins/programs"
 
 
 def _key_and_record(table: type) -> tuple[typing.Any, ...]:
@@ -36,6 +37,11 @@ def serial_of(stored: Mapping[str, bytes]) -> int:
 
 def topology_of(stored: Mapping[str, bytes]) -> Topology | None:
     return load_state({key: value for key, value in stored.items() if key.startswith("topologies/")}).topology
+
+
+def first_clock_origin(stored: Mapping[str, bytes], origin_us: int) -> dict[str, bytes]:
+    """Return the change that gives a ledger this `State.clock_origin_us`, unless it has one."""
+    return {} if _CLOCK_ORIGIN in stored else {_CLOCK_ORIGIN: _encode(origin_us)}
 
 
 def load_state(stored: Mapping[str, bytes]) -> State:

@@ -35,6 +35,7 @@ from tasuki.emulator.device.routes import (
 )
 from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
+from tasuki.emulator.engine import set_clock_origin
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.emulator.node.cpu_ports import Bequest
 from tasuki.emulator.node.queue_log import Boots
@@ -366,6 +367,7 @@ class Device:
                 authorise()
                 log.info("reprogramming", pipeline=config.pipeline.number)
                 self._empty()
+                set_clock_origin(config.pipeline.clock_origin_us)
                 self._outage = asyncio.create_task(self._sit_out(check, self._model.reprogram_ms / 1000))
                 # A task of its own, since the outage goes on even if the controller dies.
                 await asyncio.shield(self._outage)

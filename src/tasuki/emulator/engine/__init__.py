@@ -30,7 +30,7 @@ from tasuki.emulator.engine.datagrams import (
     spread_datagrams,
 )
 from tasuki.emulator.engine.jit.translate import translate
-from tasuki.emulator.engine.loop import NativeLoop
+from tasuki.emulator.engine.loop import NativeLoop, set_clock_origin
 from tasuki.emulator.engine.replica import Bank, Replica
 from tasuki.emulator.engine.segment import (
     BankImage,
@@ -64,6 +64,7 @@ __all__ = [
     "overflow_count",
     "receive_datagrams",
     "send_datagrams",
+    "set_clock_origin",
     "sift_packets",
     "spread_datagrams",
     "translate",

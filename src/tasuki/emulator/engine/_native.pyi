@@ -210,6 +210,9 @@ def count_ticks(most: int, /) -> None:
 def note_progress() -> None:
     """Starts the count afresh, as the end of any segment's run does."""
 
+def set_clock_lead(lead_us: int, /) -> None:
+    """Says how far the program clock is ahead of the monotonic clock."""
+
 def make_packets(
     sources: object,
     heads: bytes,

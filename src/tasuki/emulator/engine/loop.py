@@ -14,6 +14,13 @@ _NO_OUTLET = -1
 _NO_ROUTE = Exit(_NO_OUTLET, 0)
 
 
+def set_clock_origin(origin_us: int) -> None:
+    """Set this process's program clock. No program may be running, and no meter's buckets be held."""
+    if origin_us != PROGRAM_CLOCK.origin_us:
+        PROGRAM_CLOCK.origin_us = origin_us
+        _native.set_clock_lead(PROGRAM_CLOCK.lead_us)
+
+
 class NativeLoop:
     def __init__(self, budget_bytes: int) -> None:
         self._loop = _native.Loop(budget_bytes - TAG_BYTES, PROGRAM_CLOCK.lead_us)

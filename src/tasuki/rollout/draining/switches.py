@@ -118,7 +118,8 @@ def _has_long_lagged(situation: Situation, name: str) -> bool:
 def order_pipeline(
     situation: Situation, switch: str, segments: Mapping[str, LoadedSegment], cause: Cause
 ) -> None:
-    pipeline = Pipeline(situation.state.next_serial(), tuple(segments[name] for name in sorted(segments)))
+    loaded = tuple(segments[name] for name in sorted(segments))
+    pipeline = Pipeline(situation.state.next_serial(), loaded, situation.state.clock_origin_us)
     situation.transition(switch, cause)
     situation.update_node(switch, pipeline=pipeline, ordered_s=situation.now_s)
 

@@ -261,6 +261,12 @@ class State:
     stops: dict[str, PlannedStop] = field(default_factory=dict)
     stored_queues: dict[str, StoredQueue] = field(default_factory=dict)
     stored_messages: dict[str, bytes] = field(default_factory=dict)
+    clock_origins: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def clock_origin_us(self) -> int:
+        """The time of day from which programs' timestamps count, and so do the times in their registers."""
+        return self.clock_origins.get("programs", 0)
 
     @property
     def topology(self) -> Topology | None:

@@ -40,6 +40,7 @@ SOURCES = {
     "string_types": Source.BACKUP,
     "steps": Source.BACKUP,
     "resting": Source.BACKUP,
+    "clock_origins": Source.BACKUP,
     "topologies": Source.REPLACED,
     "operator_tokens": Source.LATER,
     "hold_downs": Source.NEITHER,

@@ -58,6 +58,12 @@ bool has_time_at(Cells *self, size_t position) {
 
 i64 clock_lead_us;
 
+PyObject *set_clock_lead(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    if (!PyArg_ParseTuple(arguments, "L", &clock_lead_us))
+        return NULL;
+    Py_RETURN_NONE;
+}
+
 /* When the program clock showed 0. The two clocks are read twice, in case the thread lost its core in between. */
 static i64 booted_us(void) {
     i64 latest_ns = INT64_MIN;

@@ -4,6 +4,7 @@
 
 /* How far this process's program clock is ahead of the monotonic clock. See program_clock.py. */
 extern i64 clock_lead_us;
+PyObject *set_clock_lead(PyObject *module, PyObject *arguments);
 
 enum { DIRTY = 1, CLEAN };
 

@@ -1,4 +1,5 @@
 /* What Python sees of the module. ../_native.pyi describes it. */
+#include "cells.h"
 #include "hangs.h"
 #include "indexes/building.h"
 #include "records.h"
@@ -270,6 +271,7 @@ static PyModuleDef definition = {
         {"fingerprint", fingerprint_of, METH_VARARGS, NULL},
         {"make_packets", make_packets, METH_VARARGS, NULL},
         {"note_progress", note_progress, METH_NOARGS, NULL},
+        {"set_clock_lead", set_clock_lead, METH_VARARGS, NULL},
         {"divide_batch", divide_batch, METH_VARARGS, NULL},
         {"readdress_batch", readdress_batch, METH_VARARGS, NULL},
         {"shed_excess_of_batch", shed_excess_of_batch, METH_VARARGS, NULL},
