@@ -242,6 +242,25 @@ def test_an_owner_that_reaches_no_other_node_takes_no_write_from_a_controller():
     assert machine.awaits_standby(REGISTER, number)
 
 
+@pytest.mark.parametrize("has_unreceipted_writes", [False, True])
+def test_an_owner_that_reaches_no_other_node_shows_only_writes_that_a_standby_has_had(has_unreceipted_writes):
+    cluster = counting_on(two_hosts())
+    (owner, standby), histories = holders(cluster), cluster.promises.histories
+    cluster.wait(1)
+    idle(cluster, 1)
+    cluster.wiring.processes[standby].paused = True
+    while has_unreceipted_writes and histories.last_made[REGISTER].is_copied:
+        cluster.wiring.processes[owner].use_cells(REGISTER, cluster.stored.current("a").number, writes=True)
+    for switch in (standby, "w", "e"):
+        cluster.wiring.kill(switch)
+    cluster.wait(3)
+    assert holders(cluster) == (owner,)
+    answered = len(histories.reads)
+    cluster.wiring.processes[owner].use_cells(REGISTER, cluster.stored.current("a").number, writes=False)
+    assert len(histories.reads) - answered == (not has_unreceipted_writes)
+    assert not any(write.was_shown_uncopied for write in histories.writes)
+
+
 def test_a_register_gets_its_arbiter_once_another_has_given_the_room_back():
     cluster = with_a_switch_for_cells(blocks=1)
     for name in "ba":

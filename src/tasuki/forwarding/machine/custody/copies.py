@@ -39,6 +39,7 @@ class Copy:
         self.cells = cells
         self._marks = marks
         self.stamp = UNUSED
+        self.unreceipted_at: Stamp | None = None  # This node's last write, until another member has it.
         self.recovered_in = 0
         self.standings: dict[int, Standing] = {}
         self.generations: set[int] = set()  # The installed ones that name it.
@@ -49,7 +50,7 @@ class Copy:
         return self._marks.export(self.id)
 
     def start_from(self, saved: Cells, stamp: Stamp) -> None:
-        self.cells, self.stamp, self._orders = saved, stamp, {}
+        self.cells, self.stamp, self._orders, self.unreceipted_at = saved, stamp, {}, None
 
     def advance(self, stamp: Stamp, orders: tuple[Order, ...] = ()) -> Update:
         """Give the present cells a new stamp, and return what has changed since the last."""
@@ -72,6 +73,7 @@ class Copy:
     def apply(self, update: Update) -> None:
         self.cells.apply(update.cells, replace=update.since is None)
         self.cells.take_changes()
+        self.unreceipted_at = None  # The sender has all that this copy now has.
         self._marks.apply(self.id, update.marks)
         self.stamp, self.recovered_in = update.stamp, max(self.recovered_in, update.recovered_in)
         if update.since is None:

@@ -452,10 +452,17 @@ class Holder:
             self._unreceipted.append(updates)
         self._transfers.feed_later_holders(updates, self.generation.number)
         if self.gate:
+            self._note_unreceipted(updates)
             self.gate.bytes_per_s = min([self.bytes_per_s, *(end.bytes_per_s for end in ends)])
             self._gates.add_lot(self.gate, stamp, sum(len(each.cells) for each in updates), on_outcome)
         elif on_outcome:
-            on_outcome(True)
+            has_the_only_copy = any(copy.unreceipted_at for copy in self.copies)
+            on_outcome(not (has_the_only_copy and self.awaits_first_receipt))
+
+    def _note_unreceipted(self, updates: Sequence[Update]) -> None:
+        for copy, update in zip(self.copies, updates, strict=True):
+            if update.cells:
+                copy.unreceipted_at = update.stamp
 
     def send_receipt(self) -> None:
         own, end = self.stamp, self.end_in_use
@@ -466,6 +473,9 @@ class Holder:
 
     def take_receipt(self, stamp: Stamp) -> None:
         self.receipt = max(self.receipt, stamp)
+        for copy in self.copies:
+            if copy.unreceipted_at and copy.unreceipted_at <= stamp:
+                copy.unreceipted_at = None
         while self._unreceipted and self._unreceipted[0][0].stamp <= stamp:
             self._unreceipted.pop(0)
         if self.gate:
@@ -528,6 +538,8 @@ class Holder:
             self._written, self.bytes_per_s = self.stamp, reclaimed.bytes_per_s
             self.receipt = before._replace(serial=reclaimed.serial - len(reclaimed.exports))
             self._unreceipted = [list(export.updates) for export in reclaimed.exports]
+            for updates in self._unreceipted:
+                self._note_unreceipted(updates)
             if self.gate:
                 self.gate.bytes_per_s = reclaimed.bytes_per_s
                 self._gates.restore(self.gate, reclaimed)
