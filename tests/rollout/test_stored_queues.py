@@ -6,7 +6,7 @@ from tasuki.forwarding.cpu_port import UNREAD
 from tasuki.rollout import State, maintenance_progress, packet_counts, reconciler
 from tasuki.rollout.counts.accounts import queued_messages
 from tasuki.rollout.hardware import stored_queues
-from tasuki.rollout.operations import restoring
+from tasuki.rollout.operations import deadlines, restoring
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import small_clos
 from tests.rollout.test_fabric_changes import Refit
@@ -66,6 +66,24 @@ def test_a_silent_switch_that_may_hold_digests_is_not_drained(cluster):
     cluster.drain(switch, until="blocked")
     cluster.out_of_reach.clear()
     cluster.drain(switch, until="ready")
+
+
+def test_only_a_long_silence_of_a_switch_with_digests_blocks_an_upgrade_or_a_drain(cluster):
+    switch = cluster.busiest_switch()
+    cluster.out_of_reach.add(switch)
+    cluster.inherited.add(cluster.wiring.processes[switch].boot)
+    cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
+    cluster.until(lambda: any(each.outdated for each in cluster.stored.machines.values()))
+    cluster.until(lambda: not cluster.situation.up(switch))
+
+    def are_blocked() -> tuple[bool, bool]:
+        now = cluster.situation
+        upgrade = any(deadlines.blocks_of_restarts(now, machine) for machine in now.state.machines)
+        return upgrade, maintenance_progress(now, now.state.maintenance["m"]).state == "blocked"
+
+    assert are_blocked() == (False, False)
+    idle(cluster, 4)
+    assert are_blocked() == (True, True)
 
 
 @pytest.mark.parametrize("how", ["move", "retirement"])

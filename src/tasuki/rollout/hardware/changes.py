@@ -417,7 +417,7 @@ def lasting_blocks(situation: Situation, switches: list[str]) -> Iterator[Reason
     for name in switches:
         node = situation.state.node(name)
         asked_s = [each.created_s for each in situation.state.maintenance.values() if name in each.switches]
-        yield from departures.blocks(situation, name, Departure.RESTART)
+        yield from departures.lasting_blocks(situation, name, Departure.RESTART)
         if asked_s and situation.now_s > max(node.blocked_s, *asked_s) + situation.policy.blocked_after_s:
             for reason in node.blocked:
                 yield replace(reason, message=f"{name}: {reason.message}")

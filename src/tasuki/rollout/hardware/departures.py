@@ -57,6 +57,15 @@ def blocks(situation: Situation, node: str, departure: Departure) -> tuple[Reaso
     return wait.reasons if wait else ()
 
 
+def lasting_blocks(situation: Situation, node: str, departure: Departure) -> tuple[Reason, ...]:
+    """Like `blocks`, for a status. A node that has only just fallen silent may be restarting."""
+    recently_s = situation.now_s - situation.policy.short_absence_s
+    may_be_back_soon = (
+        node in situation.observed.down and giving_up.missed_since_s(situation, node) > recently_s
+    )
+    return () if may_be_back_soon else blocks(situation, node, departure)
+
+
 def is_going(state: State, node: str) -> bool:
     """Say whether a node's machine has been told to end its process. No such order can be taken back."""
     return state.node(node).is_restarting or (state.move is not None and node in state.move.wave)

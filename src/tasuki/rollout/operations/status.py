@@ -82,7 +82,7 @@ def _why_blocked(situation: Situation, switch: str, request: Maintenance) -> tup
     is_standing = node.admin_state is AdminState.IN_SERVICE or not situation.up(switch)
     if is_standing and any(_is_lasting(situation, reason, node, request) for reason in stored):
         return stored
-    unheard = departures.blocks(situation, switch, Departure.POWER_OFF)
+    unheard = departures.lasting_blocks(situation, switch, Departure.POWER_OFF)
     if reasons := unheard or held_by_failing_writes(situation, switch):
         return reasons
     if node.admin_state is AdminState.DRAINING:
