@@ -2,18 +2,20 @@
 
 import asyncio
 import json
+import shutil
 import time
 from pathlib import Path
 
 import pytest
 
+from tasuki.cluster import running_machine
 from tasuki.p4.metering.buckets import TIME_BITS, TIME_POSITION
 from tasuki.store import Backup, read_backup, write_backup
 from tests.cluster.test_backups import store
 from tests.support import externs
 from tests.support.cluster import FABRIC, Rig, running_rig
 from tests.support.p4runtime import document
-from tests.support.streams import running_machines
+from tests.support.streams import patient_client, running_machines, write_cluster_file
 from tests.support.waiting import eventually
 
 
@@ -38,6 +40,8 @@ def make_an_earlier_releases(folder: Path) -> None:
     blueprint = json.loads((folder / "blueprint.json").read_bytes())
     del blueprint["clock_origin_us"]
     (folder / "blueprint.json").write_text(json.dumps(blueprint))
+    for file in folder.glob("store.db*"):  # This release's store has recorded an origin.
+        file.unlink()
 
 
 @pytest.fixture
@@ -89,3 +93,12 @@ def test_a_restore_to_several_machines_keeps_the_clock(tmp_path, backup_counting
         rig = Rig(machines["a"], client)
         store(rig, "restore", backup_counting_from_the_boot, "--yes").check_returncode()
         expect_packets_to_read(time.monotonic_ns, rig, "restored", 200)
+
+
+def test_an_earlier_releases_machine_with_a_cluster_file_goes_on_from_its_boot_too(tmp_path):
+    write_cluster_file(FABRIC, file := tmp_path / "file", machines="a")
+    (folder := tmp_path / "a").mkdir(mode=0o700)
+    shutil.copy(file, folder / "blueprint.json")
+    make_an_earlier_releases(folder)
+    with running_machine(file, "a", folder) as machine, patient_client(machine) as client:
+        expect_packets_to_read(time.monotonic_ns, Rig(machine, client), "old", 100)

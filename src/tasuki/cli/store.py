@@ -200,7 +200,8 @@ def _with_a_clock_origin(copy: "Backup", blueprint: "Blueprint") -> "Backup":
     from tasuki.control.persistence import ledger
 
     added = ledger.first_clock_origin(copy.values, clock_origin.of_a_backup(copy.clock_origin_us, blueprint))
-    if added and copy.clock_origin_us is None and not blueprint.is_alone and recovery.has_registers(copy):
+    is_a_guess = added and copy.clock_origin_us is None
+    if is_a_guess and len(blueprint.machines) > 1 and recovery.has_registers(copy):
         _warn(["The backup's timestamps count from each machine's boot. Clear registers that hold times."])
     return replace(copy, values=copy.values | added)
 

@@ -4,6 +4,7 @@ Before 0.6.0 they counted from the machine's boot. An upgraded cluster on one ma
 """
 
 from tasuki.cluster.layout.blueprint import Blueprint
+from tasuki.cluster.state import StateFolder
 from tasuki.program_clock import booted_us
 
 
@@ -11,7 +12,12 @@ def of(blueprint: Blueprint) -> int:
     """Return the origin of a cluster that has run before."""
     if blueprint.clock_origin_us is not None:
         return blueprint.clock_origin_us
-    return booted_us() if blueprint.is_alone else 0
+    return booted_us() if len(blueprint.machines) == 1 else 0
+
+
+def of_a_folder(state: StateFolder) -> int:
+    """Return the origin with which a machine starts."""
+    return of(Blueprint.read(state.blueprint_file)) if state.blueprint_file.exists() else 0
 
 
 def of_a_backup(named_us: int | None, blueprint: Blueprint) -> int:

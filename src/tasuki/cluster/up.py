@@ -47,8 +47,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
                 fabric = kept
         else:
             blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
-        origin_us = clock_origin.of(blueprint) if state.blueprint_file.exists() else 0
-        blueprint = replace(blueprint, clock_origin_us=origin_us)
+        blueprint = replace(blueprint, clock_origin_us=clock_origin.of_a_folder(state))
         if blueprint.store == "etcd":
             blueprint = with_store_tls(blueprint, ports)
         blueprint = _as_chosen(blueprint, choices)
@@ -70,6 +69,7 @@ def up_as(machine: str, blueprint: Blueprint, state: StateFolder, conduct: Condu
             blueprint = membership.resumed(blueprint, last)
         if state.removal_file.exists() and state.removal_file.read_text() not in blueprint.layouts:
             raise ConflictError(f"Machine {machine} {api.REMOVED_MACHINE}")
+        blueprint = replace(blueprint, clock_origin_us=clock_origin.of_a_folder(state))
         Service(machine, state, conduct, _later_ports(blueprint, machine)).run(blueprint)
 
 
