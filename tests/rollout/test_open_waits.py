@@ -144,9 +144,6 @@ def test_an_edit_takes_turns_on_its_own_quick_switches_rather_than_go_to_slow_on
     expect_once_mended(cluster.now_s < sent_s + 10)
 
 
-@known_issue(
-    "Each switch that lacks a spare runs the last copy of the other segment, so it cannot be drained."
-)
 def test_a_version_that_a_failure_took_live_early_gets_its_spare_copies():
     """Each of a and b runs one segment, and is to take over the other's spare from c."""
     with_one_large = with_a_large(
@@ -165,11 +162,12 @@ def test_a_version_that_a_failure_took_live_early_gets_its_spare_copies():
     cluster.wait(3)
     cluster.acknowledge("a", build, replace(without_c, copies=copies))
     cluster.until(lambda: is_live(cluster, "a"))
-    filling_c = cluster.build("b", "xy", blocks=9, copies=1)
-    cluster.acknowledge("b", filling_c, cluster.propose("b", filling_c, frozenset("ab")))
+    filling = cluster.build("b", "xy", blocks=9, copies=1)
+    taken = cluster.leader.state.target(cluster.deployment("a")).switches
+    cluster.acknowledge("b", filling, cluster.propose("b", filling, taken))
     idle(cluster, 60)
     assert all_arrive(cluster)
-    expect_once_mended(all(len(hosts) == 2 for hosts in cluster.leader.state.current("a").hosts))
+    assert all(len(hosts) == 2 for hosts in cluster.leader.state.current("a").hosts)
 
 
 class Writing(Scenario, WritingWorld):

@@ -16,7 +16,7 @@ from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import Move
 from tasuki.rollout.admitting.submissions import subject_of
-from tasuki.rollout.background import spreading, trading
+from tasuki.rollout.background import deadlocks, spreading, trading
 from tasuki.rollout.background.compaction import Compaction, Sparse
 from tasuki.rollout.background.searches import Searches, gain
 from tasuki.rollout.background.shortening import Shortening, find_shorter, release_at_rest
@@ -32,6 +32,7 @@ from tasuki.rollout.draining.necessities import outlasts_the_drains
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.state import State
+from tasuki.rollout.routing import rest
 from tasuki.rollout.view.budget import Budget, generations_to_reprogram
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
@@ -69,6 +70,9 @@ _WHY_IT_MOVES = "It moves off switches or links that are dead, blocked, retired 
 
 
 _STILL_SEEKING = Refusal((Reason("rollout", "No other placement has been found yet. The search goes on."),))
+_MOVED_ENOUGH = Refusal(
+    (Reason("rollout", "It has been placed again several times, and each rollout was obstructed."),)
+)
 
 
 class Upkeep:
@@ -98,6 +102,8 @@ class Upkeep:
         situation = self._now()
         moves = wanted_moves(situation)
         self._insisted = {name: each for name, each in self._insisted.items() if name in moves}
+        for name in situation.memory.lacking_room.keys() - moves.keys():
+            del situation.memory.lacking_room[name]
         for name, move in moves.items():
             if name in self._moving:
                 continue
@@ -172,6 +178,7 @@ class Upkeep:
                 yield from _report_stuck(stuck_on, _refusal_for(error))
             raise
         if isinstance(outcome, Refusal):
+            situation.memory.lacking_room[deployment.id] = rest.what_withholds_room(situation)
             yield from _report_stuck(stuck_on, outcome)
         else:
             setbacks.pop(deployment.id, None)
@@ -184,12 +191,15 @@ class Upkeep:
 
         If a target cannot move at all, the version that serves still may.
         """
-        if self._has_moved_enough(self._now(), deployment):
-            message = "It has been placed again several times, and each rollout was obstructed."
-            return Refusal((Reason("rollout", message),))
-        if state := (yield from self._move_into_scraps(deployment, move)):
-            return state
-        outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, Compiled(move.old.build, {}))
+        try:
+            if self._has_moved_enough(self._now(), deployment):
+                return _MOVED_ENOUGH
+            if state := (yield from self._move_into_scraps(deployment, move)):
+                return state
+            as_it_is = Compiled(move.old.build, {})
+            outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, as_it_is)
+        finally:  # Edits do not wait for the slow searches that follow.
+            self._now().memory.lacking_room.pop(deployment.id, None)
         if isinstance(outcome, Refusal) and self._is_worth_insisting(deployment, move):
             outcome = yield from self._insist(deployment, move, outcome)
         elif isinstance(outcome, Refusal) and deployment.is_stuck_on(move.old):
@@ -199,6 +209,8 @@ class Upkeep:
 
         if isinstance(outcome, Refusal) and trading.is_worth_trying(self._now(), deployment, move):
             outcome = (yield from self._trade_places(deployment, move)) or outcome
+        if isinstance(outcome, Refusal):
+            outcome = (yield from deadlocks.take_room(self._now(), deployment, move)) or outcome
 
         latest = self._now().state.deployments.get(deployment.id)
         ahead = move_ahead_of_target(self._now(), latest) if latest and not move.successor else None

@@ -174,8 +174,8 @@ def may_try_moving(situation: Situation, deployment: str, move: Move) -> bool:
     owner = situation.state.deployments[deployment]
     is_stuck = owner.is_stuck_on(stuck_if_it_fails(situation.state, owner, move))
     policy = situation.policy
-    if not is_stuck:
-        # The last attempt lost a race, or was for another release or request.
+    if not is_stuck or deployment in rest.owed_room(situation):
+        # The last attempt lost a race, was for another release or request, or had less room.
         return not earlier.last_s <= situation.now_s < earlier.last_s + policy.tick_s
     return situation.may_retry(earlier, facts_of_a_move(situation, move), after_s=policy.retry_move_s)
 

@@ -12,6 +12,7 @@ from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
+from tasuki.rollout.background.deadlocks import is_stalled
 from tasuki.rollout.draining import patience, rehearsal
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
@@ -357,14 +358,14 @@ def _claim_or_halve(situation: Situation, switches: list[str], *, allow_drops: b
     attempt = partial(try_claiming, situation, switches, allow_drops=allow_drops)
     trial, reasons, harmed = yield from attempt()
     if len(switches) == 1 and reasons and reasons[0].code == "link_capacity":
-        if lenders := _waiting_for(situation, switches[0]):
+        if lenders := _lenders_for(situation, switches[0]):
             trial, reasons, harmed = yield from attempt(lenders=lenders)
         if harmed:
             # Another's detour may have taken the only room that this one could use.
             trial, reasons, _ = yield from attempt(lenders=lenders, first=harmed)
     for step in situation.state.steps.get(switches[0], ()) if len(switches) == 1 else ():
         if reasons:
-            lenders = _waiting_for(situation, switches[0])
+            lenders = _lenders_for(situation, switches[0])
             scheduled, flaws, _ = yield from attempt(lenders=lenders, step=step)
             if not flaws:
                 trial, reasons = scheduled, ()
@@ -391,17 +392,22 @@ def _begin_draining(trial: Situation, switches: list[str]) -> Situation:
     return trial
 
 
-def _waiting_for(situation: Situation, switch: str) -> frozenset[int]:
+def _lenders_for(situation: Situation, switch: str) -> frozenset[int]:
     """Return the releases that do not flip before a switch is loaded, and can lend its detours their room.
 
-    Nothing is lent while switches are drained for maintenance, since detours round such switches do not end.
+    They wait for that switch, are paused, or are stalled. Nothing is lent while switches are drained for
+    maintenance, since detours round such switches do not end.
     """
     state, serials = situation.state, set()
     if switch in state.under_maintenance() or rehearsal.granted_switches(situation):
         return frozenset()
     for deployment in unsettled_deployments(state):
         coming = state.next_release(deployment)
+        if deployment.paused and state.is_held(deployment):
+            serials.add(state.target(deployment).serial)
         if coming and coming.serial != deployment.serving:
+            if deployment.is_stuck_on(coming) and is_stalled(situation, deployment, coming):
+                serials.add(coming.serial)
             for segment, copy in coming.copies():
                 if copy.switch == switch and not copy.late and segment.id not in situation.loaded(switch):
                     serials.add(coming.serial)

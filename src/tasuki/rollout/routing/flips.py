@@ -102,7 +102,8 @@ def awaits_a_copy(situation: Situation, deployment: Deployment, coming: Release)
     """
     state = situation.state
     current = state.current(deployment.id)
-    is_dropping = current is not None and bool(current.routing.stranded)
+    # If something has come back, the release that serves is repaired first, and may need no hasty flip.
+    is_dropping = bool(current and current.routing.stranded and not rest.what_is_back(situation, current))
     for segment, copy in coming.copies():
         switch = copy.switch
         if deployment.lacks_routes and state.node(switch).is_restarting:

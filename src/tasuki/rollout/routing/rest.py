@@ -189,9 +189,27 @@ class RightOfWay:
             self._line.remove(work)
 
     def give_way(self) -> Procedure[None]:
-        """Wait until the queue is empty. The wait is bounded, so that one tenant cannot stall the others."""
-        deadline_s = self._now().now_s + self._now().policy.give_way_s
-        yield from until(lambda: not self._line or self._now().now_s >= deadline_s)
+        """Wait until the queue is empty, and room that has come back has been offered to the failed moves.
+
+        Both waits are bounded, so that one tenant cannot stall the others.
+        """
+        began_s, policy, now = self._now().now_s, self._now().policy, self._now
+        yield from until(lambda: not self._line or now().now_s >= began_s + policy.give_way_s)
+        yield from until(lambda: not owed_room(now()) or now().now_s >= began_s + policy.wait_for_rest_s)
+
+
+def what_withholds_room(situation: Situation) -> frozenset[str]:
+    return situation.hindrances().union(situation.observed.down.keys() & situation.fabric.switches.keys())
+
+
+def owed_room(situation: Situation) -> set[str]:
+    """Return the deployments whose move has failed before a switch came back, or a deployment went.
+
+    What is acknowledged has the first claim on that room. A spare copy may otherwise never get any.
+    """
+    lacking = situation.memory.lacking_room
+    withholding = what_withholds_room(situation) if lacking else frozenset()
+    return {name for name, earlier in lacking.items() if not earlier <= withholding}
 
 
 def just_failed(situation: Situation) -> set[str]:

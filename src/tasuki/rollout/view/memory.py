@@ -72,6 +72,8 @@ class Memory:
     routes: dict[str, Setback] = field(default_factory=dict)
     moves: dict[str, Setback] = field(default_factory=dict)
     """The failed moves. Like `routes`, they are by deployment."""
+    lacking_room: dict[str, frozenset[str]] = field(default_factory=dict)
+    """By deployment, the switches and deployments that withheld room when its move last failed."""
     awaiting_rest: dict[str, float] = field(default_factory=dict)
     """The switches and the deployments that have the right of way (see `rest.py`), and since when."""
     detours: LRUCache[Hashable, Routing] = field(default_factory=lambda: LRUCache(_KEPT_DETOURS))
