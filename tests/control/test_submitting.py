@@ -486,7 +486,7 @@ async def test_the_repeat_of_an_edit_that_ran_out_of_time_is_not_compiled_again(
     if version > 1:
         await app.put(PLAIN.keys())
     first = await app.begin(app.put(NO_OLD_RULE.keys()))
-    deadlines_s = app.leader._reconciler._deadlines_s
+    deadlines_s = app.leader._reconciler._procedures._deadlines_s
     deadlines_s.update(dict.fromkeys(deadlines_s, 0.0))
     assert (await first).status_code == 503
     app.go_on()

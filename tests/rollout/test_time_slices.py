@@ -102,6 +102,26 @@ def test_slow_decisions_are_saved_in_portions_and_a_request_left_over_is_truly_r
     assert [name for name in "abc" if machine.state.named(name)] == ["c"]
 
 
+def test_a_request_whose_time_runs_out_in_the_middle_of_a_round_is_not_applied():
+    cluster = crowd_of(2)
+    machine, _ = leading(cluster, cluster.leader.state)
+    decided = []
+
+    def note_the_time(situation):
+        decided.append(situation.now_s)
+        return situation.state
+
+    for ticket in (1, 2):
+        machine.handle(reconciler.Asked(ticket, reconciler.Change(note_the_time)), cluster.now_s)
+    deadline_s = cluster.now_s + machine.policy.answer_within_s
+    while not decided:
+        machine.handle(reconciler.Tick(), deadline_s, lambda: True)
+    outputs = outputs_of(machine, reconciler.Tick(), now_s=deadline_s + 0.5)
+    answers = {each.ticket: each.outcome for each in of_kind(reconciler.Answer, outputs)}
+    assert isinstance(answers[2], TooLateError)
+    assert decided == [deadline_s]
+
+
 def test_a_contained_fault_leaves_nothing_half_done_in_the_draft():
     draft = crowd_of(2).situation.draft()
     draft.record("kept", "Another deployment's work.")

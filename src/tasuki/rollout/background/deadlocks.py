@@ -25,6 +25,7 @@ from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.indexed import Stamp
 from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.model.state import State
+from tasuki.rollout.routing.rest import is_stalled
 from tasuki.rollout.routing.schedule import Schedule, merged
 from tasuki.rollout.view.jobs import Procedure, commit, in_worker
 from tasuki.rollout.view.situation import Situation
@@ -54,18 +55,6 @@ def take_room(situation: Situation, deployment: Deployment, move: Move) -> Proce
         return None
     outcome = yield from commit(partial(decide, exchange, move.old, situation))
     return outcome if isinstance(outcome, State) else None
-
-
-def is_stalled(situation: Situation, deployment: Deployment, release: Release) -> bool:
-    """Say whether some segment of a release can get no copy to run on, or its flip finds no routes."""
-    requested = situation.state.requested()
-    failed = situation.switches_to_avoid() - requested
-    undrainable = situation.state.nodes.blocked.keys() - requested
-    for segment, hosts in zip(release.chain.segments, release.hosts, strict=True):
-        never_loaded = {each for each in undrainable & set(hosts) if segment.id not in situation.loaded(each)}
-        if set(hosts) <= failed | never_loaded:
-            return True
-    return release.serial != deployment.serving and deployment.id in situation.memory.routes
 
 
 def able_to_give_way(situation: Situation, *, besides: str) -> list[Deployment]:
@@ -171,7 +160,7 @@ def decide(exchange: Exchange, moved: Release, searched: Situation, given: Situa
         draft = replace(draft, state=state)
     # The stored schedule may have the routes of a rollout that was acknowledged during the search.
     schedule = merged((exchange.rehearsed.schedule, Schedule(given.state.steps, given.state.resting)))
-    serial = _newest_release(draft.state, name).serial
-    detours = {serial: detour for detour in exchange.rehearsed.detours.values() if detour.routes}
+    [detour] = exchange.rehearsed.detours.values()
+    detours = {_newest_release(draft.state, name).serial: detour}
     reserve_detours(draft, rehearsal.Rehearsed(schedule, detours))
     return draft.state

@@ -12,7 +12,6 @@ from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
-from tasuki.rollout.background.deadlocks import is_stalled
 from tasuki.rollout.draining import patience, rehearsal
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
@@ -406,7 +405,7 @@ def _lenders_for(situation: Situation, switch: str) -> frozenset[int]:
         if deployment.paused and state.is_held(deployment):
             serials.add(state.target(deployment).serial)
         if coming and coming.serial != deployment.serving:
-            if deployment.is_stuck_on(coming) and is_stalled(situation, deployment, coming):
+            if deployment.is_stuck_on(coming) and rest.is_stalled(situation, deployment, coming):
                 serials.add(coming.serial)
             for segment, copy in coming.copies():
                 if copy.switch == switch and not copy.late and segment.id not in situation.loaded(switch):

@@ -198,6 +198,18 @@ class RightOfWay:
         yield from until(lambda: not owed_room(now()) or now().now_s >= began_s + policy.wait_for_rest_s)
 
 
+def is_stalled(situation: Situation, deployment: Deployment, release: Release) -> bool:
+    """Say whether some segment of a release can get no copy to run on, or its flip finds no routes."""
+    requested = situation.state.requested()
+    failed = situation.switches_to_avoid() - requested
+    undrainable = situation.state.nodes.blocked.keys() - requested
+    for segment, hosts in zip(release.chain.segments, release.hosts, strict=True):
+        never_loaded = {each for each in undrainable & set(hosts) if segment.id not in situation.loaded(each)}
+        if set(hosts) <= failed | never_loaded:
+            return True
+    return release.serial != deployment.serving and deployment.id in situation.memory.routes
+
+
 def what_withholds_room(situation: Situation) -> frozenset[str]:
     return situation.hindrances().union(situation.observed.down.keys() & situation.fabric.switches.keys())
 

@@ -2,7 +2,7 @@
 
 Whatever takes several steps, such as admitting an edit, is a *procedure*: a generator that yields what it
 is waiting for, and is sent the outcome. So it reads from top to bottom like a coroutine, but needs no event
-loop and does no I/O. `reconciler.py` runs them.
+loop and does no I/O. `reconciler/procedures.py` runs them.
 """
 
 from collections.abc import Callable, Generator, Mapping
