@@ -276,6 +276,7 @@ class WritingLeader(Leader):
 class WritingWorld(World):
     leader_type = WritingLeader
     promises_type = WritePromises
+    share_keeping_entries = 0.5
     writes_where_reachable = False
     """Whether writes are answered as over HTTP, with the ports that are cut off, or as over P4Runtime."""
 
@@ -332,10 +333,9 @@ class WritingWorld(World):
         return super()._in_motion() or (bool(self.leader.asked) and "writes to be answered")
 
     def send_version(self, deployment: str, build: Build) -> int:
-        """Half of all edits keep their entries."""
         known = self.leader.state.deployments.get(deployment)
         version = known.version if known and known.target else 0
-        keeps = version and self.rng.random() < 0.5
+        keeps = version and self.rng.random() < self.share_keeping_entries
         lineage = self.leader.state.target(known).build.lineage if keeps else version + 1
         build = replace(build, catalog="catalog", lineage=lineage)
         document, chain = self.new_document(deployment, build), build.chain

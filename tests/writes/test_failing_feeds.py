@@ -13,7 +13,7 @@ from tasuki.rollout.wishes import intent
 from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_drains_end import ask_for, progress_of
-from tests.rollout.test_partitions import idle
+from tests.rollout.test_partitions import idle, is_live
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
 from tests.simulator.writes import Replica, WritingLeader, WritingWorld
 
@@ -64,8 +64,8 @@ def with_a_write_that_fails(*, is_slow: bool = False, earlier_writes: tuple[str,
     return cluster
 
 
-def test_a_drain_is_blocked_and_says_why_until_the_write_is_applied():
-    cluster = with_a_write_that_fails()
+def test_a_drain_is_blocked_and_says_why_until_new_hosts_can_apply_the_writes_that_are_live():
+    cluster = with_a_write_that_fails(earlier_writes=("repeated",))
     ask_for(cluster, "m", [switch := hosts_of(cluster.situation, cluster.deployment("a"))[0]])
     cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=10)
     assert [(each.code, each.subjects) for each in progress_of(cluster, "m").blocked[switch]] == [
@@ -78,7 +78,7 @@ def test_a_drain_is_blocked_and_says_why_until_the_write_is_applied():
 
 
 def test_a_drain_goes_ahead_once_the_deployment_is_deleted():
-    cluster = with_a_write_that_fails()
+    cluster = with_a_write_that_fails(earlier_writes=("repeated",))
     ask_for(cluster, "m", [hosts_of(cluster.situation, cluster.deployment("a"))[0]])
     cluster.until(lambda: progress_of(cluster, "m").state == "blocked", within_s=10)
     del cluster.promises.acknowledged["a"]
@@ -129,11 +129,28 @@ def test_a_transit_switch_is_drained_while_a_write_is_failing(earlier_writes, ha
     cluster.expect_nothing_lost()
 
 
-@pytest.mark.xfail(reason="Its successor cannot apply the write either.", raises=AssertionError, strict=True)
-def test_a_switch_that_runs_a_segment_is_drained_though_a_write_fails():
+@pytest.mark.parametrize("has_a_new_leader", [False, True])
+@pytest.mark.parametrize("host", range(4))
+def test_a_switch_that_runs_a_segment_is_drained_though_a_write_fails(host, has_a_new_leader):
     cluster = with_a_write_that_fails()
-    ask_for(cluster, "m", [hosts_of(cluster.situation, cluster.deployment("a"))[0]])
+    if has_a_new_leader:
+        cluster.leader = WritingLeader(cluster)
+    ask_for(cluster, "m", [cluster.leader.state.current("a").hosts[host // 2][host % 2]])
     cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=15)
+    cluster.is_failing = False
+    cluster.expect_nothing_lost()
+
+
+@pytest.mark.parametrize("segments", ["xy", "xw", "uvw"])
+def test_edits_go_live_though_a_write_fails(segments):
+    cluster = with_a_write_that_fails()
+    for entries, keeps_entries in (("kept", True), ("replaced", False)):
+        cluster.share_keeping_entries = float(keeps_entries)
+        assert cluster.submit("a", segments, entries=entries, blocks=2 if "u" in segments else 5) is None
+        cluster.until(lambda: is_live(cluster, "a"), within_s=15)
+        cluster.wait(5)
+        assert bool(cluster.leader.writer.failing) == keeps_entries
+    cluster.expect_nothing_lost()
 
 
 def test_routes_are_repaired_when_a_transit_switch_dies_while_a_write_is_failing():

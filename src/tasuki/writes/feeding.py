@@ -57,6 +57,7 @@ class _Host:
 
     The first segment meets packets that another copy has stamped only on their later passes.
     `through` is None until it has answered. `covered` may be later: nothing in between concerns it.
+    `failed_after` is the last revision that it had applied when it last failed.
     """
 
     node: str
@@ -71,6 +72,7 @@ class _Host:
     has_answered: bool = False
     has_seen_the_end: bool = False
     has_failed: bool = False
+    failed_after: int = 0
     failures: int = 0
     under_way: Feed | None = None
     piece: int = 0
@@ -83,7 +85,7 @@ class _Audience:
     """A generation's hosts. Writes wait for them once it has `joined_at` some revision."""
 
     generation: Generation
-    lineage: int
+    build: Build
     log: Log
     hosts: dict[tuple[str, int], _Host]
     joined_at: int | None
@@ -130,16 +132,30 @@ class _Audience:
     def is_level_with(self, serving: "_Audience", joined_at: int) -> bool:
         """Say whether each host has every write that packets could need if these routes replaced `serving`.
 
-        A host that is in both generations has a single replica for them, and so every write that their
-        packets can meet.
+        The first segment must stamp what `serving` stamps. Later segments may also resume packets that
+        `serving` has stamped, unless they are of another build. A host that runs one release in
+        both generations has a single replica for them, and so every write that their packets can meet.
         """
         stamps = {host.node: host.stamp for host in serving.firsts if host.has_answered}
-        if not stamps or self.generation.release != serving.generation.release:
+        if not stamps or any(
+            host.stamp < stamps.get(host.node, max(stamps.values())) for host in self.firsts
+        ):
             return False
-        if any(host.stamp < stamps.get(host.node, max(stamps.values())) for host in self.firsts):
-            return False
-        shared = {(host.node, host.segment) for host in serving.laters}
-        return all((host.node, host.segment) in shared or host.covered >= joined_at for host in self.laters)
+        if self.build != serving.build:
+            return True
+        is_same_release = self.generation.release == serving.generation.release
+        shared = {(host.node, host.segment) for host in serving.laters if is_same_release}
+        needed = min(joined_at, serving.highest_possible_stamp())
+        return all((host.node, host.segment) in shared or host.covered >= needed for host in self.laters)
+
+    def highest_possible_stamp(self) -> float:
+        """Bound every leader's stamps: none has passed a record that a later segment fails to apply."""
+        bounds = (
+            _before_its_next_record(host, self.log, max(host.failed_after, host.covered))
+            for host in self.laters
+            if host.has_failed and host.failed_after >= self.log.floor
+        )
+        return min(bounds, default=math.inf)
 
 
 class Feeding:
@@ -189,7 +205,7 @@ class Feeding:
 
     @property
     def is_failing(self) -> bool:
-        """Whether a host could not apply its last feed. Another release on such a host stays `lagging`."""
+        """Whether a host could not apply its last feed, or writes are held back for crashing switches."""
         return self.suspects.are_held_back or any(
             audience.is_failing() for audience in self._audiences.values()
         )
@@ -268,10 +284,10 @@ class Feeding:
             for run in (entry.action for entry in entries if isinstance(entry.action, Run)):
                 host = hosts.setdefault((node, run.segment), _Host(node, run.segment, run.segment > 0))
                 host.meets_stamped_packets |= run.earlier_passes > 0
-        lineage, log = build.lineage, self._log_for(build)
+        log = self._log_for(build)
         is_lagging = generation.stage is Stage.PENDING and not log.is_empty
         joined_at = None if is_lagging else 0
-        return _Audience(generation, lineage, log, hosts, joined_at, is_lagging, not self._has_followed)
+        return _Audience(generation, build, log, hosts, joined_at, is_lagging, not self._has_followed)
 
     def _log_for(self, build: Build) -> Log:
         source, tables = self._logs[build.lineage], build.sharding.tables
@@ -293,7 +309,7 @@ class Feeding:
         """These records, by lineage, have just been added to their logs."""
         self.revision = revision
         for audience in self._audiences.values():
-            record = records.get(audience.lineage)
+            record = records.get(audience.build.lineage)
             if record and not audience.may_be_committed and not audience.is_lagging:
                 audience.is_lagging, audience.joined_at = True, None
             if not isinstance(audience.log, ShardedLog):
@@ -309,6 +325,7 @@ class Feeding:
         if fed.has_failed:  # The feed is sent again when its timer expires.
             host.retry_s = max(host.retry_s, host.sent_s + RETRY_S * 2 ** min(host.failures, _MOST_DOUBLINGS))
             host.has_failed, host.failures = True, host.failures + 1
+            host.failed_after = fed.through
             return
         if fed.next_piece is not None:
             # Otherwise this answers a repeat, and the wanted piece is already on its way.
@@ -356,9 +373,9 @@ class Feeding:
                 hosts = [host for host in hosts if audience.is_inherited and not host.has_answered]
             else:
                 self._catch_up(audience)
-                may_stamp = min(audience.prepared(), prepared_in_newer.get(audience.lineage, math.inf))
+                may_stamp = min(audience.prepared(), prepared_in_newer.get(audience.build.lineage, math.inf))
                 if audience.joined_at is not None:
-                    prepared_in_newer[audience.lineage] = may_stamp
+                    prepared_in_newer[audience.build.lineage] = may_stamp
             for host in () if audience.lacks_its_log else hosts:
                 stamp = int(min(may_stamp, self.revision)) if host.segment == 0 else 0
                 is_due = self._is_due(host, audience.log, stamp, now_s)

@@ -90,7 +90,7 @@ class Replicas:
             fed = next(job.steps)
         except Exception:
             log.exception("a feed was not applied", generation=job.generation)
-            fed = Fed(job.number, job.generation, job.segment, 0, 0, has_failed=True)
+            fed = Fed(job.number, job.generation, job.segment, replica.through, 0, has_failed=True)
         if fed:
             queue.popleft().answer(fed)
         if queue:

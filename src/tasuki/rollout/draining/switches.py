@@ -92,18 +92,18 @@ def cannot_empty(situation: Situation, switch: str) -> tuple[Reason, ...]:
 
 
 def held_by_failing_writes(situation: Situation, switch: str) -> tuple[Reason, ...]:
-    """Say why a switch cannot be emptied, if a deployment crosses it whose detour would stay lagging.
+    """Say why a switch cannot be emptied, if a deployment crosses it whose new routes stay lagging.
 
-    One round a switch that only forwards has the same hosts, and does not wait for what they fail to apply.
+    They do so only if their hosts cannot get writes that packets already meet.
     """
     state = situation.state
     for name in sorted(situation.observed.failing & state.deployments.keys()):
         deployment, current = state.deployments[name], state.current(name)
         if current is None or deployment.target is None or switch not in current.routing.lasting:
             continue
-        if any(switch in hosts for hosts in current.hosts) or _has_long_lagged(situation, name):
+        if _has_long_lagged(situation, name):
             message = f"{deployment.name} cannot move, since a switch fails to apply a write to its entries."
-            remedy = "Mend what that switch's log names, or delete the deployment."
+            remedy = "Mend what that switch's log names, or apply the deployment with other entries."
             return (Reason("writes", message, subjects=(deployment.name,), remedy=remedy),)
     return ()
 
@@ -112,7 +112,7 @@ def _has_long_lagged(situation: Situation, name: str) -> bool:
     pending = situation.state.pending(name)
     if pending is None or pending.number not in situation.observed.lagging:
         return False
-    return situation.now_s > pending.created_s + situation.policy.wait_for_rest_s
+    return situation.now_s > pending.created_s + situation.policy.rebuild_after_s
 
 
 def order_pipeline(
