@@ -91,6 +91,15 @@ async def test_a_leader_whose_peers_are_in_reach_waits_for_the_store(store, term
             await term.commit({"key": b""})
 
 
+async def test_a_starved_event_loop_takes_no_peer_for_out_of_reach():
+    with socket.create_server(("127.0.0.1", 0)) as peer:
+        look = asyncio.create_task(orchestrator.is_out_of_reach(str(Address(*peer.getsockname()))))
+        while not look.done():
+            await asyncio.sleep(0)
+            time.sleep(1.1 * orchestrator.CUT_OFF_AFTER_S)  # noqa: ASYNC251
+    assert not look.result()
+
+
 async def test_a_leader_that_has_lost_only_the_store_holds_no_request_once_another_leads(
     store, term, monkeypatch
 ):

@@ -34,6 +34,7 @@ from tasuki.rollout.model.records import Home
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.store import Term, campaign, open_store
 from tasuki.store.election import DEFAULT_TIMING
+from tasuki.store.pulse import start_pulse
 from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
@@ -121,6 +122,7 @@ async def _run(settings: OrchestratorSettings) -> None:
 
 async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     log.info("leading", epoch=term.epoch)
+    start_pulse(term, server.settings.store_url)
     try:
         await _lead(server, term, solvers, absent)
     except* FabricChangedError:
@@ -139,30 +141,26 @@ async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, abse
 
 
 async def is_dead_or_cut_off(address: str) -> bool:
-    """Say whether no connection can be made. A kernel takes one even for a paused or busy process.
-
-    The kernel does the waiting too. A timer of this event loop would run out if this process were starved.
-    """
-    try:
-        connection = await asyncio.to_thread(
-            socket.create_connection, host_and_port(address), LOST_MACHINE_AFTER_S
-        )
-    except OSError as error:
-        is_unreachable = error.errno in (errno.EHOSTUNREACH, errno.ENETUNREACH)
-        return is_unreachable or isinstance(error, ConnectionRefusedError | TimeoutError)
-    connection.close()
-    return False
+    """Say whether no connection can be made. A kernel takes one even for a paused or busy process."""
+    error = await _failure_to_connect(address, LOST_MACHINE_AFTER_S)
+    is_unreachable = error is not None and error.errno in (errno.EHOSTUNREACH, errno.ENETUNREACH)
+    return is_unreachable or isinstance(error, ConnectionRefusedError | TimeoutError)
 
 
 async def is_out_of_reach(address: str) -> bool:
     """Say whether a machine neither takes nor refuses a connection."""
+    error = await _failure_to_connect(address, CUT_OFF_AFTER_S)
+    return error is not None and not isinstance(error, ConnectionRefusedError)
+
+
+async def _failure_to_connect(address: str, timeout_s: float) -> OSError | None:
+    """The kernel does the waiting. A timer of this event loop would run out if this process were starved."""
     try:
-        async with asyncio.timeout(CUT_OFF_AFTER_S):
-            _, connection = await asyncio.open_connection(*host_and_port(address))
+        connection = await asyncio.to_thread(socket.create_connection, host_and_port(address), timeout_s)
     except OSError as error:
-        return not isinstance(error, ConnectionRefusedError)
+        return error
     connection.close()
-    return False
+    return None
 
 
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:

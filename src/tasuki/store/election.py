@@ -3,7 +3,7 @@
 A leader writes the head several times a second. The other orchestrators poll it, and bid once it has been
 unchanged for a timeout. A bid is a compare-and-swap on that unchanged value, so it fails if the leader has
 written since. The timeout is short if the leader's machine says that its process is gone, or does not answer
-at all.
+at all. The timeout begins again at each pulse of a leader that lacks a core (see `pulse`).
 
 A leader that can reach no controller, or can start no worker, keeps writing but asks for relief. Another
 orchestrator then bids if it can do both. So leadership moves to where it is useful, and stays put while no
@@ -23,6 +23,8 @@ from tasuki.store.backends.interface import Store, Write
 from tasuki.store.fence import HEAD_KEY, Fence, Head
 from tasuki.store.term import Term
 
+PULSE_KEY = "pulse"
+
 log = structlog.get_logger()
 
 
@@ -39,6 +41,11 @@ class Timing:
 
     It is not 0, since that diagnosis may be wrong.
     """
+    pulse_after_s: float = 1.25
+    """A leader that lacks a core writes pulses once its last heartbeat is this old: see `pulse.py`."""
+    work_per_heartbeat_s: float = 1.0
+    longest_starvation_s: float = 60.0
+    """Pulses end after `work_per_heartbeat_s` of processor time with no heartbeat, or after this long."""
     relief_after_s: float = 2.0
     """A leader that asks for relief gets this long to recover, once another finds that it could take over."""
     give_up_s: float = 10.0
@@ -119,7 +126,7 @@ async def _wait_for_vacancy(
     is_gone: IsGone | None,
     can_relieve: CanRelieve | None,
 ) -> bytes | None:
-    seen, silent_s = None, 0.0
+    seen, pulse, silent_s = None, None, 0.0
     while True:
         asked_at = time.monotonic()
         value = await store.get(HEAD_KEY)
@@ -135,12 +142,15 @@ async def _wait_for_vacancy(
         if head.address in (None, address):  # A process that has moved may have a living namesake.
             return value
         if value != seen:
-            seen, silent_s = value, 0.0
+            seen, pulse, silent_s = value, None, 0.0
             if head.needs_relief and can_relieve and await can_relieve():
                 await asyncio.sleep(timing.relief_after_s)
                 latest = await store.get(HEAD_KEY)
                 if latest and (still := Head.decode(latest)).needs_relief and still.nonce == head.nonce:
                     return latest
+        if silent_s >= timing.pulse_after_s or pulse is not None:
+            earlier, pulse = pulse, await _pulse_of(store, head)
+            silent_s = silent_s if earlier in (None, pulse) else 0.0
         if silent_s >= timing.silence_s:
             return value
         # A restore leads too, and has no address to probe.
@@ -150,3 +160,9 @@ async def _wait_for_vacancy(
         await asyncio.sleep(timing.poll_s)
         # Time in which the store or this process was stalled is not the leader's silence.
         silent_s += min(time.monotonic() - asked_at, 2 * timing.poll_s)
+
+
+async def _pulse_of(store: Store, head: Head) -> bytes:
+    """Return the last pulse of a head's term. It is empty if there has been none."""
+    pulse = await store.get(PULSE_KEY) or b""
+    return pulse if pulse.startswith(f"{head.epoch} ".encode()) else b""

@@ -66,6 +66,15 @@ class Term:
         self._start(self._measure())
         self._start(self._blobs.measure_inherited())
 
+    @property
+    def is_over(self) -> bool:
+        return self._fence.ended.is_set()
+
+    @property
+    def quiet_s(self) -> float:
+        """How long ago the last write landed. Any write is a heartbeat."""
+        return self._fence.quiet_s
+
     async def lost(self) -> None:
         """Wait until this term is known to be over."""
         await self._fence.ended.wait()
