@@ -71,6 +71,14 @@ async def test_with_no_controller_counts_are_given_only_to_a_caller_who_allows_s
     assert (await http.get("/v1/deployments/none?allow_stale=true")).status_code == 404
 
 
+async def test_a_stop_that_outlasts_its_deadline_is_answered_and_goes_on(server, http, monkeypatch):
+    monkeypatch.setattr("tasuki.control.http.routes.cluster._STOP_ANSWERS_WITHIN_S", 0)
+    answer = await http.post("/v1/cluster/stop")
+    assert answer.status_code == 503
+    assert "not all is saved" in answer.json()["detail"]
+    assert server.leader.is_busy or server.leader.state.stop
+
+
 async def test_a_deposed_leader_answers_nothing(server, http):
     assert (await http.get("/v1/tenants")).status_code == 200
     successor = await bid(server.store, await server.store.get(HEAD_KEY), "b", "127.0.0.1:3")

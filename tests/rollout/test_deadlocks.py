@@ -5,6 +5,9 @@ from collections.abc import Collection
 import pytest
 
 from tasuki.fabric import Refusal
+from tasuki.rollout import waiting_for
+from tasuki.rollout.draining import patience
+from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
@@ -124,3 +127,28 @@ def test_a_spare_that_has_found_no_room_gets_a_returning_switch_before_a_newcome
     cluster.until(lambda: "p" not in cluster.situation.switches_to_avoid())
     assert isinstance(cluster.submit("b", "x", copies=1, blocks=9), Refusal)
     cluster.until(lambda: set(cluster.leader.state.current("a").hosts[0]) == {"g", "p"})
+
+
+def blocks_of(cluster: Scenario, name: str) -> list[str]:
+    situation, deployment = cluster.situation, cluster.deployment(name)
+    return [
+        each.code for each in blocks_of_a_rollout(situation, deployment, waiting_for(situation, deployment))
+    ]
+
+
+def test_a_rollout_is_blocked_at_its_deadline_under_any_leader_and_a_pause_does_not_count():
+    cluster = with_half_of_each_edit_lost("mp", {}, {"a": "mp"})
+    time_s = patience.time_to_drain_s(cluster.situation, 2)
+    for _ in range(2):
+        assert not blocks_of(cluster, "a")
+        cluster.leader = cluster.leader_type(cluster)
+        idle(cluster, time_s / 2 + 1)
+    assert blocks_of(cluster, "a") == ["overdue", cluster.deployment("a").stuck[0].code]
+    for paused in (True, False):
+        cluster.change(intent.pause, "a", "tenant", paused=paused)
+        assert not blocks_of(cluster, "a")
+    idle(cluster, time_s + 1)
+    assert blocks_of(cluster, "a")
+    cluster.wiring.start("m")
+    cluster.settle()
+    assert not blocks_of(cluster, "a")

@@ -112,6 +112,8 @@ class Deployment(Document):
     stopped: bool = False
     """Whether the operator has stopped the cluster. `state` is then not `live`."""
     waiting_for: str | None
+    blocked: tuple[Reason, ...] = ()
+    """Why the latest version is not live, once its time has run out. Its rollout still goes on."""
     acknowledged_s: float
     metadata_bytes: int
     tenant_mtu_bytes: int

@@ -216,9 +216,12 @@ class Client:
         answers = chain([self.deployment(name)], self._watch(api.Deployment, request))
         while not is_live(deployment := next(answers)):
             if time.monotonic() > deadline_s:
+                obstacles = "".join(
+                    f" {each.message}" for each in deployment.blocked if each.code != "overdue"
+                )
                 raise UnavailableError(
                     f"Version {version} of {name} is acknowledged, but after {timeout_s:.0f} s it still "
-                    f"waits for {deployment.waiting_for}. The rollout goes on."
+                    f"waits for {deployment.waiting_for}.{obstacles} The rollout goes on."
                 )
             on_progress(deployment)
         return deployment

@@ -53,7 +53,7 @@ class Fed(msgspec.Struct, frozen=True, array_like=True):
     """A switch's answer to a feed. It names the segment's `tables` only if the feed had no `after`.
 
     With a `next_piece`, it has applied nothing yet, and only asks for that piece. If it `has_failed`, it
-    could not apply the feed, and says nothing else.
+    could not apply the feed, and says only `through` which revision it had come before.
     """
 
     number: int

@@ -88,6 +88,7 @@ def overview(shown: Overview) -> Lines:
     for each in shown.deployments:
         if each.waiting_for:
             yield plain(f"{each.name} is waiting for {each.waiting_for}.", "yellow")
+            yield from reasons(each.blocked)
         if each.lost_copies:
             yield plain(f"{each.name} has lost {counted(each.lost_copies, 'copy', 'copies')}.", "red")
         if each.stale_counts_s or each.count_gaps:
@@ -276,6 +277,7 @@ def rollout(shown: api.Deployment, version: api.Version, steps: Sequence[api.Eve
         yield plain(f"Other deployments that took a detour for it: {version.others_detoured}.")
     if shown.waiting_for:
         yield plain(f"Version {shown.version} of {shown.name} is waiting for {shown.waiting_for}.", "yellow")
+        yield from reasons(shown.blocked)
     else:
         yield plain(f"Version {shown.version} of {shown.name} is live on all its copies.", "green")
 

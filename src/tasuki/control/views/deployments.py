@@ -30,6 +30,7 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.counts.accounts import queued_messages
 from tasuki.rollout.hardware.changes import safe_mtu_bytes
+from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
 from tasuki.rollout.operations.status import warnings_of_routes
 from tasuki.rollout.view.situation import Counted
 from tasuki.rollout.wishes import tenancy
@@ -105,6 +106,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
     warnings += _outdated(state, shown)
     if target.chain.limits_frames(mtu_bytes):
         warnings.append(_FRAMES_LIMITED)
+    awaited = waiting_for(situation, shown, naming_others=tenant is None)
     return api.Deployment(
         name=shown.name,
         tenant=shown.tenant or None,
@@ -115,7 +117,8 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         unreachable_ports=shown.unreachable_ports,
         serving=is_serving,
         stopped=state.stop is not None and not is_serving,
-        waiting_for=waiting_for(situation, shown, naming_others=tenant is None),
+        waiting_for=awaited,
+        blocked=reasons(blocks_of_a_rollout(situation, shown, awaited)),
         acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,
         metadata_bytes=target.chain.metadata_bytes,
         tenant_mtu_bytes=tenant_mtu_bytes,

@@ -1,11 +1,11 @@
-"""No operation is left undecided: a drain, a change of the fabric, a move of nodes, or a machine's restarts.
+"""No operation is left undecided: a rollout, a drain, a change of the fabric, a move of nodes, or restarts.
 
 The invariant: every wait has a stored start, says what it is for, and has a deadline. From then on the
 operation is **blocked**, and that wait is its reason. So an obstacle that no other code foresees still gets
 an answer, however often leaders change. A blocked operation is not given up, and goes on once it can.
 
-A drain's time counts from its request. The others may rightly take an hour, and so count from when they last
-got on. What a stopped cluster holds up is blocked at once.
+A drain's time counts from its request, and a rollout's from its acknowledgement. The others may rightly take
+an hour, and so count from when they last got on. What a stopped cluster holds up is blocked at once.
 """
 
 from dataclasses import replace
@@ -14,7 +14,9 @@ from tasuki.fabric import Reason
 from tasuki.rollout.draining import patience
 from tasuki.rollout.hardware import changes, machines, moves
 from tasuki.rollout.hardware.departures import Wait
+from tasuki.rollout.model.deployment_records import Deployment
 from tasuki.rollout.model.records import DatedWait
+from tasuki.rollout.model.state import version_key
 from tasuki.rollout.view.situation import Situation
 
 OVERDUE = "overdue"
@@ -58,6 +60,29 @@ def decided(situation: Situation, wait: Wait, deadline_s: float) -> Wait:
 def _deadline_s(situation: Situation, what: str, dated: DatedWait | None) -> float:
     since_s = dated.since_s if dated and dated.what == what else situation.now_s
     return since_s + patience.time_to_drain_s(situation, len(situation.state.requested()))
+
+
+def blocks_of_a_rollout(situation: Situation, deployment: Deployment, what: str | None) -> tuple[Reason, ...]:
+    """Say why the latest version is blocked, given `what` it waits for. A pause is no obstacle."""
+    state = situation.state
+    if what is None or deployment.paused or deployment.live_version == deployment.version:
+        return ()
+    allowed_s = patience.time_to_drain_s(situation, len(state.target(deployment).switches))
+    began_s = state.versions[version_key(deployment.id, deployment.version)].acknowledged_s
+    if situation.now_s > began_s + allowed_s:
+        began_s = max(began_s, _last_let_go_on_s(situation, deployment, within_s=allowed_s))
+    reasons = decided(situation, Wait(what), began_s + allowed_s).reasons
+    return (*reasons, *deployment.stuck) if reasons else ()
+
+
+def _last_let_go_on_s(situation: Situation, deployment: Deployment, *, within_s: float) -> float:
+    """Return when its rollout was last resumed or the cluster started, or 0 unless that was lately."""
+    for event in reversed(situation.state.events.values()):
+        if event.at_s < situation.now_s - within_s:
+            break
+        if event.kind == "started" or (event.kind, event.deployment) == ("resumed", deployment.id):
+            return event.at_s
+    return 0.0
 
 
 def of_the_change(situation: Situation) -> Wait | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections import Counter
 from typing import Annotated, get_args
 
@@ -21,12 +22,14 @@ from tasuki.control.http.routes.machines import list_machines
 from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.control.leading.cells_for_backups import store_all_registers
 from tasuki.errors import ConflictError, UnavailableError
-from tasuki.rollout import KEPT_EVENTS, reconciler
+from tasuki.rollout import DEFAULT_POLICY, KEPT_EVENTS, Situation, reconciler, waiting_for
+from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import KEPT_WRITE_EVENTS
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.wishes import repeats, tenancy
 
 _STOP_WITHOUT_CONTROLLERS_S = 10.0
+_STOP_ANSWERS_WITHIN_S = DEFAULT_POLICY.answer_within_s
 
 router = APIRouter(prefix="/v1", tags=["cluster"], route_class=GuardedRoute)
 operator_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=OperatorRoute)
@@ -62,8 +65,9 @@ async def get_cluster(context: Context) -> api.Cluster:
 async def stop_cluster(context: Context) -> None:
     """End all traffic, and save every counter and register. Once answered, all machines may be shut down.
 
-    It waits for every packet that a node in reach has queued or buffered, however long that takes. If a node
-    out of reach has something that is not saved, the answer is 412 and names it. Traffic stays stopped.
+    It waits for every packet that a node in reach has queued or buffered. If that takes over 120 s the answer
+    is 503, and the stop goes on. If a node out of reach has something that is not saved, the answer is 412
+    and names it. Traffic stays stopped.
     """
     if not repeats.earlier(context.state, context.keyed):
         if unsaved := await _stop_while_nodes_are_heard(context):
@@ -76,8 +80,11 @@ async def stop_cluster(context: Context) -> None:
 async def _stop_while_nodes_are_heard(context: RequestContext) -> list[str]:
     """With no controller, no node is heard or known to be out of reach, and a stop would never end."""
     stop = asyncio.create_task(context.leader.ask(reconciler.Stop(context.caller.name)))
+    deadline_s = time.monotonic() + _STOP_ANSWERS_WITHIN_S
     try:
         while not (await asyncio.wait([stop], timeout=1))[0]:
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(_why_not_stopped(context.leader.situation()))
             if (deaf_s := context.leader.deaf_s()) > _STOP_WITHOUT_CONTROLLERS_S:
                 raise ConflictError(
                     f"No controller has answered for {deaf_s:.0f} s, so registers and the latest counts"
@@ -87,6 +94,16 @@ async def _stop_while_nodes_are_heard(context: RequestContext) -> list[str]:
         return unsaved
     finally:
         stop.cancel()
+
+
+def _why_not_stopped(situation: Situation) -> str:
+    waits = [
+        f"{each.name} is waiting for {waiting_for(situation, each)}"
+        for each in situation.state.deployments.values()
+        if each.run_state in (RunState.CLOSING, RunState.SAVING)
+    ]
+    why = "; ".join(waits) or "the leader is waiting for the nodes' reports"
+    return f"The stop has not ended, and not all is saved: {why}. It goes on. Ask again before shutting down."
 
 
 @operator_router.post("/cluster/start", status_code=204)
