@@ -62,6 +62,27 @@ def test_a_retired_switch_hands_its_registers_over_before_it_is_stopped(cluster)
     assert gone not in {*cluster.leader.state.nodes, *cluster.leader.state.tallies}
 
 
+@pytest.mark.parametrize("segment", ["x", "X"])
+def test_replacing_every_switch_is_refused_only_if_a_register_has_no_way_to_the_new_ones(segment):
+    cluster = Refit(fabric("ab9", "ab", from_rack="ab", to_rack="ab"))
+    cluster.deploy("a", segment)
+    wanted = fabric("cd9", "cd", from_rack="cd", to_rack="cd")
+    if segment == "x":
+        cluster.change_to(wanted)
+    else:
+        assert any("could not flip" in reason.message for reason in cluster.ask_for(wanted).reasons)
+    cluster.expect_nothing_lost()
+
+
+def test_no_edit_is_acknowledged_on_a_plane_that_its_register_cannot_reach():
+    cluster = Scenario(fabric("ab9 cd9", "abcd", from_rack="abcd", to_rack="abcd"))
+    build = cluster.build("a", "X", blocks=8)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset("cd")))
+    cluster.settle()
+    cluster.deploy("a", "Y", blocks=8)
+    cluster.expect_nothing_lost()
+
+
 def test_a_dead_switch_and_a_dead_rack_can_be_retired():
     cluster = Refit(small_clos(spines=3))
     cluster.deploy("a", "ab", racks=(0, 1))

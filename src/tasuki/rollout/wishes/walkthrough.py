@@ -376,11 +376,19 @@ class Walkthrough:
             reasons = (Reason("copies", "All copies of a segment are on switches under maintenance."),)
         if not reasons:
             return None
-        lacking = {switch for switch, _ in coming.copy_ids - held}
+        blamed = {switch for switch, _ in coming.copy_ids - held} | self._beyond_the_cells(old, coming)
         message = f"Traffic could not flip to the new version. {reasons[0].message}"
         return Obstacle(
-            (replace(reasons[0], message=message, proven=False),), frozenset(lacking), is_at_flip=True
+            (replace(reasons[0], message=message, proven=False),), frozenset(blamed), is_at_flip=True
         )
+
+    def _beyond_the_cells(self, old: Routing, coming: Release) -> set[str]:
+        """Return a release's switches that no path joins to any owner of the registers on the `old` routes."""
+        view = self._situation.network.without(Outage(self._absent))
+        islands = {view.island(holders[0]) for holders in old.holders.values() if holders}
+        return {
+            each for each in coming.switches - self._absent if islands and view.island(each) not in islands
+        }
 
     def _lost_racks(self, release: Release) -> frozenset[str]:
         """Return a release's racks whose switches have all failed or are said to be off.
@@ -393,9 +401,7 @@ class Walkthrough:
         return frozenset(name for name in names if lost.issuperset(racks[name].switches))
 
     def _are_divided(self, serving: Release, coming: Release) -> bool:
-        """Say whether the absent switches part two releases' copies, so that registers might not cross."""
-        if not self._absent:
-            return False
+        """Say whether no path joins some of two releases' copies, so that registers might not cross."""
         view = self._situation.network.without(Outage(self._absent))
         return (
             len({view.island(switch) for switch in (serving.switches | coming.switches) - self._absent}) > 1
