@@ -42,6 +42,7 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.background.shortening import mean_hops
 from tasuki.rollout.routing.phases import phases_of
+from tasuki.rollout.view.jobs import Job
 from tasuki.rollout.wishes import intent
 
 SLOWEST_SHOWN = 5
@@ -65,10 +66,10 @@ class FullFabric(Cluster):
         if self._is_verbose:
             print(f"  {self.now_s:.2f} {text}")
 
-    def _solve(self, ticket: int, job: reconciler.Job) -> tuple[object, float]:
+    def _solve(self, ticket: int, job: Job) -> tuple[object, float]:
         return self._work("splitters", job) if isinstance(job, CompileJob) else super()._solve(ticket, job)
 
-    def _work(self, kind: str, job: reconciler.Job) -> tuple[object, float]:
+    def _work(self, kind: str, job: Job) -> tuple[object, float]:
         began_s = time.process_time()
         outcome = self._compile(job) if isinstance(job, CompileJob) else job.run(self.network)
         self.spent_s[kind] += (took_s := time.process_time() - began_s)

@@ -38,6 +38,7 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.admitting.place_jobs import place_job
+from tasuki.rollout.view.jobs import Job
 from tasuki.rollout.wishes import intent
 
 SAVE_S = 0.009
@@ -187,7 +188,7 @@ class Cluster:
 
     # Workers
 
-    def _solve(self, ticket: int, job: reconciler.Job) -> tuple[object, float]:
+    def _solve(self, ticket: int, job: Job) -> tuple[object, float]:
         """Return a job's outcome, and after how long that comes."""
         match job:
             case CompileJob(takes_a_draft=True) if ticket in self._submitted:
@@ -203,7 +204,7 @@ class Cluster:
                 return routings, max(took_s for _, took_s in done)
         return self._work("placers", job)
 
-    def _work(self, kind: str, job: reconciler.Job) -> tuple[object, float]:
+    def _work(self, kind: str, job: Job) -> tuple[object, float]:
         worker = self._take_worker(kind)
         with self._as_leader():
             request = worker.request_for(job)

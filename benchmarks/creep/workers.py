@@ -13,7 +13,8 @@ from multiprocessing.reduction import ForkingPickler
 from tasuki.control.pool.mirrors import Changes, Mirror, Sent, Update
 from tasuki.fabric import Fabric
 from tasuki.place import Network
-from tasuki.rollout import RouteBatch, RouteJob, Situation, SituationJob, reconciler
+from tasuki.rollout import RouteBatch, RouteJob, Situation, SituationJob
+from tasuki.rollout.view.jobs import Job
 
 _own: tuple[Mirror, Network]
 
@@ -27,7 +28,7 @@ class Worker:
     def close(self) -> None:
         self._process.shutdown()
 
-    def request_for(self, job: reconciler.Job) -> bytes:
+    def request_for(self, job: Job) -> bytes:
         match job:
             case SituationJob(outline, work):
                 request = partial(_work_on, self._sent.update_to(outline), work)
@@ -63,5 +64,5 @@ def _route(changes: Changes, jobs: tuple[RouteJob, ...], mirror: Mirror, network
     return RouteBatch(mirror.charges_after(changes), jobs).run(network)
 
 
-def _run(job: reconciler.Job, _: Mirror, network: Network) -> object:
+def _run(job: Job, _: Mirror, network: Network) -> object:
     return job.run(network)
