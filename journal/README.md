@@ -47,6 +47,7 @@ One that is *superseded in part* says at its top by what.
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
 - [Every wait has a deadline](decisions/every-wait-has-a-deadline.md)
+- [A stalled rollout gives way](decisions/a-stalled-rollout-gives-way.md)
 - [Three waits that had no end](decisions/waits-that-had-no-end.md)
 - [Backups that survive any one failure, on few switches](decisions/backup-routes.md), *superseded in part*
 - [What creeps over a day of edits](decisions/what-creeps.md)
@@ -169,6 +170,7 @@ One that is *superseded in part* says at its top by what.
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
 - [Send only what has changed, and only what is awaited](decisions/a-thin-southbound.md)
 - [The reconciler works in time slices](decisions/the-reconciler-works-in-time-slices.md)
+- [A pulse for a starved leader](decisions/a-pulse-for-a-starved-leader.md)
 - [The cost of a generation](decisions/the-cost-of-a-generation.md)
 - [Replace a leader sooner if its whole machine is silent](decisions/a-leader-whose-machine-is-silent.md)
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
@@ -265,7 +267,7 @@ One that is *superseded in part* says at its top by what.
 - [One tenant's deep link queue slows a drain, and another tenant's edit](bugs/overload/a-deep-link-queue-slows-drains-and-edits.md)
 - [Demand was lost at full size, on a host that kept its cores waiting](bugs/overload/demand-was-lost-at-full-size.md)
 - [Headers that only some packets gain have no room reserved](bugs/overload/some-added-headers-have-no-room.md)
-- [A write that a switch cannot apply pins its deployment to its hosts](bugs/planner/a-failing-write-pins-its-deployment.md)
+- [A lost segment is not rebuilt in a stalled rollout's room](bugs/planner/a-stalled-rollout-keeps-a-rebuild-waiting.md)
 - [Flows wait if the arbiter dies as a holder is cut off](bugs/planner/no-edit-went-live-beside-a-cut-off-holder.md)
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)

@@ -17,7 +17,7 @@ The simulator does not accept `overdue` as an answer once its faults have ended.
 
 ## Rollouts that hold each other's room
 
-The plan was a victim: the youngest rollout gives up its room and is placed again. It was not built, since none of the stuck seeds had two unfinished rollouts. In two, the room was held by
+The plan was a victim: the youngest rollout gives up its room and is placed again. It was [built only later](a-stalled-rollout-gives-way.md), since none of the stuck seeds had two unfinished rollouts. In two, the room was held by
 [routes that had no reservation](../bugs/planner/an-edit-waits-for-a-detour-that-never-fits.md), and those now give way. General 8211422 is [the spare that never loads](../bugs/planner/a-spare-copy-never-loads-on-tight-links.md):
 its version is live, and no switch has room for that copy. `--interruptions` 8100078 comes to rest at 25fefe84, and `--refits` 249 at 2dc202ff, both with no change.
 

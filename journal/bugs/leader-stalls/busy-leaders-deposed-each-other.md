@@ -17,8 +17,8 @@ The first cause comes from a profile. The last showed on a small cluster whose o
 **Test.** `tests/rollout/test_time_slices.py`, `tests/control/test_busy_leader.py` and `tests/store/test_busy_clients.py`.
 While 4 and 24 deployments detour, the longest call of the reconciler made 3,181 and 26,568 function calls. It now makes 3,364 and 3,531. The run with 600 tenants has not been repeated.
 
-**Still open.** On 72 switches, with 30 tenants deploying and each orchestrator held to under 2% of a core, the leader kept its term through steps of 5.6 and 6.2 s.
-It lost the term after 104 s, and none of the 30 had gone live. The cause is not traced.
+**What that left.** On 72 switches, with 30 tenants deploying and each orchestrator held to under 2% of a core, the leader kept its term through steps of 5.6 and 6.2 s.
+It lost the term after 104 s, and none of the 30 had gone live. See [a starved leader was deposed](a-starved-leader-was-deposed.md).
 
 **Cost.** By design, and not measured: a long step takes a fifth longer, and twice as long or more beside many readers. A deployment may detour once for each portion of a large wave.
 
