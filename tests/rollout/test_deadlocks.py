@@ -1,5 +1,6 @@
 """Rollouts that a failure has left holding each other's room all finish, and spares get returning room."""
 
+import random
 from collections.abc import Collection
 
 import pytest
@@ -152,3 +153,31 @@ def test_a_rollout_is_blocked_at_its_deadline_under_any_leader_and_a_pause_does_
     cluster.wiring.start("m")
     cluster.settle()
     assert not blocks_of(cluster, "a")
+
+
+def crowd_and_fail(seed: int) -> Scenario:
+    """Rollouts fill a fabric, and switches die for 25 s. Tenants pause, and leaders change."""
+    rng, switches = random.Random(seed), "ghijkmnpq"
+    cluster, free = side_by_side(switches), rng.sample(switches, len(switches))
+    for name in "abc":
+        hosts = [free.pop() for _ in range(3)]
+        if rng.random() < 0.5:
+            acknowledge_on(cluster, name, "X", hosts.pop(), blocks=8)
+            cluster.settle()
+        free[:0] = ["".join(hosts)]
+    for name, hosts in zip("cba", free, strict=True):
+        acknowledge_on(cluster, name, "Uvw"[: len(hosts)], hosts, blocks=8)
+    for switch in rng.sample(switches, rng.randint(2, 5)):
+        cluster.fail_node(switch, rng.choice(["kill", "pause", "isolate"]), 25)
+    for _ in range(10):
+        idle(cluster, rng.uniform(0, 4))
+        if (luck := rng.random()) < 0.2:
+            cluster.leader = cluster.leader_type(cluster)
+        elif luck < 0.3:
+            cluster.pause_a_rollout(rng.choice("abc"), rng.uniform(1, 8))
+    return cluster
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_whoever_has_given_way_every_version_goes_live_once_the_failures_heal(seed):
+    crowd_and_fail(seed).settle()

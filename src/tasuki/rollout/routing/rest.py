@@ -221,7 +221,8 @@ def owed_room(situation: Situation) -> set[str]:
     """
     lacking = situation.memory.lacking_room
     withholding = what_withholds_room(situation) if lacking else frozenset()
-    return {name for name, earlier in lacking.items() if not earlier <= withholding}
+    is_stopped = situation.state.stop is not None  # No move is tried then.
+    return {name for name, earlier in lacking.items() if not (is_stopped or earlier <= withholding)}
 
 
 def just_failed(situation: Situation) -> set[str]:
