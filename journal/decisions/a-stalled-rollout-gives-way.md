@@ -14,6 +14,7 @@ The one that gives way is the youngest whose own move has failed, so a younger r
 Only a release that cannot run at all takes room. One that lacks only a spare would make the other depend on more dead switches, for little.
 
 **What failed.** The victim at first found no room on its own dead switch: its old target counted as an only copy there, which pins the switch.
+In random scenarios, a rollout that waited for a cut-off register took another's room again and again. A flip now takes room only if it lacks room.
 
 **What it cannot do.** The victim needs room while the other still holds what serves. So [one case stays open](../bugs/planner/a-stalled-rollout-keeps-a-rebuild-waiting.md).
 No link is lent while switches are drained for maintenance.

@@ -90,6 +90,13 @@ def test_a_deployment_that_has_lost_a_segment_is_rebuilt_in_the_room_of_a_stalle
     expect_once_mended(all_arrive(cluster))
 
 
+def test_a_rollout_that_waits_for_its_registers_cells_takes_nobodys_room():
+    cluster = crowd_and_fail(20)
+    assert not is_live(cluster, "a")
+    assert cluster.deployment("b").stuck
+    assert not any("gives its room" in event.message for event in cluster.leader.state.events.values())
+
+
 def test_a_paused_version_that_could_go_on_keeps_its_switches():
     cluster = side_by_side("gmpq")
     acknowledge_on(cluster, "b", "x", "g")

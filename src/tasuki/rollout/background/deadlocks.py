@@ -49,6 +49,9 @@ def take_room(situation: Situation, deployment: Deployment, move: Move) -> Proce
     latest = situation.state.deployments.get(deployment.id)
     if latest is None or not is_stalled(situation, latest, move.old):
         return None
+    flip = situation.memory.routes.get(latest.id)
+    if flip and not any(reason.code in ("link_capacity", "route_entries") for reason in flip.reasons):
+        return None  # No room would let it flip.
     if not (others := able_to_give_way(situation, besides=latest.id)):
         return None
     if not (exchange := (yield from in_worker(situation, partial(find, latest.id, move, others)))):
