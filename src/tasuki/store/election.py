@@ -126,7 +126,8 @@ async def _wait_for_vacancy(
     is_gone: IsGone | None,
     can_relieve: CanRelieve | None,
 ) -> bytes | None:
-    seen, pulse, silent_s = None, None, 0.0
+    seen, silent_s = None, 0.0
+    pulse: bytes | None = None
     while True:
         asked_at = time.monotonic()
         value = await store.get(HEAD_KEY)

@@ -383,7 +383,7 @@ class Walkthrough:
         )
 
     def _beyond_the_cells(self, old: Routing, coming: Release) -> set[str]:
-        """Return a release's switches that no path joins to any owner of the registers on the `old` routes."""
+        """Return a release's switches that no path joins to any register owner on the `old` routes."""
         view = self._situation.network.without(Outage(self._absent))
         islands = {view.island(holders[0]) for holders in old.holders.values() if holders}
         return {
