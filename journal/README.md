@@ -241,7 +241,6 @@ One that is *superseded in part* says at its top by what.
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
-- [A rack that wakes just after new routes loses the packets that waited](bugs/buffering/a-woken-rack-loses-what-waited.md)
 - [Packets that wait for a silent rack hold up another deployment's edits](bugs/buffering/waiting-packets-hold-up-others-edits.md)
 - [Packet-outs for a rack that is down are in no count for 28 s](bugs/controllers/waiting-packet-outs-are-in-no-count.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)

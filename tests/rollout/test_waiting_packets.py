@@ -4,7 +4,7 @@ import pytest
 from msgspec import structs
 
 from tasuki.forwarding import HangUp, NodeReport
-from tasuki.forwarding.messages import Invite
+from tasuki.forwarding.messages import Invite, Rebind, Unbind
 from tasuki.rollout.counts.accounts import inside, with_unsent_packet_outs
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.operations import stopping
@@ -208,8 +208,8 @@ def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap():
     assert not cluster.leader.state.totals.get("a", Totals()).count_gaps
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A withdrawn invitation ends the session.")
-def test_a_woken_rack_that_finds_two_invitations_keeps_the_session_of_the_later():
+@pytest.mark.parametrize("leaf_has_both", [False, True])
+def test_a_woken_rack_ends_the_session_only_if_its_leaf_would_use_a_withdrawn_invitation(leaf_has_both):
     cluster = deployed()
     [rack] = the_receiver(cluster)
     leaf = min(cluster.fabric.neighbours[rack])
@@ -229,6 +229,8 @@ def test_a_woken_rack_that_finds_two_invitations_keeps_the_session_of_the_later(
     machine.commit("a", (withdrawn.generation, standing.generation), frozenset([rack]))
     machine.confirm_invitations(cluster.leader.state.serial, {standing.generation: frozenset([rack])})
     assert HangUp(leaf) not in machine.advance()
+    machine.receive(leaf, Rebind(withdrawn.generation, 0) if leaf_has_both else Unbind(withdrawn.generation))
+    assert (HangUp(leaf) in machine.advance()) == leaf_has_both
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A switch keeps them until they are swept.")

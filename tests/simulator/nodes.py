@@ -12,6 +12,7 @@ from tasuki.fabric import Fabric
 from tasuki.forwarding import BufferNote, NodeReport, NodeRoutes, Page, Pipeline
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
+from tasuki.forwarding.messages import Rebind
 from tasuki.forwarding.packets import split_records
 from tasuki.forwarding.terms import Holding, LeftCopy
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
@@ -320,6 +321,9 @@ class Wiring:
                     process.machine.receive_packets(neighbour, item.records)
                 else:
                     process.machine.receive(neighbour, item)
+                    if isinstance(item, Rebind) and item.generation not in process.machine.progress():
+                        self.act(process)  # A real link stands still until the machine's answer is acted on.
+                        break
             if session.ended_by and (unread_is_lost or not queue):
                 self._end(process, neighbour)
 

@@ -7,6 +7,10 @@
 **Cause.** Two generations' invitations lie in its socket, and it promises both. Its first config withdraws the older, and `NodeMachine.remove` hangs up to take that promise back.
 The leaf has by then put its whole buffer into that session, for the newer.
 
-**Open.** No fix was tried. The rack could keep a withdrawn generation until the leaf has answered its promise, which changes rebinding and the reuse of tags.
+**Fix.** A neighbour's packets come only behind its own `Rebind`. So a node that removes a generation with an unanswered promise keeps the session, and hangs up only if that `Rebind` comes.
+The leaf has removed the older generation, and answers `Unbind`. The rule is in `remove`, so it also covers a third invitation that takes the first one's tags, and a `Recall` that lay in the socket.
+To keep the withdrawn generation until the answer would have held its tags, which the next routes are likely to need.
 
-**Test.** `test_a_woken_rack_that_finds_two_invitations_keeps_the_session_of_the_later` in `tests/rollout/test_waiting_packets.py`, expected to fail. It hands the invitations over itself, since simulated nodes cannot dial a paused one.
+**Test.** `test_a_woken_rack_ends_the_session_only_if_its_leaf_would_use_a_withdrawn_invitation` in `tests/rollout/test_waiting_packets.py`. It hands the invitations over itself, since simulated nodes cannot dial a paused one.
+
+**Cost.** None.

@@ -168,7 +168,9 @@ class NodeMachine(Inspection):
         for neighbour in generation.listeners():
             if not generation.awake:
                 self._traffic.send(neighbour, Unbind(number))
-            elif generation.has_open_edge(neighbour) or generation.has_promised(neighbour):
+            elif generation.has_promised(neighbour):
+                self._rebinding.void_promises[neighbour].add(number)
+            elif generation.has_open_edge(neighbour):
                 self._hang_up(neighbour)
         if generation.admitted and self._name not in self._traffic.links.endpoints:
             self._once_admitted.append((number, dict(generation.admitted)))
@@ -349,6 +351,9 @@ class NodeMachine(Inspection):
             self._custody.receive(neighbour, message)
 
     def _receive_for_generation(self, neighbour: str, message: EdgeMessage) -> None:
+        if isinstance(message, Rebind) and message.generation in self._rebinding.void_promises[neighbour]:
+            self._hang_up(neighbour)
+            return
         if isinstance(message, Invite) and self._may_accept(neighbour, message):
             self._accept(message.routes)
         generation = self._generations.get(message.generation)
@@ -398,6 +403,7 @@ class NodeMachine(Inspection):
         self._traffic.sort_output()
         self._traffic.loop.forget_markers(self._traffic.links.numbers[neighbour])
         self._offered.pop(neighbour, None)
+        self._rebinding.void_promises.pop(neighbour, None)
         for generation in self._generations.values():
             self._rebinding.lose(generation, neighbour)
             self._needs_retry |= neighbour in generation.recovering
@@ -656,6 +662,7 @@ class NodeMachine(Inspection):
             self._offered[neighbour][message.generation] = []
         elif isinstance(message, Unbind):
             self._offered[neighbour].pop(message.generation, None)
+            self._rebinding.void_promises[neighbour].discard(message.generation)
         elif isinstance(message, Recall | Invite | Rebind):
             self._traffic.send(neighbour, Unbind(message.generation, self._newest_held < message.generation))
 

@@ -7,7 +7,9 @@ therefore go *down* and do not close. Either end then sends `Recall` on a new se
 **Versions cannot mix.** A `Rebind` is a promise: the sender holds the generation, and will keep its tags
 until the edges close in order or this session ends. Packets flow only behind a promise made on the same
 session, so a tag means what it meant before. Only a node that had bound the generation takes part, which a
-restarted one has not, and a superseded generation makes no new promise.
+restarted one has not, and a superseded generation makes no new promise. A node may have to remove a
+generation while its promise is unanswered. The neighbour's packets would come behind its own `Rebind`, so the
+session, which other generations need, is ended only if that comes.
 
 **Closing still proves a switch empty.** A down edge keeps its entry open, so nothing closed ever reopens. A
 superseded generation gives its down edges up at once, and so closes as fast as if they had been dead.
@@ -18,6 +20,7 @@ sender repeats every one.
 took out. Nothing crosses meanwhile, so the sum of the two is what the link has lost.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 from tasuki.forwarding.entries import Hop
@@ -42,6 +45,8 @@ class Rebinding:
         self._traffic = traffic
         self._closing = closing
         self._commits = commits
+        self.void_promises: defaultdict[str, set[int]] = defaultdict(set)
+        """By neighbour, the removed generations whose promises on this session it has not answered."""
 
     def lose(self, generation: Generation, neighbour: str) -> None:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
