@@ -1,5 +1,7 @@
 """Silence alone drops no young packet, and each packet that has not arrived is shown for what it is."""
 
+from itertools import cycle, islice
+
 import pytest
 from msgspec import structs
 
@@ -7,10 +9,13 @@ from tasuki.forwarding import HangUp, NodeReport
 from tasuki.forwarding.messages import Invite, Rebind, Unbind
 from tasuki.rollout.counts.accounts import inside, with_unsent_packet_outs
 from tasuki.rollout.model.count_records import Totals
+from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.view.observed import Observer
+from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
+from tests.rollout.test_drain_plan import ask_for
 from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, whole_rack
 from tests.rollout.test_returning_machines import send_busily
 from tests.rollout.test_shown_counts import shown
@@ -233,16 +238,112 @@ def test_a_woken_rack_ends_the_session_only_if_its_leaf_would_use_a_withdrawn_in
     assert (HangUp(leaf) in machine.advance()) == leaf_has_both
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A switch keeps them until they are swept.")
-def test_packets_that_wait_for_a_silent_rack_hold_up_no_other_deployment():
+def with_packets_waiting(silent=the_receiver) -> tuple[Scenario, list]:
     cluster = deployed()
-    [rack] = the_receiver(cluster)
-    cut_off(cluster, {rack})
+    cut_off(cluster, silent(cluster))
     cluster.wait(4)
-    send_across(cluster, 20)
+    sent = send_across(cluster, 20)
     idle(cluster, 1)
+    return cluster, sent
+
+
+def holding_packets(cluster: Scenario) -> set[str]:
+    return {name for name, each in cluster.wiring.processes.items() if each.machine.waiting_packets()}
+
+
+def the_receivers_switches(cluster: Scenario) -> set[str]:
+    return the_receiver_and_its_switches(cluster) - the_receiver(cluster)
+
+
+def deploy_another_on(cluster: Scenario, switches: set[str]) -> None:
     build = cluster.build("b", "z", racks=(1, 2))
-    elsewhere = frozenset(cluster.fabric.switches).difference(cluster.fabric.neighbours[rack])
+    elsewhere = frozenset(cluster.fabric.switches).difference(switches)
     cluster.acknowledge("b", build, cluster.propose("b", build, elsewhere))
-    idle(cluster, 10)
+
+
+@pytest.mark.parametrize(
+    ("silent", "needed"),
+    [(the_receiver, the_receivers_switches), (the_receiver_and_its_switches, every_copy)],
+)
+def test_packets_that_wait_for_a_silent_rack_hold_up_no_other_deployment(silent, needed):
+    cluster, sent = with_packets_waiting(silent)
+    assert holding_packets(cluster) & needed(cluster)
+    waiting = shown(cluster)["waiting"]
+    deploy_another_on(cluster, needed(cluster))
+    idle(cluster, 6)
     assert cluster.deployment("b").live_version
+    assert shown(cluster)["waiting"] == waiting >= len(sent)
+    heal(cluster)
+    idle(cluster, 6)
+    assert all(packet.delivered for packet in sent)
+
+
+def assert_all_arrived_in_order(cluster: Scenario, sent: list) -> None:
+    serials = [packet.serial for packet in sent]
+    assert [each.serial for each in cluster.promises.arrivals if each.serial in serials] == serials
+
+
+def drain_at_once(cluster: Scenario, switch: str) -> None:
+    ask_for(cluster, switch)
+    deadline_s = cluster.now_s + 2
+    while cluster.situation.admin_state(switch) is not AdminState.DRAINED:
+        assert cluster.now_s < deadline_s
+        idle(cluster, 0.1)
+
+
+def test_packets_that_a_drain_has_relocated_reach_their_rack_in_order_with_no_leader():
+    cluster, sent = with_packets_waiting()
+    drain_at_once(cluster, min(holding_packets(cluster)))
+    sent += send_across(cluster, 20)
+    with cluster.stalled():
+        idle(cluster, 1)
+        heal(cluster)
+        idle(cluster, 2)
+    assert_all_arrived_in_order(cluster, sent)
+
+
+@pytest.mark.parametrize("drains_from_s", [0, 11])
+def test_relocated_packets_keep_their_age(drains_from_s):
+    cluster, sent = with_packets_waiting()
+    waiting = shown(cluster)["waiting"]
+    idle(cluster, drains_from_s)
+    leaves = cycle(sorted(the_receivers_switches(cluster)))
+    for leaf in islice(leaves, 1 if drains_from_s else 20):
+        drain_at_once(cluster, leaf)
+        cluster.change(intent.end_maintenance, "m", "operator")
+        idle(cluster, 0.3)
+        if cluster.now_s < sent[0].sent_s + 13.9:
+            assert shown(cluster)["no_path"] <= waiting - len(sent)
+        elif cluster.now_s > sent[0].sent_s + 19:
+            assert shown(cluster)["no_path"] == waiting
+    idle(cluster, sent[-1].sent_s + 19 - cluster.now_s)
+    assert (shown(cluster)["no_path"], shown(cluster)["waiting"]) == (waiting, 0)
+
+
+def test_packets_that_have_waited_for_a_rack_through_several_generations_keep_their_order():
+    cluster, sent = with_packets_waiting()
+    for edit in range(3):
+        cluster.send_version("a", cluster.build("a", "x", entries=f"edit {edit}"))
+        idle(cluster, 1)
+        sent += send_across(cluster, 20)
+        idle(cluster, 0.5)
+    heal(cluster)
+    idle(cluster, 6)
+    assert_all_arrived_in_order(cluster, sent)
+
+
+def test_a_port_waits_for_no_leader_if_a_switch_falls_silent_as_its_packets_are_relocated():
+    cluster, _ = with_packets_waiting()
+    leaf, before = min(holding_packets(cluster)), cluster.leader.state.current("a").number
+    ask_for(cluster, leaf)
+    while cluster.leader.state.current("a").number == before:
+        cluster.tick(lambda: None)
+    cluster.wiring.processes[leaf].paused = True
+    idle(cluster, 0.3)
+    with cluster.stalled():
+        heal(cluster)
+        idle(cluster, 2)
+        sent = send_across(cluster, 20)
+        idle(cluster, 4)
+    assert leaf in holding_packets(cluster)
+    assert_all_arrived_in_order(cluster, sent)

@@ -111,6 +111,14 @@ class Flush(_Message, frozen=True):
     missed: int
 
 
+class Waited(_Message, frozen=True):
+    """The relocated packets that follow on one edge have already been buffered for so long."""
+
+    generation: int
+    entry: int
+    age_s: float
+
+
 class Ending(enum.IntEnum):
     """What is known of the end of some deliveries. It only rises."""
 
@@ -256,5 +264,7 @@ class Goodbye(_Message, frozen=True):
 
 
 StreamMessage = Writes | Receipt | Status | Grant | Broken
-EdgeMessage = Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Close | Flush | Confirm
+EdgeMessage = (
+    Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Close | Flush | Waited | Confirm
+)
 Message = EdgeMessage | StreamMessage | Commit | LastDelivery | Ping | Pong

@@ -168,6 +168,8 @@ class NodeRoutes:
     """By port that an edit has changed, the racks and generations that may have its flows' older packets."""
     cpu_port: int | None = None
     """The port whose frames come from a controller, and may begin with a header of its own."""
+    relocating: frozenset[int] = frozenset()
+    """The entries by which buffered packets go to wait on another switch. Their age goes with them."""
 
     @property
     def only_forwards(self) -> bool:

@@ -391,6 +391,8 @@ class PickUp:
     node: str
     resume: Resume
     goal: Run | Deliver | None
+    awaits_a_rack: bool = False
+    """Their goal is a port of a silent rack, so they will wait on their last switch."""
 
 
 @dataclass(frozen=True, slots=True, weakref_slot=True)

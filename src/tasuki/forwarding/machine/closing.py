@@ -180,6 +180,8 @@ class Closing:
                 self.releasing[vertex] = None
         self._refuse_while_stuck(vertex)
         self.waits.review_backups(vertex)
+        if vertex.is_relocating and vertex.sources and vertex.generation.dead.issuperset(vertex.sources):
+            self.flush(vertex, vertex.generation.number)  # Or its port would wait until there is a leader.
         if vertex.flushes:
             self.flush(vertex, _flushed_by_all_sources(vertex))
         elif end := self._resuming.get(vertex):

@@ -48,6 +48,7 @@ from tasuki.forwarding.messages import (
     Refuse,
     StreamMessage,
     Unbind,
+    Waited,
 )
 from tasuki.forwarding.node import RETRY_S, Binding, NodeRoutes, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
@@ -376,8 +377,8 @@ class NodeMachine(Inspection):
     def _receive_from_live(self, neighbour: str, generation: Generation, message: EdgeMessage) -> None:
         if isinstance(message, DeadEnd):
             self._dead_ends.hear(neighbour, generation, message)
-        elif isinstance(message, Close | Flush):
-            self._receive_close(neighbour, generation, message)
+        elif isinstance(message, Close | Flush | Waited):
+            self._receive_on_edge(neighbour, generation, message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
 
@@ -700,12 +701,14 @@ class NodeMachine(Inspection):
             for message in waiting:
                 self._traffic.send(neighbour, message)
 
-    def _receive_close(self, neighbour: str, generation: Generation, close: Close | Flush) -> None:
-        vertex = generation.vertices[close.entry] if 0 <= close.entry < len(generation.vertices) else None
+    def _receive_on_edge(self, neighbour: str, generation: Generation, word: Close | Flush | Waited) -> None:
+        vertex = generation.vertices[word.entry] if 0 <= word.entry < len(generation.vertices) else None
         if not (vertex and vertex.is_open and neighbour in vertex.sources):
             return
-        if isinstance(close, Flush):
-            self._closing.receive_flush(neighbour, vertex, close)
+        if isinstance(word, Flush):
+            self._closing.receive_flush(neighbour, vertex, word)
+        elif isinstance(word, Waited):
+            self._traffic.groups.announce_age(vertex, word.age_s)
         else:
             self._closing.receive_close(neighbour, vertex)
 

@@ -107,7 +107,7 @@ class Vertex:
     A `Run` that `is_handed_on` leaves its packets to a later generation. See `waits.py`.
 
     `flushes` has the last `Flush.missed` of each edge that leads here, and `flushed_for` the last that has
-    come by all of them.
+    come by all of them. `waited_s` is the age of the last packets of an entry that `is_relocating`.
     """
 
     __slots__ = (
@@ -140,6 +140,7 @@ class Vertex:
         "sources",
         "tag",
         "vni",
+        "waited_s",
     )
 
     def __init__(self, generation: "Generation", entry: Entry, index: int, tag: int) -> None:
@@ -166,6 +167,7 @@ class Vertex:
         self.received_from: frozenset[str] = _NONE
         self.flushes: Mapping[Hop, int] = _NO_FLUSHES
         self.flushed_for = 0
+        self.waited_s = 0.0
         self.closed = False
         self.has_refused = self.has_softened = False
         self.vni = self.port.vni if isinstance(action, Ingress) and not self.port.is_cpu else None
@@ -187,6 +189,10 @@ class Vertex:
     @property
     def is_open(self) -> bool:
         return self.generation.awake and not self.closed
+
+    @property
+    def is_relocating(self) -> bool:
+        return self.index in self.generation.routes.relocating
 
     @property
     def deferred_s(self) -> float:
@@ -458,7 +464,8 @@ class Generation:
     def awaited(self) -> Iterable[str]:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
         is_wholly_open = self.awake and not self.superseded and 0 < self.open_vertices == len(self.vertices)
-        if is_wholly_open and not (self.unbound or self.recovering or self.refused or self.is_doubted):
+        is_unsettled = self.unbound or self.recovering or self.refused or self.is_doubted
+        if is_wholly_open and not (is_unsettled or self.routes.relocating):
             # This is the case for all but a few of the hundreds of generations on a spine.
             return self._stream_neighbours
         return self._awaited_amid_changes()
@@ -477,3 +484,5 @@ class Generation:
             # A stream's messages outlast its edges, and a holder may still be waiting for one.
             if vertex.entry.watched and (self.superseded or not vertex.closed):
                 yield from (each for each in vertex.neighbours() if each not in self.recovering)
+            elif vertex.is_relocating:  # A port may be waiting for it to close.
+                yield from set(vertex.sources) - self.dead

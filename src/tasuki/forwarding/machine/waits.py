@@ -123,7 +123,7 @@ class Waits:
 def takes_over_a_hold(resume: Vertex, place: NoRoute) -> bool:
     """Whether a `Resume` has a way on for packets that a register's owner still holds unrun."""
     is_held = place.group == UNRUN and place.vertex.holding and bool(place.vertex.registers)
-    return is_held and bool(resume.live_hops())
+    return is_held and bool(resume.live_hops()) and not resume.is_relocating
 
 
 def _step(run: Vertex) -> tuple[int, int]:

@@ -11,6 +11,7 @@ from tasuki.rollout.model.room import lasting_entries
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import buffering, custody, standbys
 from tasuki.rollout.routing.harms import harm, needless_harm, newly_stranded
+from tasuki.rollout.routing.relocations import nodes_with_long_waits
 from tasuki.rollout.routing.router import Router, unreserved_entries
 from tasuki.rollout.routing.routes import install, record_detour
 from tasuki.rollout.view.jobs import ForSlice, Procedure
@@ -28,6 +29,8 @@ def deployments_crossing(state: State, switches: list[str]) -> list[Deployment]:
 
 def _would_lose_a_part(state: State, newest: Generation, switches: list[str]) -> bool:
     """An early generation takes over only after an outage, so the current one must leave the switches too."""
+    if not nodes_with_long_waits(newest).isdisjoint(switches):
+        return True
     current = state.current(newest.deployment) if newest.loading else None
     return any(each and not each.routing.lasting.isdisjoint(switches) for each in (newest, current))
 

@@ -9,7 +9,8 @@ generation goes ahead all the same, so that no other flow waits, and the groups 
 
 Groups that would have a route if silent switches woke, or dead links healed, wait too, since the leader may
 be slow or gone when they do. But the switches and links may also never return. So such a wait holds nothing
-else back, and the leader *sweeps* the packets that have waited for 14 s: see `sweeps.py`.
+else back, and the leader *sweeps* the packets that have waited for 14 s: see `sweeps.py`. Nor does it
+hold back a drain, since the packets go to wait on another switch: see `relocations.py`.
 """
 
 import dataclasses
@@ -18,18 +19,20 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Hop, Ingress, Phase, Resume, Run
+from tasuki.forwarding import TO_STANDBY, UNRUN, Deliver, Forward, Hop, Ingress, Phase, Resume, Run
 from tasuki.forwarding.cpu_port import fit_packet_outs
 from tasuki.p4 import PASS_PORT
 from tasuki.place import FAR, Outage, PickUp, Routing
 from tasuki.place.network import View
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Stage, Wait
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import custody
-from tasuki.rollout.view.giving_up import in_service_on_return
+from tasuki.rollout.routing.relocations import relocations
+from tasuki.rollout.view.giving_up import in_service_on_return, is_gone
 from tasuki.rollout.view.situation import Situation
 
 
@@ -79,12 +82,21 @@ def would_drop(situation: Situation, pending: Generation) -> bool:
     """Say whether a generation would resume buffered packets only to drop them."""
     for generation in situation.state.generations_of(pending.deployment):
         for group in buffering_groups(situation, generation):
-            resume = Resume(generation.number, group.entry, group.number)
-            for index, entry in enumerate(pending.routing.entries.get(group.node, ())):
-                is_a_dead_end = entry.action == resume and not any(entry.groups.values())
-                if is_a_dead_end and not _wait_at(pending, _Group(group.node, index, 0)):
-                    return True
+            if (group.node, Resume(generation.number, group.entry, group.number)) in _dead_ends(pending):
+                return True
     return False
+
+
+@cached_while_alive
+def _dead_ends(generation: Generation) -> set[tuple[str, Resume]]:
+    """Return each `Resume` whose packets a generation drops, with its node."""
+    sources = (
+        _only_source(generation.routing, Hop(node, index))
+        for node, entries in generation.routing.entries.items()
+        for index, entry in enumerate(entries)
+        if not any(entry.groups.values()) and not _wait_at(generation, _Group(node, index, 0))
+    )
+    return set(filter(None, sources))
 
 
 def has_register_ahead(release: Release, goal: Run | Deliver) -> bool:
@@ -181,11 +193,19 @@ def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> 
 
 
 def _still_filling(situation: Situation, current: Generation) -> Iterator[_Group]:
-    """Yield the `Resume` entries that wait, and to which an older generation may yet pass packets."""
+    """Yield the waits of resumed packets to which an older generation may yet pass more."""
     for wait in (*current.waits, *current.silent_waits):
-        action = current.routing.entries[wait.node][wait.entry].action
-        if isinstance(action, Resume) and _may_get_more(situation, wait.node, action):
+        source = _only_source(current.routing, Hop(wait.node, wait.entry))
+        if source and _may_get_more(situation, *source):
             yield _Group(wait.node, wait.entry, wait.group)
+
+
+def _only_source(routing: Routing, at: Hop) -> tuple[str, Resume] | None:
+    """Return the `Resume` that all of an entry's packets come from, if there is one, with its node."""
+    if isinstance(action := routing.entries[at.node][at.entry].action, Resume):
+        return at.node, action
+    ending_here = (each for each in relocations(routing) if each.entries[-1] == at)
+    return next(((each.entries[0].node, each.resume) for each in ending_here), None)
 
 
 def _may_get_more(situation: Situation, node: str, resume: Resume) -> bool:
@@ -200,7 +220,8 @@ def _before_unjoined_racks(situation: Situation, current: Generation) -> Iterato
             if (progress := situation.progress(switch, current)) is None or rack in progress.admitted:
                 continue
             for index, entry in enumerate(current.routing.entries[switch]):
-                if isinstance(entry.action, Resume) and not _may_get_more(situation, switch, entry.action):
+                source = _only_source(current.routing, Hop(switch, index))
+                if source and not _may_get_more(situation, *source):
                     continue
                 for number, hops in entry.groups.items():
                     if {hop.node for hop in hops} == {rack} and number != TO_STANDBY and not entry.watched:
@@ -237,6 +258,8 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
     """List what a new generation should resume. Groups that are empty for now count too."""
     state = situation.state
     found: list[PickUp] = []
+    silent_racks = {rack for rack in situation.silent_endpoints() if not is_gone(situation, rack)}
+    silent_ports = {port.port for port in release.chain.service.ports if port.endpoint in silent_racks}
     is_troubled = any(each.number in situation.observed.troubled for each in state.generations_of(deployment))
     for generation in state.generations_of(deployment):
         groups = list(buffering_groups(situation, generation))
@@ -253,7 +276,8 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
             goal = _goal(generation, group)
             can_finish = begun is not None and goal is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
-            found.append(PickUp(group.node, resume, goal if can_finish else None))
+            awaits_a_rack = isinstance(goal, Deliver) and goal.port in silent_ports
+            found.append(PickUp(group.node, resume, goal if can_finish else None, awaits_a_rack))
     return tuple(found)
 
 
@@ -291,6 +315,8 @@ def _goal(generation: Generation, group: _Group) -> Run | Deliver | None:
             return replace(entry.action, standby=False, is_resumed=False)
         if isinstance(entry.action, Deliver):
             return entry.action
+        if wait := _wait_at(generation, _Group(hop.node, hop.entry, 0)):
+            return wait.goal
         ahead += reversed(entry.groups[0])
     return None
 
@@ -373,8 +399,10 @@ def _groups_without_hops(release: Release, routing: Routing, resumed: Sequence[P
                     case Run(segment=segment, earlier_passes=earlier):
                         following = release.chain.forks.following(segment)[group]
                         yield Wait(node, index, group, Run(following, earlier_passes=earlier))
-                    case Resume() as resume if goal := goals[node, resume]:
-                        yield Wait(node, index, group, goal)
+                    case Resume() | Forward():
+                        source = _only_source(routing, Hop(node, index))
+                        if source and (goal := goals[source]):
+                            yield Wait(node, index, group, goal)
 
 
 def _wait_at(generation: Generation, group: _Group) -> Wait | None:

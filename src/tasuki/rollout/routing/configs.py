@@ -17,6 +17,7 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.routing.buffering import has_register_ahead
 from tasuki.rollout.routing.custody import keepers_of, may_need_stored_cells
+from tasuki.rollout.routing.relocations import relocating_entries
 
 
 class NodeConfigs:
@@ -300,6 +301,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         copying_steps=_copying_steps(chain) if node in generation.routing.copiers else 0,
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         loading=generation.loading,
+        relocating=relocating_entries(generation.routing, node),
         drops_stale_packets=node in generation.unswept,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
         cpu_port=chain.service.cpu_port.port if chain.service.cpu_port else None,

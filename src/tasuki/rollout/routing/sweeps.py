@@ -11,7 +11,9 @@ from collections import defaultdict
 from dataclasses import replace
 
 from tasuki.place import Routing
+from tasuki.rollout.model.state import State
 from tasuki.rollout.routing.buffering import buffering_groups, is_resumed, may_wait_in_vain
+from tasuki.rollout.routing.relocations import relocations
 from tasuki.rollout.view.memory import Sweep
 from tasuki.rollout.view.situation import Situation
 
@@ -53,6 +55,8 @@ def sweep(situation: Situation) -> None:
     orders: dict[str, dict[str, int]] = defaultdict(dict)
     for (node, deployment), prospect in _prospects(situation).items():
         last = earlier.get((node, deployment)) or Sweep(now_s, now_s + policy.first_sweep_after_s)
+        if last.number is None and prospect is _Prospect.UNCERTAIN and _is_a_refuge(state, node, deployment):
+            last = replace(last, next_due_s=now_s)
         latest[node, deployment] = standing = _next_sweep(situation, node, last, prospect)
         if standing.number is not None:
             orders[node][deployment] = standing.number
@@ -60,6 +64,12 @@ def sweep(situation: Situation) -> None:
         if orders[node] != state.node(node).sweeps:
             situation.update_node(node, sweeps=orders[node])
     situation.memory.sweeps = latest
+
+
+def _is_a_refuge(state: State, node: str, deployment: str) -> bool:
+    """Say whether packets are relocated to a node. They may be nearly stale as they come."""
+    routings = (each.routing for each in state.generations_of(deployment))
+    return any(each.entries[-1].node == node for routing in routings for each in relocations(routing))
 
 
 def _next_sweep(situation: Situation, node: str, last: Sweep, prospect: _Prospect) -> Sweep:

@@ -75,7 +75,7 @@ class PacketBuffer:
         if not self._make_room(end, batch):
             return False
         self._newest_lot += 1
-        self._open(end).append(_Lot(self._newest_lot, batch, self._clock_s))
+        self._open(end).append(_Lot(self._newest_lot, batch, self._clock_s - end.vertex.waited_s))
         return True
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
@@ -101,9 +101,13 @@ class PacketBuffer:
         return sum(lot.batch.packets for lot in lots)
 
     def take_one_turn(self, end: NoRoute) -> list[Batch]:
+        return [piece for _, piece in self.take_one_turn_with_ages(end)]
+
+    def take_one_turn_with_ages(self, end: NoRoute) -> list[tuple[float, Batch]]:
         pieces, turn_bytes = [], 0
         while end in self._lots and turn_bytes < TURN_BYTES:
-            pieces.append(piece := self.take(end))
+            age_s = self._clock_s - self._lots[end][0].since_s
+            pieces.append((age_s, piece := self.take(end)))
             turn_bytes += piece.frame_bytes
         return pieces
 

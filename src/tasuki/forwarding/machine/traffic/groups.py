@@ -1,15 +1,18 @@
 """Sends packets that are outside the loop along their next-hop group, or buffers them if it has no hop."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import chain, groupby
+from operator import itemgetter
 
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.traffic.books import Books
-from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.notices import Outgrown
 from tasuki.forwarding.machine.traffic.rules import Rules
+from tasuki.forwarding.messages import Waited
 from tasuki.forwarding.packets import Exit, Loop
 
 
@@ -31,19 +34,24 @@ class Groups:
         self._sort_output, self._on_outgrown = sort_output, on_outgrown
 
     def send(self, place: NoRoute, pieces: list[Batch]) -> None:
-        """Sends packets on, unless the group has no hop, or has buffered earlier ones."""
+        """Sends packets on, unless the group has no hop, or has buffered earlier ones.
+
+        Relocated packets that are stale await no rack, or drains in turn could keep them ahead of sweeps.
+        """
         vertex, group = place
         if vertex.next_hop(group) and place not in self._buffer:
             self._send_on(place, pieces)
             return
+        is_stale = vertex.waited_s >= STALE_AFTER_S and vertex.lacks_an_invited_endpoint(group)
         for piece in pieces:
-            if vertex.drops(group) or not self._buffer.put(place, piece):
+            if is_stale or vertex.drops(group) or not self._buffer.put(place, piece):
                 self._books.count_out(vertex.tag, "no_path", piece.packets)
 
     def send_buffered(self, place: NoRoute) -> None:
         """Sends one turn's worth of buffered packets along their group, which has a live hop again."""
         self._sort_output()
-        self._send_on(place, self._buffer.take_one_turn(place))
+        for pieces in self._take_one_turn(place, place.vertex):
+            self._send_on(place, pieces)
         self._rules.open(place.vertex)
 
     def take_backups(self, neighbour: str, vertices: Mapping[int, Vertex]) -> None:
@@ -66,12 +74,29 @@ class Groups:
             self._books.count_out(end.vertex.tag, "switch_failure", self._buffer.take(end).packets)
         if vertex.waits(0) or (vertex.lacks_an_invited_endpoint(0) and not vertex.drops(0)):
             self._books.move(end.vertex, vertex, self._buffer.move(end, NoRoute(vertex, 0)))
-        for batch in self._buffer.take_one_turn(end):
+        for batch in chain.from_iterable(self._take_one_turn(end, vertex)):
             self._books.move(end.vertex, vertex, batch.packets)
             if vertex.next_hop(0):  # Only so that senders are told. The loop drops what does not fit.
                 self._fitting(batch, NoRoute(vertex, 0), self._rules.exit(vertex, 0))
             batch.addressed_to(vertex.tag, self._loop).put_back(self._loop)
         self._sort_output()
+
+    def announce_age(self, relocating: Vertex, age_s: float) -> None:
+        """Notes how long an entry's next packets have been buffered, and tells the next switch."""
+        self._sort_output()
+        relocating.waited_s = age_s
+        for hop in relocating.live_hops():
+            if hop.node not in self._links.endpoints:
+                self._links.send(hop.node, Waited(relocating.generation.number, hop.entry, age_s))
+
+    def _take_one_turn(self, end: NoRoute, sender: Vertex) -> Iterator[list[Batch]]:
+        """Yields buffered packets for an entry to send at once. Relocated packets go behind their age."""
+        if not sender.is_relocating:
+            yield self._buffer.take_one_turn(end)
+            return
+        for age_s, of_one_age in groupby(self._buffer.take_one_turn_with_ages(end), itemgetter(0)):
+            self.announce_age(sender, age_s)
+            yield [piece for _, piece in of_one_age]
 
     def _send_on(self, place: NoRoute, pieces: list[Batch]) -> None:
         """The group must have a live hop."""
