@@ -29,7 +29,7 @@ LOST_DIGESTS = (DIGEST_CHANGED, DIGEST_OVER_RATE, DIGEST_SWITCH_FAILURE, DIGEST_
 ENTERED_OR_REPLICATED = "entered_or_replicated"
 """Packets that came out of a rack and a copier which crashed together. Only the leader counts them."""
 UNSENT_PACKET_OUTS = "unsent_packet_outs"
-"""The packets counted as `switch_failure` that stand for packet-outs which the leader gave up."""
+"""The packet-outs that the leader gave up, and counted as `no_path` or `switch_failure`."""
 NEVER_ENTERED = (SHED_EXCESS, UNREAD_TRAINS, UNSENT_PACKET_OUTS)
 UNKNOWN_FATE = "unknown_fate"
 """The packets counted as `switch_failure` that are not known to be lost. No other drop is ever taken back."""

@@ -178,6 +178,8 @@ class Fleet:
         absent: Collection[str] = (),
     ) -> None:
         self.ahead: int | None = None
+        self.waiting_packet_outs: dict[tuple[str, str], Collection[int]] = {}
+        """By deployment and sender, the numbers of the packet-outs that have yet to reach their rack."""
         self._directory = directory
         self._epoch = epoch
         self._blob, self._cached_blob = blob, cached_blob
@@ -267,6 +269,12 @@ class Fleet:
     async def send_numbered_packets(self, endpoint: str, order: externs.NumberedPacketsOrder) -> Entered:
         """Raises ConflictError, and no frame has entered, if the CPU port is not there at present."""
         return msgspec.json.decode(await self._ask(endpoint, order), type=Entered)
+
+    def count_waiting_packet_outs(self) -> Counter[str]:
+        counts = Counter[str]()
+        for (deployment, _), numbers in self.waiting_packet_outs.items():
+            counts[deployment] += len(numbers)
+        return +counts
 
     async def packet_counts(self, node: str, deployment: str) -> dict[str, int]:
         """Return what a node has counted of a deployment's packets since it booted, by their fate."""

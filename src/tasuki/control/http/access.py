@@ -134,7 +134,11 @@ class RequestContext:
         return await self.leader.change(partial(repeats.once, self.keyed, decide))
 
     def packet_counts(self) -> Counts:
-        return self.server.packet_counts.of(self.situation, self.leader.stored, deaf_s=self.leader.deaf_s())
+        leader = self.leader
+        packet_outs = leader.fleet.count_waiting_packet_outs()
+        return self.server.packet_counts.of(
+            self.situation, leader.stored, deaf_s=leader.deaf_s(), packet_outs=packet_outs
+        )
 
     def full_name(self, name: str) -> str:
         return tenancy.full_name(self.tenant, name)

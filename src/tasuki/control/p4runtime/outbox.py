@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from finsy.proto import p4r
+from grpclib.exceptions import GRPCError
 
 from tasuki.wire.p4runtime import parcels
 from tasuki.wire.p4runtime.parcels import Positions
@@ -106,3 +107,14 @@ class Outbox:
     def _count_offered(self, response: Response, change: int) -> None:
         self._offered += change
         self._offered_bytes += change * response.ByteSize()
+
+
+def stream_error(request: p4r.StreamMessageRequest, error: GRPCError) -> p4r.StreamMessageResponse:
+    message = p4r.StreamError(canonical_code=error.status.value, message=error.message or "")
+    if request.HasField("packet"):
+        message.packet_out.SetInParent()
+    elif request.HasField("digest_ack"):
+        message.digest_list_ack.SetInParent()
+    else:
+        message.other.SetInParent()
+    return p4r.StreamMessageResponse(error=message)

@@ -78,10 +78,19 @@ class PacketCounts:
         self._counts = Counts({}, Counted())
         self._summed_s = -math.inf
 
-    def of(self, situation: Situation, stored: State, *, deaf_s: float = 0.0) -> Counts:
+    def of(
+        self,
+        situation: Situation,
+        stored: State,
+        *,
+        deaf_s: float = 0.0,
+        packet_outs: Mapping[str, int] | None = None,
+    ) -> Counts:
         """Sum the `stored` counts only, since other counts are lost if a node and the leader die together."""
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
             packets = packet_counts(stored, Damage(situation).known_losses())
+            for name in packets.keys() & (packet_outs := packet_outs or {}):
+                packets[name]["waiting"] += packet_outs[name]
             self._counts, self._summed_s = Counts(packets, situation.counted), situation.now_s
         return replace(self._counts, deaf_s=deaf_s)
 

@@ -393,11 +393,11 @@ def unexplained_packets(state: State, deployment: str) -> int:
     return inside(counts) - in_generations
 
 
-def with_unsent_packet_outs(situation: Situation, deployment: str, packets: int) -> State:
-    """Count packet-outs that were given up. Some may have entered, and then have other counts as well."""
+def with_unsent_packet_outs(situation: Situation, deployment: str, doubtful: int, pathless: int = 0) -> State:
+    """Count packet-outs that were given up. The `doubtful` may have entered, and then count twice."""
     state = situation.state.draft()
-    add_unknown_fates(state, deployment, packets)
-    add_to_totals(state, deployment, counts={UNSENT_PACKET_OUTS: packets})
+    add_unknown_fates(state, deployment, doubtful)
+    add_to_totals(state, deployment, counts={UNSENT_PACKET_OUTS: doubtful + pathless, "no_path": pathless})
     return state
 
 

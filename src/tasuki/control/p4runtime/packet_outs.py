@@ -1,0 +1,297 @@
+"""One stream's packet-outs, on their way to the rack of the CPU port.
+
+Packet-outs are numbered. A relay is told which ones have been handled, and resends the rest to the next
+leader. The endpoint skips a number that it has already seen. If its record is newer than a packet's first
+offer, it cannot know, and skips that packet too. So no packet enters twice.
+
+**A packet-out that was accepted is shown as waiting until it has entered, or has been counted as dropped**,
+even if its stream ends. It waits like any buffered packet: for as long as the control plane is at fault, and
+for 14 s if its rack is. One that is given up is counted before a relay may forget it.
+"""
+
+import asyncio
+import contextlib
+import contextvars
+import copy
+import secrets
+import time
+from collections.abc import Callable, Collection
+from functools import partial
+from itertools import takewhile
+from typing import NamedTuple
+
+from finsy.proto import p4r
+from grpclib.const import Status
+from grpclib.exceptions import GRPCError
+
+from tasuki.control.p4runtime.outbox import Outbox, stream_error
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, RETURN_WITHIN_S, Switch
+from tasuki.control.pacing import Pace
+from tasuki.errors import ConflictError, NotFoundError, TasukiError, UnavailableError
+from tasuki.forwarding.cpu_port import MOST_PPS, Entered, Entrance
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
+from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
+from tasuki.p4runtime.values import invalid
+from tasuki.rollout import DEFAULT_POLICY, Release
+from tasuki.rollout.counts.accounts import with_unsent_packet_outs
+from tasuki.rollout.view.giving_up import is_gone
+from tasuki.wire.p4runtime import calls
+from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
+
+INTRODUCE_WITHIN_S = 0.5
+_MOST_WAITING = 512
+"""The most packet-outs that may wait for one stream."""
+_MOST_OFFERED = 256
+_MOST_LEFT_BEHIND = 4 * _MOST_WAITING
+"""If more wait for a deployment, the packet-outs of a stream that ends are given up at once."""
+_RETRY_AFTER_S = 0.05
+_GIVE_UP_EVERY_S = 1.0
+"""Each time takes a write to the store."""
+_endings: set[asyncio.Task[None]] = set()
+
+
+class _Waiting(NamedTuple):
+    packet: p4r.PacketOut
+    since_s: float
+
+
+class PacketOuts:
+    """`confirm` is told the number before which all have been handled."""
+
+    def __init__(self, switch: Switch, outbox: Outbox, confirm: Callable[[int], None]) -> None:
+        self.sender = secrets.token_hex(16)
+        """The name under which they are numbered."""
+        self.is_relayed = False
+        self.is_introduced = asyncio.Event()
+        """Set after the first try to make the endpoint know of this sender."""
+        self._switch, self._outbox, self._confirm = switch, outbox, confirm
+        self._next_number = 0
+        self._fresh_from = 0
+        """The packet-outs before this number may have entered."""
+        self._entrance = Entrance()
+        """Where they last entered."""
+        self._waiting: dict[int, _Waiting] = {}
+        self._changed = asyncio.Condition()
+        self._offering = asyncio.Lock()
+        self._sending: asyncio.Task[None] | None = None
+        self._deaf_until_s = self._gave_up_s = 0.0
+
+    def number_like_its_relay(self, call: calls.Call) -> None:
+        sender, _, first = calls.header(call, calls.FIRST_PACKET).partition(" ")
+        if first.isdecimal() and len(first) < 19 and len(sender) < 64:
+            self.sender, self._next_number, self.is_relayed = sender, int(first), True
+            repeated = calls.header(call, calls.REPEATED_PACKETS)
+            is_sound = repeated.isdecimal() and len(repeated) < 9
+            self._fresh_from = int(first) + (int(repeated) if is_sound else 0)
+
+    # Taking
+
+    async def take(self, packet: p4r.PacketOut, *, is_from_a_primary: bool) -> None:
+        """Queue a packet-out. This waits while the queue is full, so HTTP/2 slows the controller down."""
+        try:
+            if not is_from_a_primary:
+                raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may send packets.")
+            self._waiting[self._next_number] = _Waiting(await self._checked(packet), time.monotonic())
+        except GRPCError:
+            self._next_number += 1
+            await self._note_handled(())
+            raise
+        self._next_number += 1
+        async with self._changed:
+            self._changed.notify_all()
+            await self._changed.wait_for(lambda: len(self._waiting) < _MOST_WAITING)
+
+    async def _checked(self, packet: p4r.PacketOut) -> p4r.PacketOut:
+        switch = self._switch
+        if (cpu_port := self._cpu_port()) is None:
+            raise GRPCError(Status.FAILED_PRECONDITION, "No version with a `cpu_port` serves.")
+        release = cpu_port[0]
+        pipeline = (await switch.config(release.version)).pipeline
+        header = pipeline.packet_out
+        most_bytes = release.chain.tenant_mtu_bytes(switch.leader.network.fabric.mtu_bytes)
+        if not ETHERNET_HEADER_BYTES <= header.size_bytes + len(packet.payload) <= most_bytes:
+            raise invalid(
+                f"With its metadata, a packet has from {ETHERNET_HEADER_BYTES} to {most_bytes} bytes."
+            )
+        if pipeline.strings:
+            packet = copy.copy(packet)  # An error gives the packet back as it came.
+            switch.translator(pipeline).to_numbers(packet, Status.INVALID_ARGUMENT)
+        return header.bare(packet)
+
+    def _cpu_port(self) -> tuple[Release, str] | None:
+        """Return the release that serves and the endpoint of its CPU port, if it has one."""
+        release = self._switch.serving
+        port = release.chain.service.cpu_port if release else None
+        return (release, port.endpoint) if release and port else None
+
+    async def join(self) -> None:
+        async with self._changed:
+            await self._changed.wait_for(lambda: not self._waiting)
+
+    async def _note_handled(self, numbers: Collection[int]) -> None:
+        for number in numbers:
+            del self._waiting[number]
+        self._confirm(next(iter(self._waiting), self._next_number))
+        async with self._changed:
+            self._changed.notify_all()
+
+    # Sending
+
+    @property
+    def _key(self) -> tuple[str, str]:
+        return self._switch.found.id, self.sender
+
+    async def send(self) -> None:
+        """Raise whatever ends the sending, which goes on until `end` even if this is cancelled."""
+        self._switch.leader.fleet.waiting_packet_outs[self._key] = self._waiting
+        self._sending = asyncio.create_task(self._send_all(), context=contextvars.Context())
+        await asyncio.shield(self._sending)
+
+    async def _send_all(self) -> None:
+        while True:
+            async with self._changed:
+                await self._changed.wait_for(lambda: self._waiting)
+            numbers = list(self._waiting)[:_MOST_OFFERED]
+            next_turn_s = time.monotonic() + len(numbers) / MOST_PPS
+            async with self._offering:
+                try:
+                    await self._send_once(numbers)
+                except (ConflictError, UnavailableError) as error:
+                    await self._give_up(self._waiting_in_vain(), str(error))
+                    next_turn_s = time.monotonic() + _RETRY_AFTER_S
+                except NotFoundError as error:
+                    await self._give_up(numbers, str(error))
+            await asyncio.sleep(next_turn_s - time.monotonic())
+
+    async def _send_once(self, numbers: list[int]) -> None:
+        """Offer the packets, and again for as long as the endpoint answers that its entrance has changed."""
+        while cpu_port := self._cpu_port():
+            entrance = self._entrance
+            header, frames, misfits = (await self._switch.pipeline_of(entrance.origin)).packet_out, {}, []
+            pace = Pace()
+            for number in numbers:
+                await pace.step()
+                packet = self._waiting[number].packet
+                try:
+                    frames[number] = header.to_frame(packet)
+                except GRPCError as error:  # The packet was made for another version.
+                    misfits.append(stream_error(p4r.StreamMessageRequest(packet=packet), error))
+            entered = await self._offer(cpu_port[1], frames, entrance)
+            if entered.entrance == entrance:
+                self._outbox.offer(misfits)
+                skipped = {number for number in frames if number < entered.known_from}
+                await self._give_up(skipped, "The CPU port has moved, or its rack has restarted.")
+                await self._note_handled(set(numbers) - skipped)
+                return
+        raise NotFoundError("No version with a `cpu_port` serves.")
+
+    async def _offer(self, endpoint: str, frames: dict[int, bytes], made_for: Entrance) -> Entered:
+        """Offer frames once. They count as having perhaps entered, unless it is certain that they did not."""
+        switch, fresh_from = self._switch, self._fresh_from
+        order = NumberedPacketsOrder(switch.found.id, self.sender, frames, made_for, fresh_from)
+        after_them = max(fresh_from, max(frames, default=-1) + 1)
+        if made_for.record:  # With no record, frames cannot enter.
+            self._fresh_from = after_them
+        try:
+            entered = await switch.leader.fleet.send_numbered_packets(endpoint, order)
+        except UnavailableError:
+            self._entrance = Entrance(made_for.origin)
+            raise
+        except (ConflictError, NotFoundError):
+            self._fresh_from = fresh_from
+            raise
+        self._fresh_from = after_them if entered.entrance == made_for else fresh_from
+        self._entrance = entered.entrance
+        return entered
+
+    async def introduce_sender(self) -> None:
+        """Put a relay in each new record of the endpoint's, so that a change of leader loses no packet."""
+        switch, introduced_in = self._switch, None
+        while self.is_relayed:
+            current, cpu_port = switch.leader.state.current(switch.found.id), self._cpu_port()
+            if current and cpu_port and current.number != introduced_in:
+                with contextlib.suppress(*PASSING_ERRORS):
+                    async with self._offering:
+                        for _ in ("to learn the entrance", "to be recorded"):
+                            entered = await self._offer(cpu_port[1], {}, self._entrance)
+                    introduced_in = entered.entrance.origin.generation
+            self.is_introduced.set()
+            await asyncio.sleep(INTRODUCE_WITHIN_S)
+
+    # Giving up
+
+    def _waiting_in_vain(self) -> list[int]:
+        """List the packets that are to be given up, now that an offer has failed."""
+        now_s = time.monotonic()
+        if self._switch.leader.deaf_s() >= DEFAULT_POLICY.stall_s:  # The rack may be as well as ever.
+            self._deaf_until_s = now_s
+            return []
+        if now_s < self._gave_up_s + _GIVE_UP_EVERY_S and len(self._waiting) < _MOST_WAITING:
+            return []
+        if self._is_rack_beyond_waiting_for():
+            return list(self._waiting)
+        stale_s = now_s - STALE_AFTER_S
+        stale = takewhile(lambda number: self._waiting[number].since_s < stale_s, self._waiting)
+        return list(stale) if self._deaf_until_s < stale_s else []
+
+    def _is_rack_beyond_waiting_for(self) -> bool:
+        """Say whether it is dead and does not restart, or has long been down and now blocks the stream."""
+        situation, cpu_port = self._switch.leader.situation(), self._cpu_port()
+        if cpu_port is None:
+            return False
+        rack = cpu_port[1]
+        down_s = situation.now_s - situation.observed.down.get(rack, situation.now_s)
+        is_dead = is_gone(situation, rack) and not situation.state.node(rack).is_restarting
+        if is_dead and down_s > situation.policy.rack_restarts_within_s:
+            return True
+        return len(self._waiting) >= _MOST_WAITING and down_s > STALE_AFTER_S
+
+    async def _give_up(self, numbers: Collection[int], why: str) -> None:
+        if not numbers:
+            return
+        self._gave_up_s = time.monotonic()
+        # A relay that misses the confirmation sends them again.
+        doubtful = sum(self.is_relayed or number < self._fresh_from for number in numbers)
+        await self._count(doubtful, pathless=len(numbers) - doubtful)
+        await self._note_handled(numbers)
+        lost = GRPCError(Status.UNAVAILABLE, f"{len(numbers)} packets may not have been sent. {why}")
+        self._outbox.offer([stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
+
+    async def _count(self, doubtful: int, *, pathless: int = 0) -> None:
+        await self._switch.leader.change(
+            partial(
+                with_unsent_packet_outs,
+                deployment=self._switch.found.id,
+                doubtful=doubtful,
+                pathless=pathless,
+            )
+        )
+
+    def end(self, *, may_return: bool) -> None:
+        """See to what a stream has left waiting. A relay that `may_return` sends that again."""
+        ending = self._end(is_resent=may_return and self.is_relayed)
+        _endings.add(task := asyncio.create_task(ending, context=contextvars.Context()))
+        task.add_done_callback(_endings.discard)
+
+    async def _end(self, *, is_resent: bool) -> None:
+        if self._sending is None:
+            return
+        fleet, shown = self._switch.leader.fleet, self._switch.leader.fleet.waiting_packet_outs
+        has_room = fleet.count_waiting_packet_outs()[self._switch.found.id] <= _MOST_LEFT_BEHIND
+        if has_room and not (is_resent or self._sending.done()):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(STALE_AFTER_S):
+                    await self.join()
+        async with self._offering:
+            self._sending.cancel()
+        if shown.get(self._key) is not self._waiting:
+            return  # The relay's next stream has them.
+        shown[self._key] = left = list(self._waiting)
+        self._waiting.clear()
+        if left and is_resent:
+            await asyncio.sleep(RETURN_WITHIN_S)
+        if shown.get(self._key) is left:
+            del shown[self._key]
+            if left:
+                with contextlib.suppress(TasukiError):  # The leader's term may be over.
+                    await self._count(len(left))
