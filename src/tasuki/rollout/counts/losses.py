@@ -175,8 +175,7 @@ def _sum_balances(situation: Situation, closed: Generation) -> int:
 def _have_all_sources_reported(situation: Situation, closed: Generation) -> bool:
     """Say whether each endpoint and copier has given its final counts, as one does that was only silent."""
     sources = closed.routing.copiers.union(situation.endpoints_of(closed))
-    has_closed = (closed.number in situation.state.tallies[source].closed for source in sources)
-    return closed.restarted.isdisjoint(closed.routing.copiers) and all(has_closed)
+    return all(_has_reported_closing(situation, source, closed) for source in sources)
 
 
 def _has_buffered(situation: Situation, closed: Generation) -> bool:
@@ -215,7 +214,9 @@ def unseen_entries(situation: Situation, closed: Generation) -> int:
     witnesses = {name: situation.fabric.endpoints[name].switches for name in situation.endpoints_of(closed)}
     for copier in copiers:
         neighbours = neighbours_in(closed).get(copier, ())
-        witnesses[copier] = tuple(name for name in neighbours if not _left_in_order(situation, name, closed))
+        witnesses[copier] = tuple(
+            name for name in neighbours if not _has_reported_closing(situation, name, closed)
+        )
     unwitnessed = []
     for source, names in witnesses.items():
         has_said_all = source in state.tallies and closed.number in state.tallies[source].left
@@ -279,15 +280,12 @@ def may_hide_a_crash(situation: Situation, closed: Generation) -> bool:
 
 def _failed_copiers(situation: Situation, closed: Generation) -> list[str]:
     gone = (name for name in closed.routing.copiers if not situation.holds(name, closed))
-    return [name for name in gone if not _left_in_order(situation, name, closed)]
+    return [name for name in gone if not _has_reported_closing(situation, name, closed)]
 
 
-def _left_in_order(situation: Situation, switch: str, closed: Generation) -> bool:
-    """Say whether a switch gave its final counts before it was emptied.
-
-    That it was emptied does not show it, since a switch that has crashed is reprogrammed too.
-    """
-    return _was_emptied(situation, switch, closed) and closed.number in situation.state.tallies[switch].closed
+def _has_reported_closing(situation: Situation, node: str, closed: Generation) -> bool:
+    """Say whether a node has given a generation's final counts, whatever has become of the node since."""
+    return closed.number in situation.state.tallies[node].closed
 
 
 def is_final(situation: Situation, endpoint: str, closed: Generation) -> bool:
