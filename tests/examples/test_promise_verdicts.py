@@ -16,7 +16,13 @@ from benchmarks.promises.probes import TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
 from benchmarks.promises.verdicts import PROMISES, TARGETS, arrays, entries, order
 from benchmarks.promises.verdicts.evidence import Evidence
-from benchmarks.promises.verdicts.packets import counts_keep_up, live_means_live, overestimates_have_a_cause
+from benchmarks.promises.verdicts.packets import (
+    accounts_balance,
+    counts_keep_up,
+    counts_never_run_ahead,
+    live_means_live,
+    overestimates_have_a_cause,
+)
 
 NAMES = (TALLY, WRITTEN, "probe.pulse", "probe.scratch")
 SWITCHES = ("s0", "s1", "s2", "s3")
@@ -197,3 +203,37 @@ def test_only_what_entered_behind_a_cut_may_be_counted_a_minute_late(rack, is_al
     sent = record.sent[record.received["serial"]]
     record = Record(record.notes, record.sent, record.received[sent["stream"] != 2])
     assert bool(overestimates_have_a_cause(Evidence(record)).breaches) != is_allowed
+
+
+def with_drops_shown_as_waiting(how, until):
+    """A switch fails from 20 s to 40 s. From 25 s on, new drops are shown as waiting instead."""
+    record = faultless_record()
+    times = {"at": 20, "struck": 20, "until": 40}
+    record.notes["fault"][:] = [{"role": "switch", "how": how, "names": ["s0"], **times}] if how else []
+    first, *rows = (each["rows"][TALLY] for each in record.notes["statuses"] if 25 <= each["ended"] <= until)
+    for row in rows:
+        row |= {"waiting": row["drops"]["program"] - first["drops"]["program"], "drops": first["drops"]}
+    return record, rows
+
+
+@pytest.mark.parametrize(
+    ("how", "until", "is_allowed"),
+    [("pause", 45, True), ("pause", 54, False), ("kill", 35, False), (None, 35, False)],
+)
+def test_a_lost_packet_may_be_shown_as_waiting_only_for_a_silent_node(how, until, is_allowed):
+    record, _ = with_drops_shown_as_waiting(how, until)
+    assert bool(counts_keep_up(Evidence(record)).breaches) != is_allowed
+    assert not counts_never_run_ahead(Evidence(record)).breaches
+
+
+def test_packets_that_wait_and_then_arrive_hide_no_uncounted_drop():
+    record, _ = with_drops_shown_as_waiting("pause", 38)
+    record.received["at"][(record.received["at"] > 25) & (record.received["at"] < 40)] = 40
+    assert any("of drops" in breach for breach in counts_keep_up(Evidence(record)).breaches)
+
+
+@pytest.mark.parametrize(("reading", "check"), [(-1, accounts_balance), (-2, counts_never_run_ahead)])
+def test_no_packet_may_be_shown_as_waiting_once_all_are_delivered_or_counted(reading, check):
+    record = faultless_record()
+    record.notes["statuses"][reading]["rows"][TALLY]["waiting"] = 1
+    assert check(Evidence(record)).breaches

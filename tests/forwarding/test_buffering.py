@@ -14,6 +14,7 @@ class Entry(NamedTuple):
     """As much of a vertex as the buffer uses."""
 
     index: int
+    waited_s = 0.0
     generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a"))
 
 

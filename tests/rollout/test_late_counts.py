@@ -128,7 +128,8 @@ def test_what_a_rack_buffered_with_no_leader_is_counted_once_after_its_crash(res
         cluster.kill(rack)
 
 
-def test_packets_with_no_path_are_shown_within_5_s_while_a_step_waits_for_a_worker():
+def with_a_step_that_waits_for_a_worker() -> tuple[Scenario, SlowJobs, int]:
+    """Also returns how many packets with no path have been sent."""
     cluster = with_a_pod_given_up()
     cluster.wait(6)
     slow = SlowJobs(cluster, is_the_rehearsal_of_a_drain)
@@ -140,9 +141,24 @@ def test_packets_with_no_path_are_shown_within_5_s_while_a_step_waits_for_a_work
         pytest.fail("No step is waiting.")
     packets = cluster.promises.packets
     pathless = sum((each.endpoint, each.to_port) == ("pod2-rack0", 2) for each in packets)
+    return cluster, slow, pathless
+
+
+def test_packets_with_no_path_are_shown_within_5_s_while_a_step_waits_for_a_worker():
+    cluster, slow, pathless = with_a_step_that_waits_for_a_worker()
     cluster.wait(5)
     counts = packet_counts(cluster.leader.reconciler.stored)["a"]
     assert counts["no_path"] + counts["waiting"] >= pathless > counts["no_path"]
+    slow.finish()
+    cluster.wait(15)
+    assert packet_counts(cluster.leader.reconciler.stored)["a"]["no_path"] >= pathless
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a step of the planner orders sweeps.")
+def test_packets_with_no_path_are_dropped_within_20_s_while_a_step_waits_for_a_worker():
+    cluster, _, pathless = with_a_step_that_waits_for_a_worker()
+    cluster.wait(20)
+    assert packet_counts(cluster.leader.reconciler.stored)["a"]["no_path"] >= pathless
 
 
 def test_a_crashed_racks_unreported_packets_cancel_no_loss_that_a_silent_copier_reports_later():
@@ -161,3 +177,30 @@ def test_a_crashed_racks_unreported_packets_cancel_no_loss_that_a_silent_copier_
     before = packet_counts(world.leader.state)[name]["switch_failure"]
     copying.heal(world)
     assert packet_counts(world.leader.state)[name]["switch_failure"] == before + 30
+
+
+def test_a_copier_that_restarts_after_it_has_closed_a_generation_is_feared_to_have_lost_nothing():
+    world, name, copier = copying.world_with_a_copier(0, copies=2)
+    state = world.leader.state
+    source, sink = state.target(state.deployments[name]).chain.service.ports[:2]
+    world.change(intent.request_maintenance, "m", (copier,), "operator", allow_drops=False)
+    while copier in world.leader.state.current(name).routing.copiers:
+        old = world.leader.state.current(name)
+        world.tick(lambda: send(world, name, source, sink.port, 10))
+    world.leader.is_stalled = True
+    send(world, name, source, sink.port, 30)
+    world.wiring.processes[copier].paused = True  # So its last report before the crash has all these packets.
+    idle(world, 0.3)
+    world.wiring.processes[copier].paused = False
+    [spare, *_] = sorted(old.routing.lasting - old.routing.carrying - old.routing.copiers)
+    world.wiring.processes[spare].paused = True
+    idle(world, 3)
+    world.wiring.processes[spare].paused = False
+    idle(world, 1)
+    world.wiring.kill(copier)
+    world.wiring.start(copier)
+    idle(world, 1)
+    world.leader.is_stalled = False
+    idle(world, 10)
+    counts = packet_counts(world.leader.state)[name]
+    assert (counts["switch_failure"], counts["unknown_fate"]) == (undelivered(world), 0)

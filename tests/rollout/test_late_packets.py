@@ -78,12 +78,20 @@ def pause(cluster: Scenario, nodes: set[str], seconds: float) -> None:
         cluster.wiring.processes[node].paused = False
 
 
-def lost_after_s(cluster: Scenario, failed_s: float) -> list[float]:
-    """Lets all come to rest, and says how long after a failure each lost packet was sent."""
+def lost_after_s(cluster: Scenario, failed_s: float, *, has_a_stale_owner: bool = False) -> list[float]:
+    """Lets all come to rest, and says how long after a failure each lost packet was sent.
+
+    An owner that was replaced while it was paused may run late packets on cells that nobody will see.
+    """
     send(cluster, 5)
     idle(cluster, 6)
+    for met in cluster.promises.met.values():
+        judged = [packet for packet in met if packet.delivered or not has_a_stale_owner]
+        for flow in {packet.flow for packet in judged}:
+            # A recirculated packet meets a register twice, and its first time counts here.
+            serials = [packet.serial for packet in judged if packet.flow == flow]
+            assert list(dict.fromkeys(serials)) == sorted(set(serials))
     for write in cluster.promises.histories.writes:
-        # A replaced owner may wake and run packets on cells that nobody will see. They must be in order too.
         earlier = write
         while earlier := earlier.parent:
             assert earlier.flow != write.flow or earlier.serial < write.serial
@@ -189,7 +197,7 @@ def test_flows_go_on_after_a_new_owner_and_its_arbiter_were_paused_until_their_r
     pause(cluster, paused, 5)
     for node in sorted(paused):  # Each finds that it has been fenced before any neighbour dials it.
         cluster.wiring.fence_itself(cluster.wiring.processes[node])
-    assert not [sent_s for sent_s in lost_after_s(cluster, failed_s) if sent_s > 5]
+    assert not [sent_s for sent_s in lost_after_s(cluster, failed_s, has_a_stale_owner=True) if sent_s > 5]
 
 
 def test_a_switch_keeps_the_routes_that_its_rack_still_uses_when_a_flip_follows_their_return():

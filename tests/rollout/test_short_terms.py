@@ -94,3 +94,16 @@ def test_a_drain_is_decided_in_a_minute_of_terms_that_are_each_shorter_than_one_
     ask_for(cluster, "m", "m")
     assert decide_in_short_terms(cluster, 12, route_slowly) == {"overdue"}
     cluster.until(lambda: progress(cluster).blocked["m"][0].code == "link_capacity")
+
+
+@pytest.mark.xfail(
+    reason="Nothing is stored of a try to drain a switch before that try has ended.",
+    raises=AssertionError,
+    strict=True,
+)
+def test_a_drain_shows_its_true_obstacle_after_a_minute_of_terms_that_are_each_shorter_than_one_try():
+    cluster = with_a_thin_detour()
+    route_slowly = partial(delay_jobs, cluster, 6, goes_round_m)
+    route_slowly()
+    ask_for(cluster, "m", "m")
+    assert decide_in_short_terms(cluster, 12, route_slowly) == {"link_capacity"}

@@ -10,6 +10,7 @@ from tests.simulator.promises import NO_DROPS, PROGRESS, Packet, expect
 
 RECOVERY_S = 25.0
 """Enough to find the faults, rebuild what they took, and route round them."""
+BUFFERING_S = 20.0
 
 
 class LastingWorld(ReturningWorld):
@@ -71,19 +72,50 @@ class LastingWorld(ReturningWorld):
         self._pass(5, lambda: None)
         after, sent = packet_counts(self.leader.state), self.promises.packets[first:]
         lost = [packet for packet in sent if not packet.delivered and packet.at_endpoint]
-        needless = [packet for packet in lost if self._is_joined(packet)]
+        needless = [packet for packet in lost if self._is_joined(packet, self._goal(packet))]
         expect(not needless, NO_DROPS, f"{len(needless)} were lost that had a path, such as {needless[:1]}")
         missing = Counter(packet.deployment for packet in lost)
         drops = "no_path", "switch_failure", "overtaken"
         for name, packets in missing.items():
             shown = sum(after[name][why] - before[name][why] for why in (*drops, "waiting"))
             expect(shown >= packets, NO_DROPS, f"{name} lost {packets}, and {shown} were shown in time")
-        if any(counts["waiting"] for counts in after.values()):
-            self._pass(15, lambda: None)
+        for name, packets in Counter(each.deployment for each in lost if not self._may_wait(each)).items():
+            counted = sum(after[name][why] - before[name][why] for why in drops)
+            expect(counted >= packets, NO_DROPS, f"{name} lost {packets} to deaths, and counted {counted}")
+        if waiting := +Counter({name: counts["waiting"] for name, counts in after.items()}):
+            young = (each for each in self.promises.packets if each.sent_s > self.now_s - BUFFERING_S)
+            waiting -= Counter(
+                each.deployment for each in young if not each.delivered and self._may_wait(each)
+            )
+            expect(not waiting, NO_DROPS, f"{waiting} wait for no silent node, or for too long")
+            self._pass(BUFFERING_S - 5, lambda: None)
             after = packet_counts(self.leader.state)
+            expect(not any(each["waiting"] for each in after.values()), NO_DROPS, "packets wait for ever")
         for name, packets in missing.items():
             counted = sum(after[name][why] - before[name][why] for why in drops) - before[name]["waiting"]
             expect(counted >= packets, NO_DROPS, f"{name} lost {packets}, and {counted} were counted in time")
+
+    def _may_wait(self, packet: Packet) -> bool:
+        """Says whether a lost packet can be waiting for a silent node or link, and not for a dead node."""
+        processes = self.wiring.processes
+
+        def is_lost_for_good(rack: str) -> bool:
+            return rack not in processes or processes.keys().isdisjoint(self.fabric.neighbours[rack])
+
+        is_any_silent = self.wiring.cut or any(each.paused for each in processes.values())
+        if not is_any_silent or is_lost_for_good(packet.endpoint):
+            return False
+        # Nobody knows a packet's port before all its segments have run.
+        return not (is_lost_for_good(self._goal(packet)) and self._is_joined(packet, packet.endpoint))
+
+    def _release(self, packet: Packet) -> Release:
+        return self.leader.state.release(self.leader.state.deployments[packet.deployment].serving)
+
+    def _goal(self, packet: Packet) -> str:
+        [goal] = [
+            each.endpoint for each in self._release(packet).chain.service.ports if each.port == packet.to_port
+        ]
+        return goal
 
     def _check_an_edit(self) -> None:
         """New entries need no switch, so only a rack that may be running unheard can hold them back."""
@@ -112,15 +144,13 @@ class LastingWorld(ReturningWorld):
         neighbours = filter(self._is_working, self.fabric.neighbours[node])
         return {each for each in neighbours if frozenset((node, each)) not in self.wiring.cut}
 
-    def _is_joined(self, packet: Packet) -> bool:
-        """Says whether working switches and links join both its endpoints and a copy of each segment.
+    def _is_joined(self, packet: Packet, goal: str) -> bool:
+        """Says whether working switches and links join its endpoint, the `goal` and a copy of each segment.
 
         As in `paths.py`, they must also join a switch with each register's cells, as long as any switch has
         them.
         """
-        state = self.leader.state
-        release = state.release(state.deployments[packet.deployment].serving)
-        [goal] = [port.endpoint for port in release.chain.service.ports if port.port == packet.to_port]
+        release = self._release(packet)
         needs = [self._joined_to(goal) if self._is_working(goal) else set()]
         for segment, copies in zip(release.chain.segments, release.placement.copies, strict=True):
             needs.append({copy.switch for copy in copies if self._has_loaded(copy.switch, segment.id)})

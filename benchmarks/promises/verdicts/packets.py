@@ -9,10 +9,9 @@ import numpy as np
 from ..record import Note
 from . import excuses
 from .evidence import FLIGHT_S, Evidence, Finding, Life, spread
+from .waiting import BUFFERING_S, COUNTS_LAG_S, ends_of_waits, most_not_delivered, waiting_in_vain
 
-COUNTS_LAG_S = 5
 CATCH_UP_S = 15  # A new leader may hold counts back for so long.
-BUFFERING_S = 21  # The documents say "about 20 s".
 TOO_LATE_S = 30
 COUNTED_WITHIN_S = 60  # A failure's losses may be counted only once their generation has closed.
 SETTLED_S = 2  # A failure this soon after a return could hold up the same packets.
@@ -220,8 +219,9 @@ def drops_are_counted(seen: Evidence) -> Finding:
         least = len(due)
         if life.was_deleted:
             missing = missing[seen.record.sent["at"][missing] < last["ended"]]
-            least = (_set_out(seen, life.stream, due) < last["asked"] - COUNTS_LAG_S).sum()
-            least -= last.get("waiting") or 0
+            set_out, by = _set_out(seen, life.stream, due), last["asked"] - COUNTS_LAG_S
+            least = (set_out < by).sum() - waiting_in_vain(seen, life)[-1]
+            least = max(least, (ends_of_waits(seen, life, set_out) < by).sum())
         by_program = drops["program"] + drops["no_such_port"]
         if drops.total() < least or _known_drops(last) > len(missing):
             counted = f"{drops.total()} counted by {seen.record.when(last['ended'])}: {dict(drops)}"
@@ -346,7 +346,8 @@ def overestimates_have_a_cause(seen: Evidence) -> Finding:
 def accounts_balance(seen: Evidence) -> Finding:
     """At rest, what entered and was copied is what was delivered and dropped, and what was delivered arrived.
 
-    After a crash `switch_failure` may be more, and `delivered` may lack what a dead rack had not reported.
+    Nothing is `waiting`. After a crash `switch_failure` may be more, and `delivered` may lack what a dead
+    rack had not reported.
     """
     breaches, lives = [], [life for life in seen.lives if life.readings and not life.was_deleted]
     for life in lives:
@@ -358,9 +359,12 @@ def accounts_balance(seen: Evidence) -> Finding:
         if (
             not 0 <= surplus <= row["drops"].get("switch_failure", 0)
             or row["delivered"] > arrived
+            or row.get("waiting")
             or (is_exact and (surplus or row["delivered"] < arrived))
         ):
-            said = {what: row[what] for what in ("entered", "replicated", "delivered", "drops")}
+            said = {
+                what: row.get(what) for what in ("entered", "replicated", "delivered", "drops", "waiting")
+            }
             breaches.append(f"{life.name}: {arrived} arrived, and it ended with {said}")
     return Finding(len(lives), breaches)
 
@@ -377,7 +381,7 @@ def counts_keep_up(seen: Evidence) -> Finding:
 def count_lags(seen: Evidence, life: Life) -> dict[str, list[float]]:
     """For drops and for deliveries: at each reading, how long ago the first that it lacks was due.
 
-    A packet that never arrives may be shown as waiting while it may be buffered, and then as dropped.
+    A packet that never arrives may be shown as waiting while a node is silent, and then as dropped.
     """
 
     def lags_s(due: np.ndarray, counts: list[int]) -> list[float]:
@@ -386,9 +390,11 @@ def count_lags(seen: Evidence, life: Life) -> dict[str, list[float]]:
 
     drops_due = _set_out(seen, life.stream, _must_be_counted(seen, life))
     dropped = [sum(row["drops"].values()) for row in life.readings]
-    shown = [sum(row["drops"].values(), row.get("waiting") or 0) for row in life.readings]
+    shown = list(np.add(dropped, waiting_in_vain(seen, life)))
     return {
-        "drops": list(map(max, lags_s(drops_due, shown), lags_s(drops_due + BUFFERING_S, dropped))),
+        "drops": list(
+            map(max, lags_s(drops_due, shown), lags_s(ends_of_waits(seen, life, drops_due), dropped))
+        ),
         "deliveries": lags_s(_deliveries_due(seen, life), [row["delivered"] or 0 for row in life.readings]),
     }
 
@@ -423,14 +429,22 @@ def _behind(seen: Evidence, life: Life, what: str, lags_s: list[float]) -> list[
 
 
 def counts_never_run_ahead(seen: Evidence) -> Finding:
-    """No reading counts more packets than were missing by then, but for `switch_failure`."""
+    """No reading counts more packets than were missing by then, but for `switch_failure`.
+
+    Nor does it show more as `waiting` than had yet to arrive or to be counted.
+    """
     breaches = []
     for life in seen.lives:
         missing_since = seen.record.sent["at"][_may_be_counted(seen, life)]
-        for row in life.readings:
+        for row, undelivered in zip(life.readings, most_not_delivered(seen, life), strict=True):
             counted = sum(row["drops"].values()) - row["drops"].get("switch_failure", 0)
+            when, waiting = seen.record.when(row["ended"]), row.get("waiting")
+            if waiting and waiting > undelivered - counted:
+                breaches.append(
+                    f"{life.name}: {waiting} waited at {when}, of at most {undelivered - counted}"
+                )
+                break
             if counted > (missing := np.searchsorted(missing_since, row["ended"])):
-                when = seen.record.when(row["ended"])
                 breaches.append(f"{life.name}: {counted} were counted at {when}, and only {missing} missing")
                 break
     return Finding(len(seen.readings), breaches)
