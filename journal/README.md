@@ -103,6 +103,7 @@ One that is *superseded in part* says at its top by what.
 - [Counting losses when the witnesses die too](decisions/counting-what-nobody-saw.md)
 - [Settling counts that come late, or never](decisions/settling-late-counts.md)
 - [Showing what waits and what is unknown, instead of dropping and guessing](decisions/waiting-and-unknown-packets.md)
+- [Relocating waiting packets off a draining switch](decisions/relocating-waiting-packets.md)
 - [Counting each packet once, beside silent machines and crashed racks](decisions/counting-each-packet-once.md)
 - [Was it still in flight?](decisions/was-it-still-in-flight.md)
 - [Telling a slow neighbour from a dead one](decisions/slow-or-dead.md)
@@ -191,6 +192,7 @@ One that is *superseded in part* says at its top by what.
 - [Three million packets a second](runs/three-million-packets.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
+- [Tightening the checks that `waiting` had loosened](runs/tightening-the-checks-of-waiting.md)
 - [No counts were shown for 14 s, and the machine was to blame](runs/a-check-on-a-suspended-machine.md)
 - [The solvers and the compiler's passes, as earlier releases measured them](runs/solvers-and-passes-of-earlier-releases.md)
 - [Results of 0.1.0 to 0.4.0](runs/results-of-0.1.0-to-0.4.0.md)
@@ -241,8 +243,7 @@ One that is *superseded in part* says at its top by what.
 [docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
 
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
-- [Packets that wait for a silent rack hold up another deployment's edits](bugs/buffering/waiting-packets-hold-up-others-edits.md)
-- [Packet-outs for a rack that is down are in no count for 28 s](bugs/controllers/waiting-packet-outs-are-in-no-count.md)
+- [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [Some edits still renumber an enum unasked](bugs/controllers/a-reordered-enum-changes-written-cells.md)
 - [Parting merged string types can give a row another string](bugs/controllers/merged-string-types-can-disagree.md)

@@ -6,6 +6,9 @@
 
 **Cause.** A switch is reprogrammed only once it is empty, and keeps such packets until they are swept.
 
-**Open.** No fix was tried. The packets would have to move to the rack's other leaf, since an earlier sweep would lose them.
+**Fix.** No routes leave packets waiting on a draining switch: they are [relocated](../../decisions/relocating-waiting-packets.md). That also covers packets that wait on a host for a rack's silent switches, and drains for maintenance.
+The two edits then took 6.0 and 7.2 s on one shared core.
 
-**Test.** `test_packets_that_wait_for_a_silent_rack_hold_up_no_other_deployment` in `tests/rollout/test_waiting_packets.py`, expected to fail.
+**Test.** `test_packets_that_wait_for_a_silent_rack_hold_up_no_other_deployment` and the tests of relocation in `tests/rollout/test_waiting_packets.py`.
+
+**Cost.** A few route entries, and one burst of the buffered packets over two links.

@@ -6,4 +6,12 @@
 
 **Cause.** `control/p4runtime/streams.py` reports none as waiting, starts the 14 s afresh for each batch, and waits even for a rack that is known to be dead.
 
-**Open.** No fix was tried, and it has no test. The simulator has no streams.
+**Fix.** `control/p4runtime/packet_outs.py` has one record of each accepted packet-out, with its own time. The status shows it as `waiting` until it has entered or has been counted.
+The record outlasts its stream, so a cancelled stream's packets still enter. If a relay never returns to send its packets again, they are counted after 35 s.
+Packets that cannot have entered are known drops, as `no_path`. A dead rack is given 5 s to restart.
+
+**Test.** `tests/p4runtime/test_waiting_packet_outs.py`. The lost relay has no test.
+
+**Cost.** A write to the store each second while packet-outs are given up.
+
+**Still open.** The record is in the leader's memory. If the leader fails, only a relay sends the packets again. To count the others would take a write to the store before each packet-out is offered.
