@@ -76,13 +76,16 @@ class PacketOuts:
         self._sending: asyncio.Task[None] | None = None
         self._deaf_until_s = self._gave_up_s = 0.0
 
-    def number_like_its_relay(self, call: calls.Call) -> None:
+    def begin(self, call: calls.Call) -> None:
+        """Go on with a relay's numbers, and begin to send."""
         sender, _, first = calls.header(call, calls.FIRST_PACKET).partition(" ")
         if first.isdecimal() and len(first) < 19 and len(sender) < 64:
             self.sender, self._next_number, self.is_relayed = sender, int(first), True
             repeated = calls.header(call, calls.REPEATED_PACKETS)
             is_sound = repeated.isdecimal() and len(repeated) < 9
             self._fresh_from = int(first) + (int(repeated) if is_sound else 0)
+        self._switch.leader.fleet.waiting_packet_outs[self._key] = self._waiting
+        self._sending = asyncio.create_task(self._send_all(), context=contextvars.Context())
 
     # Taking
 
@@ -141,11 +144,14 @@ class PacketOuts:
     def _key(self) -> tuple[str, str]:
         return self._switch.found.id, self.sender
 
+    @property
+    def _is_newest_stream(self) -> bool:
+        return self._switch.leader.fleet.waiting_packet_outs.get(self._key) is self._waiting
+
     async def send(self) -> None:
         """Raise whatever ends the sending, which goes on until `end` even if this is cancelled."""
-        self._switch.leader.fleet.waiting_packet_outs[self._key] = self._waiting
-        self._sending = asyncio.create_task(self._send_all(), context=contextvars.Context())
-        await asyncio.shield(self._sending)
+        if self._sending:
+            await asyncio.shield(self._sending)
 
     async def _send_all(self) -> None:
         while True:
@@ -205,11 +211,14 @@ class PacketOuts:
         return entered
 
     async def introduce_sender(self) -> None:
-        """Put a relay in each new record of the endpoint's, so that a change of leader loses no packet."""
+        """Put a relay in each new record of the endpoint's, so that a change of leader loses no packet.
+
+        Only its newest stream may, since an older one does not know of all the packets that have entered.
+        """
         switch, introduced_in = self._switch, None
         while self.is_relayed:
             current, cpu_port = switch.leader.state.current(switch.found.id), self._cpu_port()
-            if current and cpu_port and current.number != introduced_in:
+            if current and cpu_port and current.number != introduced_in and self._is_newest_stream:
                 with contextlib.suppress(*PASSING_ERRORS):
                     async with self._offering:
                         for _ in ("to learn the entrance", "to be recorded"):
@@ -284,7 +293,7 @@ class PacketOuts:
                     await self.join()
         async with self._offering:
             self._sending.cancel()
-        if shown.get(self._key) is not self._waiting:
+        if not self._is_newest_stream:
             return  # The relay's next stream has them.
         shown[self._key] = left = list(self._waiting)
         self._waiting.clear()

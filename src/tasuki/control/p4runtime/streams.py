@@ -124,12 +124,12 @@ async def serve(switch: Switch, call: Call) -> None:
     highest = calls.header(call, calls.HIGHEST_ELECTION_ID)
     if highest.isdecimal() and len(highest) < 40:
         controller.highest_known = int(highest) % (1 << 128)
-    controller.packet_outs.number_like_its_relay(call)
     key = calls.header(call, calls.IDEMPOTENCY_KEY) or secrets.token_hex(16)
     if isinstance(earlier := streams.get(key), Controller):  # The relay has given up the earlier connection.
         earlier.is_replaced.set()
         _leave(earlier, may_return=True, keeps_listening=True)
     streams[key], is_interrupted = controller, False
+    controller.packet_outs.begin(call)
     try:
         async with asyncio.TaskGroup() as tasks:
             work = [controller.speak(call), switch.watch_access(), *(feed(controller) for feed in _FEEDS)]
