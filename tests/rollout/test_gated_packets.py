@@ -11,6 +11,7 @@ from tests.rollout.test_failures import fail, lost_since
 from tests.rollout.test_lone_holders import counting_on, three_hosts, two_hosts
 from tests.rollout.test_partitions import idle
 from tests.rollout.test_silent_machines import skip
+from tests.rollout.test_stops import restore
 from tests.support.known_issues import expect_once_mended, known_issue
 
 
@@ -74,3 +75,19 @@ def test_flows_go_on_although_a_further_pass_lies_behind_a_gate_that_gets_no_rec
 @known_issue("The holder cannot end before its second pass has closed, and that awaits its gate.")
 def test_a_program_with_two_passes_loses_no_packet_that_awaited_a_silent_standby():
     expect_once_mended(not lost_since(with_two_passes_and_a_silent_standby(), 0))
+
+
+def test_the_packets_at_the_gate_of_an_owner_that_hears_late_of_a_restore_are_counted_once():
+    cluster = counting_on(three_hosts())
+    cluster.wait(1)
+    owner, *others = members = (*holders(cluster), cluster.stored.current("a").routing.arbiters[REGISTER])
+    pause(cluster, others)
+    cluster.wait(0.3)
+    pause(cluster, [owner])
+    restore(cluster)
+    idle(cluster, 8)
+    wake(cluster, *members)
+    idle(cluster, 8)
+    counts = packet_counts(cluster.leader.state)["a"]
+    lost = sum(not packet.delivered for packet in cluster.promises.packets)
+    assert counts["switch_failure"] + counts["no_path"] == lost > 0

@@ -186,13 +186,17 @@ class Traffic:
         self.holds.note(vertex, sign * len(piece.records))
 
     def leave_gate(self, pieces: Iterable[Batch], *, is_safe: bool) -> None:
-        """Sends on packets that have waited for a receipt, or else drops them."""
+        """Sends on packets that have waited for a receipt, or else drops them.
+
+        Those of a removed generation are not counted here, for the reason that `forget` gives.
+        """
         for piece in pieces:
             tag, group = piece.place
             vertex = self.vertices[tag]
             self._count_at_gate(piece, -1)
             if not is_safe:
-                self.books.count_out(tag, "switch_failure", piece.packets)
+                if vertex.generation.number in self.generations:
+                    self.books.count_out(tag, "switch_failure", piece.packets)
             elif (kept := self._without_excess(vertex, group, piece)).packets:
                 small_enough = [kept] if vertex.next_hop(group) else kept.pieces(self.loop)
                 self.groups.send(NoRoute(vertex, group), small_enough)
