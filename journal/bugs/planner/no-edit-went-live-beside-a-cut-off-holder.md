@@ -10,6 +10,7 @@
 
 **Still open.** In 9300080 the arbiter died as the standby was cut off. The owner has every write, but two of three members are gone, so its flows wait, and that seed now fails for their loss. Only the leader knows
 that the standby has not gone on, and nodes take no such word from it. If packets wait at that owner on the old routes, an edit waits too.
+Seed 9620015 fails with the same verdict. Its standby loses every link, and its owner is then paused for good.
 
 **Test.** `tests/rollout/test_open_failures.py`, where the two open cases are expected to fail.
 
