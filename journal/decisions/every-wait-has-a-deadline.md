@@ -23,6 +23,7 @@ its version is live, and no switch has room for that copy. `--interruptions` 810
 
 `--registers` 9100044 still fails, and is no hang. With no leader, its packets pass three registers on backups over slow links, and take 0.5 to 2.6 s. That stayed level for eight more seconds, and none was left behind.
 They took up to 1.6 s before the pause, and the check allows 1.5 s. The check was left as it is.
+Seeds 31000059 and 31000619 are alike: cuts leave a program with several passes one slow link. With the fault still in place and no timer running, the late packets of the three arrive after 5, 24 and 84 more turns of the links.
 
 ## What only gets an answer
 

@@ -14,5 +14,10 @@ too few route entries on the way to any rack, and racks that were restarting. A 
 **Cost.** While a rack is the standby, a failure of it, its switch or the owner stops the register until a leader acts. That now lasts for good on a fabric whose switches with room share one domain,
 where a second switch used to take over with no leader. Flows with no room for any standby are stranded.
 
-**Still open.** One machine has every switch with room and all of the deployment's racks, or the way to the other racks lacks route entries. The store then stands in for the second holder's machine.
-Stranding those flows would stop such a deployment for good. A rack without a port as the standby has not been tried.
+**A rack with no port** is the standby if one machine has the switches with room and all of the deployment's racks. Its silence holds up no `live_version`, and its move or
+retirement brings new routes. It costs what any rack does as a standby. See `tests/rollout/test_idle_rack_as_standby.py`.
+
+**Still open.** One machine has every switch with room and every rack, or the way to the other racks lacks route entries. The store then stands in for the second holder's machine.
+To outlast the machine, a write must be outside it before it is shown. No node there can take it within a switch's limits. If packets waited for the store, they would stop whenever
+there is no leader, and stranding them would stop the deployment for good. So the machine's loss cannot be covered without breaking another promise.
+A crash that the disk survives could be, by a log that is synced before each gate opens. That has not been tried.

@@ -443,6 +443,7 @@ def _missing(
     # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
     # a large outage every wave would have them all routed anew.
     is_flawed = release.is_flawed_on(routing, situation.inevitable_failures(release))
+    is_flawed = is_flawed or standbys.may_gain_an_idle_rack(situation, release, routing)
     if is_makeshift or (is_flawed and not lacks_only_endpoints):
         return away.union(hold_downs)
     usual = usual_nodes(situation, deployment.id, release)

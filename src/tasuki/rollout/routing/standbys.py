@@ -42,8 +42,40 @@ def spare_sram(situation: Situation, release: Release, loading: Collection[str] 
     return SpareSram(
         free_blocks=short,
         kept_blocks={each: {r: kept[each][r] for r in own & kept[each].keys()} for each in keeping},
-        racks=tuple(sorted(filter(situation.up, {port.endpoint for port in chain.service.ports}))),
+        racks=tuple(sorted(filter(situation.up, _own_racks(release) | _idle_racks(situation, release)))),
     )
+
+
+def _own_racks(release: Release) -> set[str]:
+    return {port.endpoint for port in release.chain.service.ports}
+
+
+def _idle_racks(situation: Situation, release: Release) -> set[str]:
+    """If one machine has all of a release's racks, return the racks that are to stay on other machines."""
+    fabric = situation.fabric
+    if len(machines := set(map(fabric.machines.get, _own_racks(release)))) > 1:
+        return set()
+    elsewhere = {rack for rack in fabric.endpoints if fabric.machines.get(rack) not in machines}
+    return elsewhere - _leaving(situation.state)
+
+
+def may_gain_an_idle_rack(situation: Situation, release: Release, routing: Routing) -> bool:
+    """Say whether a register's two holders share a machine, although another machine has an idle rack."""
+    pairs = (holders for holders in routing.holders.values() if len(holders) > 1)
+    share_a_machine = any(len(set(map(situation.fabric.machines.get, each))) == 1 for each in pairs)
+    return share_a_machine and bool(_idle_racks(situation, release))
+
+
+def _leaving(state: State) -> set[str]:
+    """Return the nodes that are to be moved or retired."""
+    retired = state.topology.difference.retired_nodes if state.topology else ()
+    return {*retired, *(state.move.targets if state.move else ())}
+
+
+def is_an_idle_rack_leaving(situation: Situation, current: Generation) -> bool:
+    """Say whether a rack that only keeps a generation's cells is to be moved or retired."""
+    idle = situation.idle_racks_of(current)
+    return bool(idle and idle & _leaving(situation.state))
 
 
 def has_room_come_free(situation: Situation, current: Generation, release: Release) -> bool:

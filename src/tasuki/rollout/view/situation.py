@@ -193,7 +193,16 @@ class Situation:
         return frozenset(name for name in generation.invited if self.progress(name, generation) is None)
 
     def endpoints_of(self, generation: Generation) -> list[str]:
-        return [node for node in generation.routing.entries if node in self.fabric.endpoints]
+        idle = self.idle_racks_of(generation)
+        return [
+            node for node in generation.routing.entries if node in self.fabric.endpoints and node not in idle
+        ]
+
+    def idle_racks_of(self, generation: Generation) -> set[str]:
+        """Return the racks that are standbys in a generation, and have none of its ports."""
+        racks = {node for node in generation.routing.cells_only.values() if node in self.fabric.endpoints}
+        release = self.state.release(generation.release) if racks else None
+        return racks.difference(port.endpoint for port in release.chain.service.ports) if release else set()
 
     def hosts(self, release: Release) -> tuple[tuple[str, ...], ...]:
         """Return the copies of each segment that could take traffic now, preferred first."""

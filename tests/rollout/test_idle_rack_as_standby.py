@@ -1,0 +1,73 @@
+"""One machine has every switch with room, and all of a deployment's racks. Another's rack keeps the cells."""
+
+import pytest
+
+from tasuki.rollout import AdminState, Totals
+from tasuki.rollout.model.records import Home
+from tasuki.rollout.wishes import intent
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_dead_links import all_arrive
+from tests.rollout.test_departures import Moving
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_lone_holders import REGISTER, expect_no_shown_write_lost, holders
+from tests.simulator.histories import includes
+from tests.support.fabrics import without
+
+ELSEWHERE = "o", "idle_rack"
+
+
+def counting(world: type[Scenario] = Scenario) -> Scenario:
+    made = fabric("wd9 de9 wg9 ge9 do9 go9", "dg", from_rack="w", idle_rack="o", to_rack="e")
+    machines = {node: "m1" if node in ELSEWHERE else "m0" for node in made.neighbours}
+    cluster = world(made.on_machines(machines))
+    if world is Moving:  # It has drawn its own machines.
+        cluster.homes = {node: Home(machine, 1) for node, machine in machines.items()}
+        cluster.leader = cluster.leader_type(cluster)
+        cluster.settle()
+    cluster.deploy("a", "X", blocks=1, pps=1)
+    cluster.wait(1)
+    return cluster
+
+
+def test_the_machines_crash_undoes_no_shown_write():
+    cluster = counting()
+    shown = cluster.promises.histories.last_shown
+    before = shown[REGISTER]
+    for node in sorted(cluster.fabric.neighbours.keys() - set(ELSEWHERE)):
+        cluster.fail_node(node, "kill", 3)
+    cluster.wait(15)
+    assert all_arrive(cluster)
+    assert includes(shown[REGISTER], before)
+    expect_no_shown_write_lost(cluster)
+
+
+@pytest.mark.parametrize("how", ["kill", "pause"])
+def test_the_other_machines_failure_holds_up_no_edit_and_leaves_no_gap_in_the_counts(how):
+    cluster = counting()
+    assert holders(cluster)[1] == "idle_rack"
+    for node in ELSEWHERE:
+        cluster.fail_node(node, how, 30)
+    cluster.wait(5)
+    assert all_arrive(cluster)
+    assert cluster.submit("a", "X", entries="2", blocks=1, pps=1) is None
+    cluster.until(lambda: cluster.deployment("a").live_version == 2, within_s=10)
+    cluster.until(lambda: "idle_rack" in holders(cluster), within_s=60)
+    expect_no_shown_write_lost(cluster)
+    assert not cluster.stored.totals.get("a", Totals()).count_gaps
+
+
+@pytest.mark.parametrize("how", ["move", "retirement", "drain"])
+def test_the_idle_rack_can_leave_with_no_loss(how):
+    cluster = counting(Moving)
+    assert holders(cluster)[1] == "idle_rack"
+    if how == "move":
+        cluster.answer(cluster.move(["idle_rack"]))
+        cluster.until(lambda: not cluster.stored.move)
+    elif how == "drain":
+        cluster.change(intent.request_maintenance, "m", ("o",), "operator", allow_drops=False)
+        cluster.until(lambda: cluster.situation.admin_state("o") is AdminState.DRAINED)
+    else:
+        cluster.change_to(without(cluster.fabric, "idle_rack"))
+    expect_no_shown_write_lost(cluster)
+    cluster.settle()
+    assert all(packet.delivered for packet in cluster.promises.packets)
