@@ -11,6 +11,7 @@ from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, progress
 from tests.rollout.test_stops import restart_all, restore, version_met
 from tests.simulator.control import Leader
+from tests.support.known_issues import expect_once_mended, known_issue
 
 REGISTER = "a:r0"
 
@@ -166,3 +167,14 @@ def test_the_loss_of_an_awaited_disk_is_reported_and_ends_the_wait(is_given_up):
     idle(cluster, 20)
     assert cluster.losses == 1
     assert REGISTER in cluster.stored.current("a").routing.holders
+
+
+@known_issue("A member that is known to be dead is written off before it can offer its disk.")
+def test_members_that_are_terminated_while_a_leader_watches_keep_their_cells():
+    cluster = Counting()
+    for name in cluster.members:
+        cluster.wiring.processes[name].leave_cells()
+        cluster.fail_node(name, "kill", 3)
+    idle(cluster, 20)
+    assert version_met(cluster, "a") == 1
+    expect_once_mended(cluster.promises.seen[REGISTER][len(cluster.counted)] > max(cluster.counted))
