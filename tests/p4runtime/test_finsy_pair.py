@@ -9,6 +9,7 @@ import pytest
 from finsy.proto import p4r, stratum
 from grpclib.const import Status
 
+from tasuki.wire.p4runtime import calls
 from tests.p4runtime.test_leader_changes import deployed
 from tests.support.cluster import running_rig
 from tests.support.p4runtime import connected
@@ -69,6 +70,8 @@ def test_a_role_whose_primary_has_left_has_none_after_a_change_of_leader(switch)
 def test_a_roles_config_outlasts_its_primary_and_the_leader(switch):
     def bid(election_id: int, role: p4r.Role):
         controller = switch.controller()
+        if role.name == "learning":  # As a relay says, for a controller that has known the primary.
+            controller.options["metadata"] += ((calls.HIGHEST_ELECTION_ID, "9"),)
         controller.send(arbitration={"device_id": 1, "election_id": {"low": election_id}, "role": role})
         return controller, controller.receive().arbitration.role
 
@@ -77,6 +80,8 @@ def test_a_roles_config_outlasts_its_primary_and_the_leader(switch):
     (primary, _), (backup, _) = bid(9, configured), bid(2, bare)
     primary.close()
     assert backup.receive().arbitration.role == configured
+    bid(1, p4r.Role(name="watcher"))  # It is answered only once all roles are stored.
     change_leader(switch)
+    switch.controller().get_pipeline()  # It ends before any stream is back, as a relay's probe does.
     assert bid(3, bare)[1] == configured
     assert bid(10, bare)[1] == bare

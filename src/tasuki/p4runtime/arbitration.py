@@ -81,8 +81,8 @@ class Arbiter:
             self._roles[name] = _Role(
                 inherited=highest, is_awaited=name not in vacant, awaited_until_s=until_s
             )
-            if configs and name in configs:
-                self._roles[name].inherit_config(configs[name])
+        for name, config in (configs or {}).items():
+            self._roles.setdefault(name, _Role()).inherit_config(config)
         self._role_of: dict[Hashable, _Role] = {}
 
     def highest_ids(self) -> dict[str, int]:
@@ -90,7 +90,7 @@ class Arbiter:
         return {name: role.highest for name, role in self._roles.items() if role.highest is not None}
 
     def configs(self) -> dict[str, bytes]:
-        """Return the config of each role that has one, which a later leader inherits with its id."""
+        """Return the config of each role that has one, which a later leader inherits."""
         return {name: role.rights.SerializeToString() for name, role in self._roles.items() if role.rights}
 
     def awaited_ids(self) -> dict[str, int]:

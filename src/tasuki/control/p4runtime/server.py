@@ -223,12 +223,14 @@ class P4RuntimeServer:
     def _inherit(self, leader: Leader, deployment: str) -> Controllers:
         """Begin with the stored election ids, while their holders may still be on their way back."""
         until_s = self._awaited_until_s.get((leader.term.epoch, deployment), leader.began_s + RETURN_WITHIN_S)
-        inherited = leader.entries.election_ids(deployment) if time.monotonic() < until_s else {}
-        vacant, role_configs = (
-            leader.entries.vacant_roles(deployment),
-            leader.entries.role_configs(deployment),
-        )
-        arbiter = Arbiter(inherited, vacant=vacant, configs=role_configs, until_s=until_s)
+        stored, arbiter = leader.entries, Arbiter()
+        if time.monotonic() < until_s:
+            arbiter = Arbiter(
+                stored.election_ids(deployment),
+                vacant=stored.vacant_roles(deployment),
+                configs=stored.role_configs(deployment),
+                until_s=until_s,
+            )
         return Controllers(arbiter, inherited_until_s=until_s)
 
     def _forget(self, leader: Leader, deployment: str, controllers: Controllers) -> None:
@@ -240,8 +242,9 @@ class P4RuntimeServer:
         until_s = max(controllers.inherited_until_s, controllers.awaited_until_s)
         if awaited := controllers.arbiter.awaited_ids() if now_s < until_s else {}:
             self._awaited_until_s[switch] = until_s
+        role_configs = controllers.arbiter.configs() if now_s < until_s else {}
         with contextlib.suppress(errors.NotFoundError):
-            leader.entries.note_election_ids(deployment, awaited, frozenset(), controllers.arbiter.configs())
+            leader.entries.note_election_ids(deployment, awaited, frozenset(), role_configs)
 
 
 def _queue_of(switch: Switch, method: Method, call: Call) -> str | None:

@@ -238,8 +238,7 @@ class Entries:
         vacant: frozenset[str],
         configs: Mapping[str, bytes],
     ) -> None:
-        """Record the highest election ids, and their roles' configs. They are stored when `save` returns."""
-        configs = {role: configs[role] for role in configs.keys() & highest.keys()}
+        """Record the highest election ids, and the roles' configs. They are stored when `save` returns."""
         noted = self.election_ids(deployment), self.vacant_roles(deployment), self.role_configs(deployment)
         if (highest, vacant, configs) != noted:
             written = {role: str(each) for role, each in highest.items()}
