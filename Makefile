@@ -5,7 +5,9 @@ NATIVE := $(shell find src -name '*.[ch]')
 
 .PHONY: install prerequisites etcd test lint sanitize demo wheels lock
 
+# pip compiles no editable package. Where Python may not keep bytecode itself, each process would start slowly.
 install: .venv/installed .venv/etcd-sought
+	@$(BIN)/python -m compileall -q -j 0 src
 
 # Says what to install, before a minute of downloads ends in a compiler's error.
 lacks = { echo "Tasuki needs $(1). On Debian or Ubuntu: apt install $(2)" >&2; exit 1; }
@@ -50,8 +52,14 @@ lint: install
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+# These tests only compute. Most others run a cluster of some forty processes, which needs over two cores.
+COMPUTING := $(addprefix tests/,emulator/engine entries fabric forwarding model p4 place rollout simulator split workload)
+CLUSTERS_AT_ONCE ?= $(shell $(PYTHON) -c 'import os; print(1 + len(os.sched_getaffinity(0)) * 2 // 5)')
+PYTEST := OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --maxprocesses 24 --dist worksteal
+
 test: lint
-	$(BIN)/pytest --numprocesses auto --maxprocesses 24 --dist worksteal
+	$(PYTEST) --numprocesses auto $(COMPUTING); computed=$$?; \
+		$(PYTEST) --numprocesses $(CLUSTERS_AT_ONCE) $(addprefix --ignore=,$(COMPUTING)) && exit $$computed
 
 # Fuzzes the packet engine under AddressSanitizer and UndefinedBehaviorSanitizer, in a copy of the package.
 FUZZ ?= 10
