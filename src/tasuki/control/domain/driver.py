@@ -10,6 +10,7 @@ from functools import partial
 import msgspec
 import structlog
 
+from tasuki.cancelling import unless_cancelled
 from tasuki.control.domain.blobs import Blobs
 from tasuki.control.domain.holdings import Holdings, Wanted, banks_of_all
 from tasuki.control.domain.messages import Configure, FromController, Outranked, Relay, Report
@@ -102,7 +103,7 @@ class Driver:
         while not self._outranked:
             dialled_at = clock()
             try:
-                await self._session()
+                await unless_cancelled(self._session())
             except* (TasukiError, OSError) as failures:
                 if self._client is not None:
                     lost_s = time.monotonic()  # An earlier answer may be about the node's previous process.

@@ -19,6 +19,7 @@ import structlog
 from cachetools import LRUCache
 from grpclib.const import Status
 
+from tasuki.cancelling import unless_cancelled
 from tasuki.control.domain import messages
 from tasuki.control.domain.assignments import Assignments
 from tasuki.control.domain.messages import FromController, FromLeader
@@ -344,7 +345,7 @@ class Fleet:
     async def _keep_up(self, controller: str) -> None:
         while True:
             try:
-                await self._converse(controller)
+                await unless_cancelled(self._converse(controller))
             except* OSError as failures:
                 if controller in self._connections:
                     self._losses_s.append(time.monotonic())

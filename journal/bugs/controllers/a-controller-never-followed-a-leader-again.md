@@ -1,0 +1,11 @@
+# A controller that lost its leader and a switch together never followed a leader again
+
+**Seen.** Found by a model that wrote none of the code. The controllers were paused for 2.5 s while a switch of each restarted. From then on the leader had "0 of 2 controllers", and no repair or rollout went on until they were killed. 0.5.0 has it too.
+
+**Cause.** A `TaskGroup` that is cancelled just as one of its parts fails raises only the failure. The node's driver took that for one more lost connection, and dialled again. The controller follows the next leader only once the last one's drivers have ended.
+
+**Fix.** Each loop that tries again runs its attempt through `unless_cancelled`: the driver's, the leader's for its controllers, and the relay's. `Task.cancelling()` was no use, since grpclib cancels a task to end a call, and never takes that back.
+
+**Test.** `tests/control/domain/test_cancelling.py`.
+
+**Cost.** One more task for each connection, and for each call that a relay passes on.
