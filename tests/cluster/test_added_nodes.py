@@ -13,6 +13,7 @@ from tasuki import api
 from tasuki.cluster import agent, up
 from tasuki.cluster.layout.machines import draft_cluster
 from tasuki.cluster.processes.starting import SURVIVES_FOR_S
+from tasuki.cluster.state import StateFolder
 from tasuki.wire.peers import is_listening
 from tests.support.cluster import FABRIC
 
@@ -74,7 +75,7 @@ async def test_a_machine_does_not_report_an_added_node_as_started_until_it_works
     assert await edition_after_two_looks() == 5
 
 
-async def test_with_no_leader_an_orchestrator_of_an_old_layout_is_restarted_unasked():
+async def test_with_no_leader_an_orchestrator_of_an_old_layout_is_restarted_unasked(tmp_path):
     async def restart(name: str) -> None:
         restarted.append(name)
 
@@ -88,7 +89,7 @@ async def test_with_no_leader_an_orchestrator_of_an_old_layout_is_restarted_unas
         has_old_layout=lambda _: True,
         restart=restart,
     )
-    machine, restarted = agent.Agent("a", None, supervisor, None, None), []
+    machine, restarted = agent.Agent("a", StateFolder(tmp_path), supervisor, None, None), []
     async with httpx.AsyncClient(transport=httpx.MockTransport(lambda _: httpx.Response(503))) as client:
         machine._answered_s -= 60
         await machine._exchange(client)

@@ -60,7 +60,9 @@ async def running(coroutine):
 
 
 def with_another_at(address):
-    return SimpleNamespace(name="a", directory=SimpleNamespace(orchestrators={"b": Address(*address)}))
+    return SimpleNamespace(
+        clock_origin_us=0, name="a", directory=SimpleNamespace(orchestrators={"b": Address(*address)})
+    )
 
 
 async def test_a_leader_that_is_cut_off_from_the_store_and_a_peer_holds_no_request(store, term, monkeypatch):

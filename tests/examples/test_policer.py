@@ -113,8 +113,10 @@ def test_one_rate_holds_for_all_ports_from_the_file_and_from_a_controller(rig):
     controller.set_pipeline(p4info=controller.get_pipeline().p4info, p4_device_config=PROGRAM, how=RECONCILE)
     controller.write((p4r.Update.MODIFY, p4r.MeterEntry(**cell)))
     assert policer.offer(8) == {AS_SENT: 8}
-    faulty = p4r.MeterEntry(**cell, config={"cir": -1}), p4r.MeterEntry(meter_id=meter.preamble.id)
-    assert controller.write(*((p4r.Update.MODIFY, each) for each in faulty)) == [
+    faulty = p4r.MeterEntry(**cell, config={"cir": -1})
+    every_cell = p4r.MeterEntry(meter_id=meter.preamble.id, config=bursts(0, 0))
+    assert controller.write((p4r.Update.MODIFY, faulty), (p4r.Update.MODIFY, every_cell)) == [
         "INVALID_ARGUMENT",
-        "UNIMPLEMENTED",
+        "OK",
     ]
+    assert not policer.offer(4)

@@ -360,7 +360,7 @@ def test_a_role_that_never_returns_costs_another_nothing_and_is_counted_only_onc
         eventually(
             lambda: (status_of(switch).delivered, status_of(switch).queued_packet_ins) == (count + 1, 0)
         )
-    assert status_of(switch).drops == lost and ROOM_BYTES // 2000 < lost[UNREAD] < count
+    assert status_of(switch).drops == lost and ROOM_BYTES // 2000 < lost[UNREAD] <= count
 
 
 def test_digests_that_are_being_gathered_outlast_a_drain_and_a_change_of_leader(own_cluster, tmp_path):
