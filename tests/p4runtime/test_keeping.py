@@ -2,6 +2,7 @@
 
 import json
 
+import grpc
 import pytest
 from finsy.proto import p4r
 
@@ -10,7 +11,7 @@ from tests.p4runtime.test_externs import findings, row
 from tests.p4runtime.test_replication import session
 from tests.support import externs
 from tests.support.externs import GREEN, IDS, RED, bursts
-from tests.support.p4runtime import CPU_PORT, INSERT, MODIFY, document, frame
+from tests.support.p4runtime import CPU_PORT, INSERT, MODIFY, Set, document, frame
 from tests.support.programs import samples
 from tests.support.programs.lab import EGRESS_CLONE, INGRESS_CLONE, OLD_RULE, Met, Shape, met_by, route, rule
 
@@ -149,6 +150,19 @@ def test_a_meter_keeps_its_cells_rates_as_it_grows_and_shrinks(new_switch):
 def test_a_meter_that_has_no_rates_can_be_removed(new_switch):
     switch = new_switch(**with_cells(4, entries={"meter_entries": [{"meter": "ingress.cell_rates"}]}))
     assert submit(switch, **with_cells(0, keep_entries=True)).version == 2
+
+
+@pytest.mark.parametrize("action", [Set.VERIFY_AND_COMMIT, Set.RECONCILE_AND_COMMIT])
+def test_a_meter_whose_rates_are_gone_may_become_one_that_can_have_none(new_switch, action):
+    controller = new_switch(**with_cells(4)).primary()
+    config = {"p4info": None, "p4_device_config": json.dumps(with_cells(70_000)["program"]).encode()}
+    assert controller.write((MODIFY, rates(1))) == ["OK"]
+    if action == Set.RECONCILE_AND_COMMIT:
+        with pytest.raises(grpc.RpcError, match="meters with rates"):
+            controller.set_pipeline(action, **config)
+        controller.set_pipeline(Set.VERIFY_AND_COMMIT, p4info=None, p4_device_config=externs.PROGRAM)
+    controller.set_pipeline(action, **config)
+    assert 70_000 in [each.size for each in controller.get_pipeline().p4info.meters]
 
 
 def test_a_value_set_can_be_emptied(new_switch):

@@ -4,6 +4,7 @@ This module runs in a worker. It is separate from the P4Runtime server so that w
 server.
 """
 
+import contextlib
 import pickle
 from collections.abc import Mapping, Set
 from dataclasses import dataclass, replace
@@ -19,9 +20,9 @@ from tasuki.control.compiling.request import read_request
 from tasuki.control.compiling.value_sets import Declared, follow_value_sets
 from tasuki.entries import Schema
 from tasuki.entries.edits import Mode
-from tasuki.errors import InputError
+from tasuki.errors import InputError, UnsupportedError
 from tasuki.inputs.bounds import require_bounded
-from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, read_settings
+from tasuki.p4 import RATES_PREFIX, Settings, load_externs, load_profiles, load_program, read_settings
 from tasuki.p4.bmv2.annotations import with_entries_as_in
 from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.digests import digest_table
@@ -86,7 +87,7 @@ def with_config(
         program = msgspec.Raw(with_entries_as_in(bytes(program), program_in(origin or body), sizes))
     keys["program"] = program
     p4info = text_format.MessageToString(config.p4info, as_one_line=True) or None
-    settings = _settings_in(present, program, p4info)
+    settings = _without_unratable_meters(_settings_in(present, program, p4info), program)
     if not keep_entries:
         settings = replace(settings, value_sets={})
     if settings != Settings():
@@ -161,6 +162,8 @@ def keep_settings(
     )
     if stranded_by and mode is not Mode.MERGE:
         present, as_they_are = (_stranded(each, stranded_by) for each in (present, as_they_are))
+    if mode is not Mode.REPLACE and present.rated_meters - own.rated_meters - written.rated_meters:
+        present = written.overridden_by(_without_unratable_meters(present, keys["program"]))
     unnamed_sets = {name: each for name, each in present.value_sets.items() if name not in own.value_sets}
     kept = {
         Mode.MERGE: written.overridden_by(present.kept_by_a_merge(before, own)),
@@ -190,6 +193,18 @@ def keep_settings(
         extended[key] = [*msgspec.json.decode(entries.get(key, b"[]"), type=list[msgspec.Raw]), *added]
     extended["value_set_entries"] = Settings(value_sets=value_sets).as_file().value_set_entries
     return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded, orphaned)
+
+
+def _without_unratable_meters(settings: Settings, program: msgspec.Raw) -> Settings:
+    """Stop naming the meters of an earlier version to which this program could not give rates."""
+    named = frozenset[str]()
+    for added in (settings.rated_meters, *({name} for name in sorted(settings.rated_meters))):
+        with contextlib.suppress(UnsupportedError):
+            if not added <= named:
+                trial = Settings(rated_meters=named | added)
+                load_program(bytes(program), msgspec.json.encode(trial.as_file()))
+                named = trial.rated_meters
+    return replace(settings, rated_meters=named)
 
 
 def _stranded(settings: Settings, by: bytes) -> Settings:
