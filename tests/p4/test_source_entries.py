@@ -5,8 +5,10 @@ import json
 import pytest
 
 from tasuki import p4
-from tasuki.p4.bmv2.annotations import members_in, with_entries_as_in
+from tasuki.control.compiling.meanings import moved_members
+from tasuki.p4.bmv2.annotations import with_entries_as_in
 from tasuki.p4c import compile_p4, has_p4c
+from tests.support.p4runtime import document
 
 SOURCE = """
 #include <core.p4>
@@ -45,22 +47,20 @@ def test_negative_entries_match_their_range_and_leave_registers_their_signs(tmp_
     assert signs == {"In.offset": True, "In.plain": False, "outer": True}
 
 
-UNGUARDED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="p4c writes no P4Info for such a key."
-)
-
-
 @pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
-@pytest.mark.parametrize("key", ["h.h.a", pytest.param("m.mood", marks=UNGUARDED)])
+@pytest.mark.parametrize("key", ["h.h.a", "m.mood"])
 def test_a_registers_enum_is_noted_so_that_no_edit_renumbers_it_unasked(tmp_path, key):
     keyed = f"""register<mood_t>(1) moods;
     table u {{ key = {{ {key}: exact; }} actions = {{ hit; }} }}
-    apply {{ moods.read(m.mood, 0); u.apply(); }}"""
+    apply {{ moods.read(m.mood, 0); u.apply(); moods.write(0, mood_t.ANGRY); }}"""
     source = SOURCE.replace("LOW .. HIGH", "1 .. 2").replace("apply { t.apply(); }", keyed)
     source = source.replace("struct ms {}", "enum mood_t { CALM, ANGRY } struct ms { mood_t mood; }")
-    (tmp_path / "moods.p4").write_text(source)
-    compiled = json.dumps(compile_p4(tmp_path / "moods.p4")).encode()
-    assert members_in(compiled) == {"In.moods": ("CALM", "ANGRY")}
+    bodies = []
+    for text in (source, source.replace("CALM, ANGRY", "CALM, GLAD, ANGRY")):
+        (tmp_path / "moods.p4").write_text(text)
+        bodies.append(document(1, program=compile_p4(tmp_path / "moods.p4"), p4info=None))
+    holders = [("register", "In.moods"), *[("key", "In.u", key)] * (key == "m.mood")]
+    assert moved_members("app", bodies[0], *bodies) == {holder: {1: "ANGRY"} for holder in holders}
 
 
 def program(keys: str, **more) -> bytes:

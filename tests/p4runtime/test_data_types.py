@@ -93,6 +93,15 @@ def test_a_member_that_only_a_held_version_has_keeps_its_number_too(new_switch):
     assert [code for code, _ in losses(switch, **with_moods("CALM", "ANGRY", "GLAD", "SAD"))] == ["data_loss"]
 
 
+def test_no_member_is_written_under_a_number_that_packets_take_for_another(new_switch):
+    switch = new_switch(**with_moods("CALM", "ANGRY"))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **with_moods("CALM", "GLAD", "ANGRY"), accept_loss=True)
+    cell = {"register_id": P4INFO.registers[0].preamble.id, "index": {"index": 1}}
+    updates = [(MODIFY, p4r.RegisterEntry(**cell, data={"enum": name})) for name in ("CALM", "GLAD", "ANGRY")]
+    assert switch.primary().write(*updates) == ["OK", "FAILED_PRECONDITION", "FAILED_PRECONDITION"]
+
+
 def test_a_struct_that_contains_itself_is_an_error():
     spec = p4t.P4DataTypeSpec(struct={"name": "loop_t"})
     with pytest.raises(InputError, match="nested"):

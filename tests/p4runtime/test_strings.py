@@ -70,9 +70,6 @@ def test_two_types_that_an_edit_merges_keep_all_their_strings():
     assert [after[one.name].get(text) for _, text in wanted] == [before[of.name][text] for of, text in wanted]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Strings that were set aside win over later ones."
-)
 def test_a_row_that_was_written_after_a_merge_keeps_its_string_when_the_types_part(new_switch):
     switch = new_switch(**KEYS | {"p4info": split()})
     controller = switch.primary()

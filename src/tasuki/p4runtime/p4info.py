@@ -79,6 +79,11 @@ def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> di
     return _signs_in_the_program(program, p4.load_externs(source)) | described
 
 
+def has_string_types(p4info: str | None) -> bool:
+    types = read_p4info(p4info).type_info.new_types.values() if p4info is not None else ()
+    return any(each.translated_type.HasField("sdn_string") for each in types)
+
+
 def enum_members(program: bytes, p4info: str | None) -> Members:
     """List the members of each register of a plain `enum` or `error`, by the P4Info or else the source."""
     members = members_in(program)

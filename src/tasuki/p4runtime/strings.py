@@ -44,6 +44,8 @@ def field_name(kind: Literal["key", "parameter", "metadata", "member"], owner: s
 class StringType(NamedTuple):
     name: str
     bits: int
+    field: str = ""
+    """The `field_name` of the field that has this type."""
 
 
 class Place(NamedTuple):
@@ -189,16 +191,27 @@ def carried_over(numbers: Numbers, old: FieldTypes, new: FieldTypes) -> tuple[Nu
             for name in carried
             if name.startswith(after + _ASIDE_SEPARATOR) and moved <= fields_set_aside(name)
         ]
-        for strings in (*map(carried.pop, restored), numbers[before]):
+        own, *others = *map(carried.pop, restored), numbers[before]
+        for strings in (own, *others):
             carried[after] = _merged(carried[after], strings) if after in carried else strings
-        if not restored and not numbers[before].items() <= carried[after].items():
-            carried[_ASIDE_SEPARATOR.join([before, *sorted(moved)])] = numbers[before]
+        if not own.items() <= carried[after].items():
+            carried[_ASIDE_SEPARATOR.join([before, *sorted(moved)])] = own
     return carried, {**{each: heirs.get(name, name) for each, name in old.items()}, **new}
 
 
 def fields_set_aside(name: str) -> set[str]:
     """Return the fields whose former strings `Numbers` has under this name. A type's own name has none."""
     return set(name.split(_ASIDE_SEPARATOR)[1:])
+
+
+def with_strings_written(wanted: Sequence[tuple[StringType, bytes]], numbers: Numbers) -> Numbers:
+    """Let the strings that are written to a field replace those that a merge has set aside for it."""
+    updated = dict(numbers)
+    for name in numbers:
+        if fields := fields_set_aside(name):
+            given = ((text, numbers.get(of.name, {})) for of, text in wanted if of.field in fields)
+            updated[name] = _merged({text: own[text] for text, own in given if text in own}, numbers[name])
+    return updated
 
 
 def _merged(own: Mapping[bytes, int], added: Mapping[bytes, int]) -> dict[bytes, int]:

@@ -53,7 +53,7 @@ def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths
 
     def noted(field: str, type_name: str, bits: int) -> StringType:
         field_types[field] = type_name
-        return StringType(type_name, bits)
+        return StringType(type_name, bits, field)
 
     for table in info.tables:
         signature = schema.tables[table.preamble.name]

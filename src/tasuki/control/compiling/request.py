@@ -23,10 +23,11 @@ from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import COMPILER_KEYS, plain_request
 from tasuki.inputs.accepted_loss import take_accept_loss_out
 from tasuki.json_text import as_utf8, whole_if_possible
+from tasuki.p4.bmv2.enums import Enums, enums_in
 from tasuki.p4.faults import Place, Value, decode
 from tasuki.p4.limits import MAX_NAME_LENGTH
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
-from tasuki.p4runtime.p4info import Members, as_described, enum_members
+from tasuki.p4runtime.p4info import Members, as_described, enum_members, has_string_types
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
@@ -79,6 +80,8 @@ class Request:
     """The blob with the chunks' texts, by its digest. It is empty until the leader fills it in."""
     has_direct_arrays: bool = True
     enum_members: Members = field(default_factory=dict)
+    enums: Enums = field(default_factory=dict)
+    has_strings: bool = False
     accepts_loss: bool = False
     """Whether it was sent with `accept_loss`. No stored document has that key."""
 
@@ -160,6 +163,8 @@ def read_request(name: str, body: bytes) -> Request:
         {rows.texts: b""} if rows else {},
         has_direct_arrays=_has_direct_arrays(program),
         enum_members=enum_members(program, text),
+        enums=enums_in(program),
+        has_strings=has_string_types(text),
     )
 
 

@@ -24,7 +24,13 @@ from tasuki.control.compiling.key_changes import (
     inherit_key_changes,
     tables_to_check,
 )
-from tasuki.control.compiling.meanings import exchanged_strings, renumbered_enums
+from tasuki.control.compiling.meanings import (
+    Moved,
+    exchanged_strings,
+    moved_members,
+    renumbered_cells,
+    renumbered_rows,
+)
 from tasuki.control.compiling.orphans import orphaned_rows, orphaned_value_set, strands_any
 from tasuki.control.compiling.pipeline_configs import keep_settings
 from tasuki.control.leading.leader import Document, Leader
@@ -106,11 +112,11 @@ async def _run_edit(
         return heritage_of_next(leader.state, deployment, submission.restores, amends=submission.amends)
 
     while True:
-        heritage = present_heritage()
+        heritage, strings = present_heritage(), leader.state.strings.get(known.id)
         try:
             return await _Edit(leader, known, submission, document, heritage, dry).run()
         except HeritageChangedError:
-            if present_heritage() == heritage:
+            if (present_heritage(), leader.state.strings.get(known.id)) == (heritage, strings):
                 raise
         finally:
             if not dry:
@@ -152,7 +158,8 @@ class _Edit:
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
         is_plain &= not (self._stranded_in or self.heritage.restored_files)
         reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
-        if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes):
+        moved = await self._moved_members()
+        if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes or moved):
             entries.release_writes(self.known)
         document, discarded, orphans = await self._with_settings_kept()
         document, is_rekeyed = await self._with_key_changes(document)
@@ -191,9 +198,10 @@ class _Edit:
             change,
             carries_writes=mode is not Mode.REPLACE and has_serving_writes,
             discarded_rows=discarded.total(),
-            orphaned_rows=orphans + await self._changed_meanings(document),
+            orphaned_rows=orphans + await self._renumbered(moved),
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
         )
+        change = await self._with_strings_compared(change, document)
         return Submitted(await self._ask(document, change), discarded)
 
     async def _merged_with_state(
@@ -322,22 +330,44 @@ class _Edit:
             orphaned += kept.orphaned
         return document, discarded, tuple(map(orphaned_value_set, dict.fromkeys(orphaned)))
 
-    async def _changed_meanings(self, document: Document) -> tuple[Reason, ...]:
-        """Name the cells and rows that would keep their numbers, and lose what those stand for."""
-        leader, state, known = self.leader, self.leader.state, self.known
-        reasons: tuple[Reason, ...] = ()
-        serving, members = self._serving_release, document.request.enum_members
-        numbers, types = state.strings.get(known.id, {}), state.string_types.get(known.id, {})
+    async def _moved_members(self) -> Moved:
+        """Find the members of enums that get other numbers, unless the request accepts or asks for that."""
+        serving, request, submission = self._serving_release, self.document.request, self.submission
+        is_asked_for = submission.accepts_loss or submission.clears_arrays or submission.restores
         with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
-            if members and serving and self.heritage.registers and not self.submission.clears_arrays:
-                served, latest = await self._body_of(serving.version), await self._body_of(self._origin)
-                comparing = partial(renumbered_enums, known.name, served, latest, members)
-                reasons += await leader.workers.run(comparing, self._tenant)
-            if len(numbers) > 1 and self._mode in (Mode.MERGE, Mode.KEEP):
+            if (request.enum_members or request.enums) and not is_asked_for:
+                latest = await self._body_of(self._origin)
+                served = await self._body_of(serving.version) if serving else latest
+                comparing = partial(moved_members, self.known.name, served, latest, self.document.body)
+                return await self.leader.workers.run(comparing, self._tenant)
+        return {}
+
+    async def _renumbered(self, moved: Moved) -> tuple[Reason, ...]:
+        """Name the cells and rows whose numbers would stand for other members. Writes wait meanwhile."""
+        reasons = renumbered_cells(moved) if self.heritage.registers else ()
+        keeps_rows = moved and self._mode is not Mode.REPLACE
+        for number in filter(None, (self._origin, self._stranded_in) if keeps_rows else ()):
+            file = await self._earlier_file(self._version(number).file, number)
+            copy = await self.leader.entries.as_serving(self.known, number, file)
+            replaced = Catalog(file.schema, {}) if self._mode is Mode.KEEP else file
+            kept = await in_steps(writes_in(copy.contents, copy.catalog.schema, replaced))
+            reasons += await in_steps(renumbered_rows(moved, kept))
+        return tuple(dict.fromkeys(reasons))
+
+    async def _with_strings_compared(self, change: EntriesChange, document: Document) -> EntriesChange:
+        """Add the fields whose numbers would stand for other strings to the losses."""
+        state, known = self.leader.state, self.known
+        numbers, types = state.strings.get(known.id, {}), state.string_types.get(known.id, {})
+        is_guarded = self._mode in (Mode.MERGE, Mode.KEEP) and not self.submission.accepts_loss
+        with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
+            if is_guarded and document.request.has_strings:
                 latest = await self._body_of(self._origin)
                 comparing = partial(exchanged_strings, known.name, latest, document.body, numbers, types)
-                reasons += await leader.workers.run(comparing, self._tenant)
-        return reasons
+                if (reasons := await self.leader.workers.run(comparing, self._tenant)) is not None:
+                    return replace(
+                        change, orphaned_rows=change.orphaned_rows + reasons, merged_strings=numbers
+                    )
+        return change
 
     async def _body_of(self, number: int) -> bytes:
         return await self.leader.blobs.get(self._version(number).document)

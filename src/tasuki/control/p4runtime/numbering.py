@@ -19,7 +19,7 @@ from tasuki.control.pacing import Pace
 from tasuki.entries import DefaultAction, Kind, Member, Schema, Space, TableEntry, View, items
 from tasuki.entries.edits import SetAside
 from tasuki.entries.updates import Entity
-from tasuki.errors import NotFoundError
+from tasuki.errors import NotFoundError, OvertakenError
 from tasuki.p4runtime.strings import (
     FieldTypes,
     Numbers,
@@ -28,6 +28,7 @@ from tasuki.p4runtime.strings import (
     field_name,
     fields_set_aside,
     with_numbers_for,
+    with_strings_written,
 )
 from tasuki.rollout import Situation, State
 
@@ -40,29 +41,36 @@ async def numbered(switch: Switch, updates: Iterable[p4r.Update]) -> AsyncIterat
 
     Once a type's numbers run out, the numbers that no entry has any more are freed.
     """
-    pipeline = (await switch.config()).pipeline
-    if not pipeline.strings:
+    if not (await switch.config()).pipeline.strings:
         yield
         return
-    wanted, pace = [], Pace()
+    async with switch.controllers.strings_turn:
+        while True:
+            with contextlib.suppress(OvertakenError):
+                await _store_numbers(switch, updates)
+                break
+        yield
+
+
+async def _store_numbers(switch: Switch, updates: Iterable[p4r.Update]) -> None:
+    """Raise `OvertakenError` if an edit comes in between, which was checked against the earlier strings."""
+    version = switch.deployment.version
+    pipeline, wanted, pace = (await switch.config(version)).pipeline, [], Pace()
     for update in updates:
         if update.type != p4r.Update.DELETE:
             wanted += [(place.type, place.value) for place in pipeline.strings.places(update.entity)]
         await pace.step()
-    async with switch.controllers.strings_turn:
-        state, deployment = switch.leader.state, switch.found.id
-        numbers, types = stored = state.strings.get(deployment, {}), state.string_types.get(deployment, {})
-        if not pipeline.strings.types.items() <= types.items():
-            kept = await _types_in_kept_versions(switch, numbers, types)
-            numbers, types = carried_over(numbers, kept, pipeline.strings.types)
-            switch.controllers.numbers_in_use.clear()
-        if any(
-            text not in numbers.get(of.name, {}) or numbers[of.name][text] >> of.bits for of, text in wanted
-        ):
-            numbers = await _with_new_strings(switch, wanted, numbers, types)
-        if (numbers, types) != stored:
-            await switch.leader.change(partial(_store, deployment=deployment, numbers=numbers, types=types))
-        yield
+    state, deployment = switch.leader.state, switch.found.id
+    numbers, types = stored = state.strings.get(deployment, {}), state.string_types.get(deployment, {})
+    if not pipeline.strings.types.items() <= types.items():
+        kept = await _types_in_kept_versions(switch, numbers, types)
+        numbers, types = carried_over(numbers, kept, pipeline.strings.types)
+        switch.controllers.numbers_in_use.clear()
+    if any(text not in numbers.get(of.name, {}) or numbers[of.name][text] >> of.bits for of, text in wanted):
+        numbers = await _with_new_strings(switch, wanted, numbers, types)
+    numbers = with_strings_written(wanted, numbers)
+    if (numbers, types) != stored:
+        await switch.leader.change(partial(_store, deployment, version, numbers, types))
 
 
 async def _types_in_kept_versions(switch: Switch, numbers: Numbers, stored: FieldTypes) -> FieldTypes:
@@ -164,8 +172,10 @@ def _numbers_in(entity: Entity, schema: Schema) -> Iterator[tuple[str, int]]:
             yield field_name("parameter", call.action, parameter.name), number
 
 
-def _store(given: Situation, deployment: str, numbers: Numbers, types: FieldTypes) -> State:
+def _store(deployment: str, version: int, numbers: Numbers, types: FieldTypes, given: Situation) -> State:
     state = given.draft().state
     if deployment in state.deployments:
+        if state.deployments[deployment].version != version:
+            raise OvertakenError("An edit has changed the program.")
         state.strings[deployment], state.string_types[deployment] = numbers, types
     return state

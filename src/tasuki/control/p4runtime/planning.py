@@ -40,6 +40,7 @@ _VERBS = {p4r.Update.INSERT: Verb.INSERT, p4r.Update.MODIFY: Verb.MODIFY, p4r.Up
 ATOMIC = (p4r.WriteRequest.ROLLBACK_ON_ERROR, p4r.WriteRequest.DATAPLANE_ATOMIC)
 MOST_CALLS_IN_A_BATCH = 1 << 24
 """The most calls in a batch's one-shot groups, counting each member as often as its weight says."""
+_HAS_ANOTHER_NUMBER = "That member has another number in the version that still serves."
 _OVERTAKEN = "An edit has changed the program."
 _MEANS_SOMETHING_ELSE = "An edit came in between, after which this update would mean something else."
 
@@ -264,7 +265,11 @@ class Planner:
 
     async def _plan_each(self, is_wanted: Callable[[int, p4r.Update], bool]) -> Batch:
         self.basis = await Basis.latest(self.switch)
-        pipeline = self.basis.pipeline
+        pipeline, serving = self.basis.pipeline, self.switch.serving
+        is_behind = serving and serving.version != self.basis.release.version and _members_in(pipeline)
+        served = (await self.switch.config(serving.version)).pipeline if serving and is_behind else pipeline
+        has_same_cells = serving and serving.build.counter_epoch == self.basis.release.build.counter_epoch
+        moved = _moved_members(served, pipeline) if has_same_cells else set()
         translator, renumbered = (
             self.switch.translator(pipeline),
             renumbered_ids(self._first_pipeline, pipeline),
@@ -294,6 +299,8 @@ class Planner:
                     profiles.require_watch_ports(message, ports, has_string_ports=pipeline.has_string_ports)
                 if update.type == p4r.Update.INSERT and pipeline.profiles:
                     _note_style(pipeline, message, one_shots)
+                if plan.register and (plan.register.name, plan.register.value) in moved:
+                    raise GRPCError(Status.FAILED_PRECONDITION, _HAS_ANOTHER_NUMBER)
                 batch.plans[position] = plan
                 update_count += 1 + len(plan.alike)
                 if plan.update and isinstance(plan.update.entity, TableEntry):
@@ -310,6 +317,28 @@ class Planner:
             if match_words > MAX_MATCH_WORDS:
                 raise GRPCError(Status.RESOURCE_EXHAUSTED, TOO_MANY_KEYS)
         return batch
+
+
+def _members_in(pipeline: Pipeline) -> dict[str, tuple[str, ...]]:
+    return {
+        each.name: each.cell.names
+        for each in pipeline.registers.values()
+        if each.cell.kind in ("enum", "error")
+    }
+
+
+def _moved_members(serving: Pipeline, latest: Pipeline) -> set[tuple[str, int]]:
+    """Return the register and both numbers of each member that the two versions number differently."""
+    served = {
+        name: {member: n for n, member in enumerate(each)} for name, each in _members_in(serving).items()
+    }
+    return {
+        (name, either)
+        for name, members in _members_in(latest).items()
+        for number, member in enumerate(members)
+        if served.get(name, {}).get(member, number) != number
+        for either in (number, served[name][member])
+    }
 
 
 def _leave_only_the_key(message: object) -> None:

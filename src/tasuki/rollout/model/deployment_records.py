@@ -97,6 +97,8 @@ class EntriesChange:
     carries_writes: bool = False
     orphaned_rows: tuple[Reason, ...] = ()
     """One reason for each table, profile, meter or value set that is gone, and had written rows."""
+    merged_strings: Mapping[str, Mapping[bytes, int]] | None = None
+    """For an edit that merges string types, the strings that it was checked against. They must not change."""
     kept_files: KeptFiles = field(default_factory=dict)
     strands_writes: bool = False
 

@@ -16,7 +16,7 @@ from tasuki.rollout.model.deployment_records import (
     Version,
 )
 from tasuki.rollout.model.generation_records import Stage
-from tasuki.rollout.model.heritage import Heritage, require_heritage, settle_kept_rows
+from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, require_heritage, settle_kept_rows
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, users_of_releases
@@ -165,6 +165,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     if not edit.tenant and (owner := tenant_of(state, edit.name)):
         raise ConflictError(f"Tenant {owner} was added while this edit was being placed.")
     require_heritage(state, edit.name, edit.restores, edit.heritage)
+    if edit.entries.merged_strings not in (None, state.strings.get(edit.deployment, {})):
+        raise HeritageChangedError(f"{edit.name} got new strings during this edit. Send it again.")
     check_ports(state, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)
