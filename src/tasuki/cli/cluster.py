@@ -179,8 +179,9 @@ def upgrade(
     machine = upgrading.wait(folder, replaced, timeout_s=timeout_s, on_progress=say)
     for reason in machine.blocked:
         typer.echo(f"blocked: {reason.message}")
-    if machine.blocked:
+    if any(reason.code != "registers" for reason in machine.blocked):
         typer.echo("It goes on once that switch is drained, as by `tasuki drain SWITCH --allow-drops`.")
+    if machine.blocked:
         raise typer.Exit(ExitCode.REFUSED)
     typer.echo(f"Machine {machine.name} runs Tasuki {machine.version}.")
 

@@ -16,7 +16,7 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import custody, generations, left_cells
+from tasuki.rollout.routing import custody, generations, left_cells, standbys
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 
@@ -54,6 +54,8 @@ def blocks(situation: Situation, node: str, departure: Departure) -> tuple[Reaso
     """Say why a node cannot go, however long the operation waits."""
     wait = _held_unheard(situation, node, departure) or _held_by_queues(situation, node, departure)
     wait = wait or _held_by_its_disk(situation, node, departure)
+    if node in situation.fabric.endpoints:
+        wait = wait or _held_by_registers(situation, node)
     return wait.reasons if wait else ()
 
 
@@ -79,12 +81,36 @@ def allows_drops(state: State, node: str) -> bool:
 
 def held_by_traffic(situation: Situation, node: str, departure: Departure) -> Wait | None:
     held_by = _held_by_switch if node in situation.fabric.switches else _held_by_rack
-    return held_by(situation, node, departure)
+    return _held_by_registers(situation, node) or held_by(situation, node, departure)
+
+
+def _held_by_registers(situation: Situation, node: str) -> Wait | None:
+    """Cells end with their node's process, so neither a restart nor leave to drop packets excuses them.
+
+    A switch's drain says why it is blocked. A rack has no drain, so its wait has the reasons.
+    """
+    what = f"{node} to hand its registers over"
+    if node in situation.fabric.switches:
+        return Wait(what) if custody.is_keeper(situation, node) else None
+    if not (custody.is_keeper(situation, node) or _is_needed_as_standby(situation, node)):
+        return None
+    silent = custody.held_for_silent_holders(situation, node)
+    return Wait(what, silent or custody.held_for_want_of_an_owner(situation, node))
+
+
+def _is_needed_as_standby(situation: Situation, rack: str) -> bool:
+    """Say whether another rack is to relieve a standby first, or its owner has failed and awaits a repair."""
+    state = situation.state
+    for generation in state.generations.on(rack) if situation.up(rack) else ():
+        owners = [owner for owner, *others in generation.routing.holders.values() if rack in others]
+        if owners and generation is state.current(generation.deployment):
+            has_its_owners = all(situation.holds(owner, generation) for owner in owners)
+            if not has_its_owners or rack in standbys.racks_to_relieve(situation, generation):
+                return True
+    return False
 
 
 def _held_by_switch(situation: Situation, switch: str, departure: Departure) -> Wait | None:
-    if custody.is_keeper(situation, switch):
-        return Wait(f"{switch} to hand its registers over")
     if situation.up(switch) and situation.observed.reports[switch].counting:
         return Wait(f"the last counts of {switch}")
     if any(_needs(situation, each, switch, departure) for each in situation.state.generations.on(switch)):

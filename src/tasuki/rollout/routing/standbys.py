@@ -42,8 +42,33 @@ def spare_sram(situation: Situation, release: Release, loading: Collection[str] 
     return SpareSram(
         free_blocks=short,
         kept_blocks={each: {r: kept[each][r] for r in own & kept[each].keys()} for each in keeping},
-        racks=tuple(sorted(filter(situation.up, _own_racks(release) | _idle_racks(situation, release)))),
+        racks=_racks_to_stand_by(situation, release),
     )
+
+
+def _racks_to_stand_by(situation: Situation, release: Release) -> tuple[str, ...]:
+    """List the racks that may keep a release's cells. If all are about to end, it is the last to restart."""
+    racks = sorted(filter(situation.up, _own_racks(release) | _idle_racks(situation, release)))
+    ending = _racks_about_to_end(situation)
+    return tuple([rack for rack in racks if rack not in ending] or racks[-1:])
+
+
+def _racks_about_to_end(situation: Situation) -> set[str]:
+    """Return the racks whose processes a move or an upgrade is about to end, even if they have ports."""
+    state, racks = situation.state, situation.fabric.endpoints
+    ending = set(state.move.targets if state.move and state.move.allow_drops else ())
+    for machine in state.machines.values():
+        if machine.has_turn and machine.outdated.keys() <= racks.keys():
+            ending.update(rack for rack, boot in machine.outdated.items() if state.node(rack).boot == boot)
+    return {node for node in ending if node in racks}
+
+
+def racks_to_relieve(situation: Situation, current: Generation) -> set[str]:
+    """Return a generation's standbys that are racks about to end, if another rack can take their place."""
+    ending, release = _racks_about_to_end(situation), situation.state.release(current.release)
+    found = {node for holders in current.routing.holders.values() for node in holders if node in ending}
+    others = _racks_to_stand_by(situation, release) if found and release else ()
+    return found.difference(others) if others else set()
 
 
 def _own_racks(release: Release) -> set[str]:
