@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki import api
+from tasuki.client.waves import Waves
 from tasuki.errors import ConflictError
 from tasuki.fabric import dump_fabric
 from tests.api.test_commands import tasuki  # noqa: F401
@@ -92,3 +93,21 @@ def test_every_switch_goes_through_maintenance_once_although_a_command_fails(rig
     for wave in log.read_text().splitlines():
         assert not any(set(rack.switches) <= set(wave.split()) for rack in FABRIC.endpoints.values())
     assert rig.client.all_maintenance() == []
+
+
+def test_two_runs_with_one_name_leave_each_others_switches_drained(rig):
+    spines = ["plane0-spine0", "plane1-spine1"]
+    first, second = (Waves(rig.client, "wave", [rig.client.switch(name)], 1) for name in spines)
+    assert first.drain(first.choose(), 60) + second.drain(second.choose(), 60) == spines
+    assert [rig.client.switch(name).state for name in spines] == ["drained", "drained"]
+    first.give_back(spines[:1], 60)
+    assert rig.client.maintenance(second.maintenance).drained == (spines[1],)
+    second.give_back(spines[1:], 60)
+    assert rig.client.all_maintenance() == []
+
+
+def test_a_maintenance_that_is_to_be_new_replaces_no_other(rig):
+    rig.client.drain("wave", api.MaintenanceRequest(switches=["plane0-spine0"], only_if_new=True))
+    with pytest.raises(ConflictError, match="already"):
+        rig.client.drain("wave", api.MaintenanceRequest(switches=["plane1-spine1"], only_if_new=True))
+    assert rig.client.maintenance("wave").switches == ("plane0-spine0",)

@@ -149,6 +149,10 @@ class MaintenanceRequest(Input):
     # journal/bugs/registers/allowed-drops-gave-up-a-paused-holder.md.
     keep_registers: bool = False
     """Never give up a register's writes, whatever fails later. The request is refused if it would at once."""
+    # Gains that two callers who choose one name cannot undrain each other's switches. It is off because a PUT
+    # also changes a maintenance. See journal/bugs/operations/two-maintain-runs-undrained-each-other.md.
+    only_if_new: bool = False
+    """Turn the request down if a maintenance already has this name."""
 
 
 class BlockedSwitch(Document):

@@ -72,7 +72,8 @@ def maintain(
         raise typer.BadParameter("give --run or --dry-run")
     if any(each.name == name for each in session.client.all_maintenance()):
         raise ConflictError(
-            f"There is a maintenance named {name}. End it with `tasuki undrain {name}` first."
+            f"There is a maintenance named {name}. If another run is at work on it, give --name."
+            f" Otherwise end it with `tasuki undrain {name}` first."
         )
     known = session.client.switches()
     chosen = matching(known, patterns) if patterns else known
@@ -83,7 +84,7 @@ def maintain(
     finished: list[list[str]] = []
     while wave := waves.choose():
         if run and not dry_run and (wave := waves.drain(wave, timeout_s)):
-            _run_on(wave, len(finished) + 1, run, name)
+            _run_on(wave, len(finished) + 1, run, waves.maintenance)
             if done:
                 with done.open("a") as file:
                     print(*wave, sep="\n", file=file)

@@ -106,7 +106,9 @@ def drain(
     wanted = api.MaintenanceRequest(
         switches=names, links=links, allow_drops=allow_drops or off, keep_registers=not off
     )
-    name = name or _unused_name(session, file.stem if file else [*names, *(link or ())][0], wanted)
+    if not name:
+        name = file.stem if file else [*names, *(link or ())][0]
+        wanted = wanted.model_copy(update={"only_if_new": not _extends_a_maintenance(session, name, wanted)})
     try:
         is_blocked = (
             _plan_drain(session, name, wanted)
@@ -238,14 +240,18 @@ def matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switch
     return list(chosen.values())
 
 
-def _unused_name(session: "Session", name: str, wanted: "api.MaintenanceRequest") -> str:
-    """Reusing a name by accident would put drained switches back in service, perhaps while they are off."""
+def _extends_a_maintenance(session: "Session", name: str, wanted: "api.MaintenanceRequest") -> bool:
+    """Say whether a maintenance has this name, and raise if it has anything that is not `wanted`.
+
+    Reusing a name by accident would put drained switches back in service, perhaps while they are off.
+    """
     wanted_links = [{link.a, link.b} for link in wanted.links]
-    for other in session.client.all_maintenance():
+    namesakes = [each for each in session.client.all_maintenance() if each.name == name]
+    for other in namesakes:
         has_its_links = all({link.a, link.b} in wanted_links for link in other.links)
         is_covered = set(other.switches) <= set(wanted.switches) and has_its_links
-        if other.name == name and not is_covered:
+        if not is_covered:
             raise ConflictError(
                 f"A maintenance of other switches or links is already named {name}. Give --name."
             )
-    return name
+    return bool(namesakes)

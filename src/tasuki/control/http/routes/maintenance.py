@@ -10,6 +10,7 @@ from fastapi import APIRouter, Path, Query, Request
 from tasuki import api
 from tasuki.control import views
 from tasuki.control.http.access import Context, OperatorRoute, hold_until
+from tasuki.errors import ConflictError
 from tasuki.rollout import Situation, State, reconciler
 from tasuki.rollout.operations.trial import Verdict
 from tasuki.rollout.routing.stakes import registers_at_stake
@@ -55,6 +56,8 @@ async def plan_maintenance(
 
 def _requesting(name: str, wanted: api.MaintenanceRequest, context: Context) -> Callable[[Situation], State]:
     def decide(now: Situation) -> State:
+        if wanted.only_if_new and name in now.state.maintenance:
+            raise ConflictError(f"There is already a maintenance named {name}.")
         _accepted_stakes(now, wanted)
         links = [(link.a, link.b) for link in wanted.links]
         return intent.request_maintenance(
