@@ -226,6 +226,29 @@ def test_when_the_leader_goes_the_page_says_so_and_then_follows_the_next(page, v
     eventually(lambda: rig.http().get("/readyz").is_success)
 
 
+@pytest.mark.parametrize("by_link", [False, True])
+def test_a_typed_token_reaches_the_next_leader_and_is_in_no_address(page, rig, by_link):
+    old, addresses = rig.client.cluster().leader, []
+    page.on("framenavigated", lambda frame: addresses.append(frame.url))
+    page.goto(rig.leader)
+    page.get_by_label("Token").fill(rig.cluster.token)
+    page.keyboard.press("Enter")
+    expect(page.locator(".identity")).to_contain_text(f"led by {old}")
+    rig.cluster.stop(old)
+    try:
+        link = page.get_by_role("link", name="Go to")
+        addresses.append(link.get_attribute("href"))
+        [new] = eventually(lambda: {rig.client.cluster().leader} - {old})
+        if by_link:
+            link.click()
+    finally:
+        rig.cluster.start(old)
+    expect(page.locator(".identity")).to_contain_text(f"led by {new}")
+    eventually(lambda: old in rig.client.cluster().orchestrators and rig.http().get("/readyz").is_success)
+    assert not any(rig.cluster.token in each for each in addresses)
+    assert page.evaluate("window.name") == ""
+
+
 LAY_OUT = """async (fabric) => {
   const [{Topology}, {isTiered, tierLayout}, {stressLayout}] = await Promise.all(
     ["topology", "tiers", "stress"].map((name) => import(`./static/map/${name}.js`)));

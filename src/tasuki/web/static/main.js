@@ -4,7 +4,7 @@
 // draw. So an answer that comes after the reader has moved on is simply never shown.
 
 import { addressOf, chosen } from "./lib/address.js";
-import { ApiError, Status, addressAt, adoptToken, get, token } from "./lib/api.js";
+import { ApiError, Status, addressAt, adoptToken, carryTokenTo, get, token } from "./lib/api.js";
 import { h, patch } from "./lib/dom.js";
 import { clock } from "./lib/format.js";
 import { DropsView } from "./views/drops.js";
@@ -116,8 +116,8 @@ class Session {
     if (error.status === Status.UNKNOWN_TOKEN) return signOut("The orchestrator does not know that token.");
     if (error.status === Status.OTHER_LEADER) return followLeader();
     if (!(error instanceof ApiError)) console.error(error);
-    const known =
-      error.status === Status.NO_ANSWER ? Object.entries(this.#shown?.cluster?.orchestrators ?? {}) : [];
+    const isCutOff = [Status.NO_ANSWER, Status.UNAVAILABLE].includes(error.status);
+    const known = isCutOff ? Object.entries(this.#shown?.cluster?.orchestrators ?? {}) : [];
     const others = known.filter(([, host]) => host !== location.host);
     this.#currentView = null;
     document.body.classList.add("stale");
@@ -161,7 +161,7 @@ function outage({ name, state, nodes, control, off_in_s: offInS }) {
 /** Asked for the page itself, a follower redirects to the leader, and the browser keeps the fragment. */
 function followLeader() {
   session.stop();
-  history.replaceState(null, "", addressAt(location.host));
+  history.replaceState(null, "", carryTokenTo(location.host));
   location.reload();
 }
 
@@ -195,6 +195,11 @@ element("sign-in").addEventListener("submit", (event) => {
   start();
 });
 element("sign-out").addEventListener("click", () => signOut(""));
+element("notices").addEventListener("click", (event) => {
+  if (!event.target.matches("a")) return;
+  event.preventDefault();
+  location.assign(carryTokenTo(event.target.host));
+});
 window.addEventListener("hashchange", () => (adoptToken() ? start() : refresh()));
 document.addEventListener("visibilitychange", () => document.hidden || session?.poll());
 document.addEventListener("keydown", (event) => {

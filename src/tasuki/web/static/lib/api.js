@@ -3,9 +3,16 @@
 import { addressWith, chosen } from "./address.js";
 
 const TOKEN_KEY = "tasuki-token";
+const CARRIED = "tasuki-carried:";
 const TIMEOUT_MS = 20_000;
 
-export const Status = { NO_ANSWER: 0, OTHER_LEADER: 307, UNKNOWN_TOKEN: 401, NOT_FOUND: 404 };
+export const Status = {
+  NO_ANSWER: 0,
+  OTHER_LEADER: 307,
+  UNKNOWN_TOKEN: 401,
+  NOT_FOUND: 404,
+  UNAVAILABLE: 503,
+};
 
 export class ApiError extends Error {
   constructor(status, message) {
@@ -20,19 +27,37 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
-/** Takes a token out of the address, and so out of bookmarks and screenshots. Says whether there was one. */
+/** Takes a token out of the address, or from the tab's last orchestrator. Says whether there was one. */
 export function adoptToken() {
-  const given = chosen().token;
-  if (!given) return false;
-  token.set(given);
-  history.replaceState(null, "", addressWith({ token: null }));
-  return true;
+  const { token: written, pad } = chosen();
+  const given = written || (pad && carriedToken(pad));
+  window.name = "";
+  if (given) token.set(given);
+  if (written || pad) history.replaceState(null, "", addressWith({ token: null, pad: null }));
+  return Boolean(given);
 }
 
-/** Each orchestrator is another origin with its own storage, so the token has to travel in the fragment. */
-export function addressAt(host) {
-  return `${location.protocol}//${host}/${addressWith({ token: token.get() })}`;
+export const addressAt = (host, changes = {}) => `${location.protocol}//${host}/${addressWith(changes)}`;
+
+/**
+ * Returns an address that signs this tab in at an orchestrator, once. Each is an origin with its own storage.
+ *
+ * An address stays in the browser's history, and a tab's name may be read by the next site that it shows. So
+ * the address has a one-time pad and the name has the token under that pad: neither tells anything alone.
+ */
+export function carryTokenTo(host) {
+  const plain = new TextEncoder().encode(token.get());
+  const pad = crypto.getRandomValues(new Uint8Array(plain.length));
+  window.name = CARRIED + xor(plain, pad).join(".");
+  return addressAt(host, { pad: pad.join(".") });
 }
+
+function carriedToken(pad) {
+  if (!window.name.startsWith(CARRIED)) return null;
+  return new TextDecoder().decode(xor(window.name.slice(CARRIED.length).split("."), pad.split(".")));
+}
+
+const xor = (bytes, pad) => Uint8Array.from(bytes, (byte, index) => byte ^ pad[index]);
 
 /** `get(["deployments", name], {limit: 5})` */
 export async function get(parts, query = {}) {
