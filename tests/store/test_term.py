@@ -25,7 +25,7 @@ from tasuki.store import (
     restore,
     write_backup,
 )
-from tasuki.store.backends.interface import KeyRange, Usage
+from tasuki.store.backends.interface import KeyRange, Usage, Write
 from tasuki.store.election import bid
 from tasuki.store.fence import HEAD_KEY, Head
 from tests.support.waiting import until
@@ -613,3 +613,12 @@ async def test_a_value_is_replaced_again_and_again_in_a_store_that_has_room_for_
             expected = {"stays": b"", "large": large, "next": mark}
             assert (await read_store(store)).values == await term.load() == expected
     assert await ledger_of(store) == expected
+
+
+async def test_a_new_leader_frees_the_room_of_a_checkpoint_that_was_never_finished(store):
+    async with leading(store) as term:
+        await term.commit({"stays": b"here"})
+        kept = await store.scan(KeyRange.under("ledger/"))
+        await term._fence.write(Write({f"ledger/{2:016}.whole/1": noise(1000)}))
+    assert await ledger_of(store) == {"stays": b"here"}
+    assert await store.scan(KeyRange.under("ledger/")) == kept

@@ -5,6 +5,7 @@
 **Cause.** The cancellation was raised after the cell was written, and before the receipt was stored. The register's owner remembers a write for 50 s.
 
 **Fix.** A batch that runs on past its cancellation stores its receipt. A repeat with no final receipt sets no register once its age is over 40 s.
+A second tester broke that with a planned stop, since stored cells bring no memory of writes. So the age may not reach back into a stop either.
 
 **Test.** Two tests of `write_cells` in `tests/p4runtime/test_side_by_side.py`.
 

@@ -12,7 +12,7 @@ import asyncio
 import itertools
 import math
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -97,6 +97,15 @@ def replay(found: Mapping[str, bytes]) -> Replay:
     return state
 
 
+def _leftovers(pieces: Iterable[str], found: Mapping[str, bytes]) -> Iterator[KeyRange]:
+    """Yield the records that were never finished, and those that the last checkpoint has replaced."""
+    names = set(map(records.name_of, pieces))
+    yield from map(records.keys_of, sorted(names - found.keys()))
+    checkpoint = max((name for name in found if name.endswith(".whole")), default=None)
+    if checkpoint and min(names) < checkpoint:
+        yield KeyRange(PREFIX, checkpoint)
+
+
 def _unpack(name: str, packed: bytes) -> _Recorded:
     try:
         return msgspec.msgpack.decode(records.decompress(packed), type=dict[str, bytes | bool | None])
@@ -116,8 +125,13 @@ class Ledger:
 
     @classmethod
     async def read(cls, fence: Fence) -> "Ledger":
-        found = records.assemble(await fence.scan(KeyRange.under(PREFIX)))
-        return cls(fence, await asyncio.to_thread(replay, found))
+        """Also delete what a leader left that died in a commit. Its room is on no account."""
+        pieces = await fence.scan(KeyRange.under(PREFIX))
+        found = records.assemble(pieces)
+        state = await asyncio.to_thread(replay, found)
+        for leftover in _leftovers(pieces, found):
+            await fence.write(Write(deletes=[leftover]))
+        return cls(fence, state)
 
     @property
     def last_commit(self) -> int:

@@ -251,9 +251,15 @@ async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Writte
 
 
 def _require_remembered_by_owners(switch: Switch, batch: Batch, *, has_begun: bool) -> None:
-    """Raise if an earlier try may have written a register so long ago that its owner would write it again."""
+    """Raise if an earlier try may have written a register, and its owner would write it again.
+
+    An owner forgets a write after a while, and cells that come from the store bring no such memory.
+    """
     plans = batch.plans.values()
-    if not any(plan.register for plan in plans) or switch.age_s <= _REGISTERS_ARE_REPEATED_FOR_S:
+    if not (switch.age_s and any(plan.register for plan in plans)):
+        return
+    running_s = switch.leader.situation().now_s - switch.deployment.started_s
+    if switch.age_s <= min(_REGISTERS_ARE_REPEATED_FOR_S, running_s):
         return
     begins_with_a_receipt = batch.sets_cells_in_steps or any(plan.update for plan in plans)
     if has_begun or not begins_with_a_receipt:

@@ -326,6 +326,8 @@ class Deployment:
     """No packet that enters at any other port gets a version older than `reachable_version`."""
     committed_epoch: int = 0
     """The counter epoch of the last clearing that was committed, and that no undo has called off."""
+    started_s: float = 0.0
+    """When it last came out of a planned stop."""
 
     @property
     def is_interrupted(self) -> bool:

@@ -295,6 +295,7 @@ def resume(given: Situation, author: str | None = None) -> State:
     if state.stop:
         state.stops.clear()
         for deployment in list(state.deployments.values()):
+            situation.update_deployment(deployment, started_s=situation.now_s)
             situation.change_run_state(deployment, RunCause.START)
             _call_off_pending_routes(state, deployment)
         situation.record("started", "The cluster starts again.", author=author)
