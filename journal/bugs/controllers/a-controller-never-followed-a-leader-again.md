@@ -4,8 +4,9 @@
 
 **Cause.** A `TaskGroup` that is cancelled just as one of its parts fails raises only the failure. The node's driver took that for one more lost connection, and dialled again. The controller follows the next leader only once the last one's drivers have ended.
 
-**Fix.** Each loop that tries again runs its attempt through `unless_cancelled`: the driver's, the leader's for its controllers, and the relay's. `Task.cancelling()` was no use, since grpclib cancels a task to end a call, and never takes that back.
+**Fix.** The driver, and the leader for its controllers, run each attempt through `unless_cancelled`. `Task.cancelling()` was no use, since grpclib cancels a task to end a call, and never takes that back.
+The relay's loop has the same shape, though no hang of it is known. There the extra task left reference cycles behind each ended stream, so that was undone.
 
 **Test.** `tests/control/domain/test_cancelling.py`.
 
-**Cost.** One more task for each connection, and for each call that a relay passes on.
+**Cost.** One more task for each connection.

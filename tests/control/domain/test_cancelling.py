@@ -4,11 +4,8 @@ import asyncio
 from unittest.mock import Mock
 
 import pytest
-from grpclib.const import Status
-from grpclib.exceptions import GRPCError
 
 from tasuki.control.domain.driver import Driver
-from tasuki.wire.p4runtime import relay
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.control.domain.rig import CONTROLLERS, NODES, Leader, directory_of
 
@@ -25,15 +22,8 @@ def leaders_loop(attempt):
     return fleet._keep_up("c0")
 
 
-@pytest.mark.parametrize(
-    ("loop", "error"),
-    [
-        (drivers_loop, ConnectionResetError()),
-        (leaders_loop, ConnectionResetError()),
-        (relay._patiently, GRPCError(Status.UNAVAILABLE)),
-    ],
-)
-async def test_a_cancellation_is_not_lost_behind_an_error(loop, error):
+@pytest.mark.parametrize("loop", [drivers_loop, leaders_loop])
+async def test_a_cancellation_is_not_lost_behind_an_error(loop):
     attempts = asyncio.Queue()
 
     async def attempt(*_):
@@ -44,7 +34,7 @@ async def test_a_cancellation_is_not_lost_behind_an_error(loop, error):
             if errors:
                 raise errors.pop()
 
-    errors, running = [error], asyncio.create_task(loop(attempt))
+    errors, running = [ConnectionResetError()], asyncio.create_task(loop(attempt))
     running.add_done_callback(lambda _: attempts.put_nowait("ended"))
     await attempts.get()
     running.cancel()

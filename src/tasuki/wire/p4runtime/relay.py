@@ -25,7 +25,6 @@ from grpclib.client import Stream
 from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
-from tasuki.cancelling import unless_cancelled
 from tasuki.grpc_channel import CONNECTION_FAILURES, GrpcChannel
 from tasuki.p4runtime.arbitration import PRIMARY_IS_AWAITED, election_id_of
 from tasuki.wire.directory import Address
@@ -467,7 +466,7 @@ async def _patiently(
     while True:
         began_s, successes_before = time.monotonic(), successes()
         try:
-            await unless_cancelled(attempt())
+            await attempt()
             return
         except GRPCError as error:
             now_s = time.monotonic()
