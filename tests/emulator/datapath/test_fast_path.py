@@ -310,12 +310,14 @@ def test_a_stamp_includes_the_fast_paths_exports():
         assert before < scene.nodes["b"].stamp(COUNT.id) == scene.nodes["d"].stamp(COUNT.id)
 
 
-def test_packets_at_the_gate_of_a_removed_generation_are_counted():
+def test_packets_at_the_gate_of_a_removed_generation_never_leave_and_are_left_to_the_leader_to_count():
+    """`tests/rollout/test_gated_packets.py` shows that the leader counts each of them once."""
     with steady_scene() as scene:
         for _ in range(2):
             send_with_the_standby_paused(scene)
         scene.remove("b", 1)
-        assert scene.counts("tenant") == {"entered": 4, "delivered": 2, "switch_failure": 2}
+        scene.resume("d")
+        assert scene.counts("tenant") == {"entered": 4, "delivered": 2}
 
 
 def test_a_write_whose_packet_was_dropped_is_exported_after_its_holder_is_reclaimed():
