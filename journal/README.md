@@ -272,7 +272,6 @@ One that is *superseded in part* says at its top by what.
 - [Flows wait if the arbiter dies as a holder is cut off](bugs/planner/no-edit-went-live-beside-a-cut-off-holder.md)
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
-- [Terminated holders are written off while a leader watches](bugs/registers/terminated-holders-are-written-off.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
 - [Four that were seen once, and not again](bugs/seen-once.md)

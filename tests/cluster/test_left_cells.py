@@ -51,6 +51,20 @@ def test_a_stop_that_is_cut_short_keeps_every_register(tmp_path, number):
         assert cells_and_losses(rig) == ({3: 7}, 0)
 
 
+@pytest.mark.parametrize("copies", [1, 2])
+def test_holders_that_are_terminated_while_a_leader_watches_keep_every_register(tmp_path, copies):
+    with running_rig(tmp_path / "state", restart=False) as rig:
+        rig.deploy("app", 100, copies=copies)
+        rig.send(100, FRAME)
+        eventually(lambda: rig.client.registers("app")[0].cells)
+        hosts = rig.client.deployment("app").hosts
+        rig.cluster.signal(signal.SIGTERM, *hosts)
+        eventually(lambda: rig.client.deployment("app").stranded)
+        for host in hosts:
+            rig.cluster.start(host)
+        assert cells_and_losses(rig) == ({3: 7}, 0)
+
+
 def test_an_old_disk_does_not_undo_later_writes(tmp_path):
     state = stopped_with_no_leader(tmp_path)
     shutil.copytree(state / "disks", tmp_path / "old")

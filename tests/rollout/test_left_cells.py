@@ -11,7 +11,6 @@ from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, progress
 from tests.rollout.test_stops import restart_all, restore, version_met
 from tests.simulator.control import Leader
-from tests.support.known_issues import expect_once_mended, known_issue
 
 REGISTER = "a:r0"
 
@@ -169,12 +168,25 @@ def test_the_loss_of_an_awaited_disk_is_reported_and_ends_the_wait(is_given_up):
     assert REGISTER in cluster.stored.current("a").routing.holders
 
 
-@known_issue("A member that is known to be dead is written off before it can offer its disk.")
-def test_members_that_are_terminated_while_a_leader_watches_keep_their_cells():
-    cluster = Counting()
-    for name in cluster.members:
+@pytest.mark.parametrize(
+    ("copies", "away_s"),
+    [(1, [3]), (1, [15]), (2, [3, 3]), (2, [1, 15]), (2, [15, 1]), (2, [3, 3, 3]), (2, [15, 3, 1])],
+)
+def test_members_that_are_terminated_while_a_leader_watches_keep_their_cells(copies, away_s):
+    cluster = Counting(copies=copies)
+    for name, seconds in zip(cluster.members, away_s, strict=False):
         cluster.wiring.processes[name].leave_cells()
-        cluster.fail_node(name, "kill", 3)
-    idle(cluster, 20)
-    assert version_met(cluster, "a") == 1
-    expect_once_mended(cluster.promises.seen[REGISTER][len(cluster.counted)] > max(cluster.counted))
+        cluster.fail_node(name, "kill", seconds)
+    idle(cluster, max(away_s))
+    cluster.expect_counting_to_go_on()
+    assert cluster.losses == 0
+
+
+@pytest.mark.parametrize("member", range(3))
+def test_no_flow_waits_for_one_terminated_member(member):
+    cluster = Counting()
+    name = cluster.members[member]
+    cluster.wiring.processes[name].leave_cells()
+    cluster.fail_node(name, "kill", 600)
+    idle(cluster, 3)
+    assert (version_met(cluster, "a"), cluster.losses) == (1, 0)

@@ -260,8 +260,8 @@ class Leader:
 
     def _read_left_cells(self, register: str, nodes: tuple[str, ...]) -> CellsRead:
         for process in filter(None, map(self.world.wiring.processes.get, nodes)):
-            if register in process.disk and not process.paused:
-                _, page = process.disk[register]
+            if register in process.left and not process.paused:
+                _, page = process.left[register]
                 return CellsRead((page,), frozenset([process.name]), term=page.term)
         return CellsRead()
 
@@ -394,7 +394,8 @@ class Driver:
         process = self._world.wiring.processes.get(self._node)
         is_hidden = self._node in self._world.out_of_reach
         if process is None or process.paused or is_hidden:
-            self._hear_nothing(is_dead=process is None and not (is_hidden and self._world.is_strict))
+            is_gone = process is None and not self._world.wiring.disks.get(self._node)
+            self._hear_nothing(is_dead=is_gone and not (is_hidden and self._world.is_strict))
             return
         self._silent_since_s, self._said_dead = None, None
         is_new_session = process is not self._process

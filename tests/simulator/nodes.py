@@ -104,6 +104,8 @@ class Process:
         self.inherited_notes: tuple[BufferNote, ...] = ()
         self.disk: dict[str, tuple[LeftCopy, Page]] = {}
         """What terminated processes of this node have left, by register."""
+        self.left: dict[str, tuple[LeftCopy, Page]] = {}
+        """What the `disk` had at the start. A process goes on offering it, even once the disk is cleared."""
 
     def _new_cells(self, width_bits: int, size: int) -> Cells:
         cells = Cells(self.name, width_bits, size)
@@ -182,7 +184,7 @@ class Process:
             probed=content[4],
             strays=content[5],
             last_transfer=content[6],
-            registers={name: Holding(left=left) for name, (left, _) in self.disk.items()} | content[7],
+            registers={name: Holding(left=left) for name, (left, _) in self.left.items()} | content[7],
             waiting=content[8],
             has_left=self.has_left,
             once_admitted=self.machine.once_admitted(),
@@ -242,6 +244,7 @@ class Wiring:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
         self.processes[name].inherited_notes = self._posted_notes.get(name, ())
         self.processes[name].disk = self.disks.setdefault(name, {})
+        self.processes[name].left = dict(self.disks[name])
 
     def terminate(self, name: str) -> None:
         self.processes[name].leave_cells()

@@ -130,9 +130,11 @@ class Rig:
 
 
 @contextmanager
-def running_rig(state: Path, store: str = "sqlite", *, fabric: Fabric = FABRIC) -> Iterator[Rig]:
+def running_rig(
+    state: Path, store: str = "sqlite", *, fabric: Fabric = FABRIC, restart: bool = True
+) -> Iterator[Rig]:
     with (
-        running_cluster(fabric, state, store=store, orchestrators=2) as cluster,
+        running_cluster(fabric, state, store=store, orchestrators=2, restart=restart) as cluster,
         Client.from_state(state) as client,
     ):
         yield Rig(cluster, client)

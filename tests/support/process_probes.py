@@ -3,7 +3,7 @@
 import contextlib
 import os
 
-from tasuki.wire.process_probe import ProcessProbe
+from tasuki.wire.process_probe import ProcessProbe, state_of_process
 
 
 @contextlib.contextmanager
@@ -12,8 +12,8 @@ def process_probe_of(directory):
     pids, names = {}, {addresses.device_id: name for name, addresses in directory.nodes.items()}
     (address,) = {addresses.process_probe for addresses in directory.nodes.values()}
 
-    def pid_of(device_id):
-        return pids.get(names.get(device_id), os.getpid())
+    def state_of(device_id):
+        return state_of_process(pids.get(names.get(device_id), os.getpid()))
 
-    with contextlib.closing(ProcessProbe(address, directory.keyring, pid_of)):
+    with contextlib.closing(ProcessProbe(address, directory.keyring, state_of)):
         yield pids

@@ -1,4 +1,4 @@
-# Open: terminated holders are written off while a leader watches
+# Terminated holders were written off while a leader watched
 
 **Found by** a tester that wrote none of the code.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The leader writes off a member as soon as it is known to be dead. Its left copy is then of a generation that is no longer in custody.
 
-**Fix.** None has been tried. A supervisor's word of a death could say that cells were left, and such a member be awaited like a silent one.
+**Fix.** A supervisor calls a node gone only if it has no process and no cells on its disk. Until it restarts, a terminated node is silent, like one whose machine was shut down.
 
-**Test.** The last one in `tests/rollout/test_left_cells.py`, which is expected to fail.
+**Cost.** A terminated holder that never restarts is awaited like a paused one, until the operator gives it up.
+
+**Test.** The tests of terminated members in `tests/rollout/test_left_cells.py` and `tests/cluster/test_left_cells.py`.

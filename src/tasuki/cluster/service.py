@@ -126,7 +126,7 @@ class Service:
             tasks = await self._start_processes(stack, blueprint, inheritance or Inheritance())
             if address := blueprint.process_probe(self._machine):
                 stack.callback(
-                    ProcessProbe(address, Keyring(self._state.keys_file), self._supervisor.pid_of).close
+                    ProcessProbe(address, Keyring(self._state.keys_file), self._supervisor.state_of).close
                 )
                 stack.callback(OverloadRelay(address, self._directory).close)
                 stack.callback(TrainGuard(address).close)

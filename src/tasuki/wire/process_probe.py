@@ -5,7 +5,8 @@ state of a node's process. A peer that finds a node silent asks the probe, and k
 the node's process is only waiting for a core. Without an answer, silence is judged by time alone.
 
 The probe is also the only proof that a node is dead. A connection that is refused or reset proves nothing,
-since a firewall does the same while the node behind it runs on.
+since a firewall does the same while the node behind it runs on. The leader writes a dead node's cells off, so
+a node that has left cells on its disk is only called stopped.
 """
 
 import asyncio
@@ -26,6 +27,8 @@ from tasuki.wire.overload import LARGEST_NOTICE_BYTES, NoticeForwarder
 
 LEAVE_SIGNAL = signal.SIGUSR2
 """From a supervisor to a node, which then says goodbye to its neighbours and ends."""
+LEFT_CELLS_FILE = "cells"
+"""The file on a node's disk in which its terminated process has left its registers."""
 
 # A node's device id, when it was asked about by the asker's clock, and a `ProcessState`.
 _REPORT = struct.Struct("!QdB")
@@ -52,10 +55,10 @@ _STATES = dict.fromkeys("RD", ProcessState.WORKING) | dict.fromkeys("TtZX", Proc
 
 
 class ProcessProbe:
-    """Answers on the running event loop until it is closed. `pid_of` is given a device id."""
+    """Answers on the running event loop until it is closed. `state_of` is given a device id."""
 
-    def __init__(self, address: Address, keyring: Keyring, pid_of: Callable[[int], int | None]) -> None:
-        self._keyring, self._pid_of = keyring, pid_of
+    def __init__(self, address: Address, keyring: Keyring, state_of: Callable[[int], ProcessState]) -> None:
+        self._keyring, self._state_of = keyring, state_of
         self._socket = socket.socket(address.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._socket.bind((address.host, address.port))
         self._notices = NoticeForwarder(address)
@@ -73,7 +76,7 @@ class ProcessProbe:
         questions = list(_receive(self._socket, self._keyring, b"asks", self._notices.forward))
         for (device_id, asked_at, _), asker in questions:
             if device_id not in seen:
-                seen[device_id] = state_of_process(self._pid_of(device_id))
+                seen[device_id] = self._state_of(device_id)
             report = _REPORT.pack(device_id, asked_at, seen[device_id])
             _send(self._socket, self._keyring, b"answers", report, asker)
 

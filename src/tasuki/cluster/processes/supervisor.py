@@ -2,6 +2,7 @@
 
 import asyncio
 import difflib
+import os
 import secrets
 import shutil
 import signal
@@ -25,7 +26,7 @@ from tasuki.fabric import load_fabric
 from tasuki.fabric.changes import limits_of
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.wire.peers import is_listening
-from tasuki.wire.process_probe import LEAVE_SIGNAL, ProcessState, state_of_process
+from tasuki.wire.process_probe import LEAVE_SIGNAL, LEFT_CELLS_FILE, ProcessState, state_of_process
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -70,7 +71,7 @@ class Supervisor:
         self._restart = restart
         self._latest: dict[str, Child] = {}
         self._lives: dict[str, Life] = {}
-        self._nodes: dict[int, Child] = {}
+        self._node_names: dict[int, str] = {}
         self._stopped: set[str] = set()
         self._members_that_died: set[str] = set()
         self._turns: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -240,10 +241,15 @@ class Supervisor:
             await self.stop(name)
             await self.start(name)
 
-    def pid_of(self, device_id: int) -> int | None:
-        """Return a node's pid, or None unless it has a process here."""
-        child = self._nodes.get(device_id)
-        return child.pid if child and child.running else None
+    def state_of(self, device_id: int) -> ProcessState:
+        """Return the state of a node's process. A node is not gone while its cells are on its disk."""
+        name = self._node_names.get(device_id)
+        if name is None or (child := self._latest.get(name)) is None:
+            return ProcessState.GONE
+        if child.running:
+            return state_of_process(child.pid)
+        has_left_cells = os.access(self._state.disk(name) / LEFT_CELLS_FILE, os.F_OK)
+        return ProcessState.STOPPED if has_left_cells else ProcessState.GONE
 
     def keeps_running(self, role: Role) -> bool:
         """Say whether any process of this role is alive here, or is about to be started again."""
@@ -296,7 +302,7 @@ class Supervisor:
     def _look_after(self, name: str, child: Child, restart_delay_s: float) -> None:
         self._latest[name] = child
         if self._share[name].role.is_node:
-            self._nodes[self._share[name].number] = child
+            self._node_names[self._share[name].number] = name
         if member := self._members.get(name):
             child.exit_code.add_done_callback(lambda code: member.note_exit(crashed=code.result() > 0))
             audit = self._tasks.create_task(member.audit(lambda: child.signal(signal.SIGKILL)))

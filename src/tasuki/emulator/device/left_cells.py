@@ -20,6 +20,7 @@ from tasuki.forwarding.pages import Page
 from tasuki.forwarding.terms import Holding, LeftCopy
 from tasuki.private_files import replace_file
 from tasuki.wire.p4runtime.externs import NextPage
+from tasuki.wire.process_probe import LEFT_CELLS_FILE
 
 _Copies = dict[str, tuple[LeftCopy, list[Page]]]
 """By register."""
@@ -31,7 +32,7 @@ class LeftCells:
     """A node with no `disk` finds nothing, and leaves nothing."""
 
     def __init__(self, disk: Path | None = None) -> None:
-        self._file = disk / "cells" if disk else None
+        self._file = disk / LEFT_CELLS_FILE if disk else None
         self._copies = _read(self._file) if self._file else {}
         self._needed = set(self._copies)
 
