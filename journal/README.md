@@ -272,6 +272,11 @@ One that is *superseded in part* says at its top by what.
 - [Flows wait if the arbiter dies as a holder is cut off](bugs/planner/no-edit-went-live-beside-a-cut-off-holder.md)
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
+- [A cut-off machine waits for a standby on another](bugs/registers/a-cut-off-machine-waits-for-its-standby.md)
+- [A moved rack is not the standby again](bugs/registers/a-moved-rack-is-not-the-standby-again.md)
+- [A restore beside a large register stops other deployments](bugs/stop-and-restore/a-restore-beside-a-large-register-stops-others.md)
+- [A raised quota of etcd is not noticed](bugs/stop-and-restore/a-raised-quota-is-not-noticed.md)
+- [A restore reports a register's loss that is none](bugs/stop-and-restore/a-restore-reports-a-loss-that-is-none.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
 - [Four that were seen once, and not again](bugs/seen-once.md)

@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 
@@ -38,3 +39,11 @@ def test_a_machine_with_an_old_cluster_file_is_told_to_take_the_latest(tmp_path)
     assert "latest cluster file" in warning
     assert not ended_token.after_a_restore(NEW, StateFolder(tmp_path), NEW.secrets_number)
     assert not list(tmp_path.iterdir())
+
+
+def test_a_second_restore_keeps_the_note_of_a_later_rotation(tmp_path):
+    state = StateFolder(tmp_path)
+    alone = SimpleNamespace(is_alone=True, keys=OLD.keys)
+    for rotations in (3, 1):
+        ended_token.after_a_restore(alone, state, OLD.secrets_number + rotations)
+    assert int(state.ended_token_file.read_text()) == OLD.secrets_number + 3

@@ -1,17 +1,23 @@
 """One machine has every switch with room, and all of a deployment's racks. Another's rack keeps the cells."""
 
+from dataclasses import replace
+
 import pytest
 
+from tasuki.forwarding.terms import ReplicaSet
 from tasuki.rollout import AdminState, Totals
 from tasuki.rollout.model.records import Home
+from tasuki.rollout.routing import custody
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_dead_links import all_arrive
 from tests.rollout.test_departures import Moving
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_lone_holders import REGISTER, expect_no_shown_write_lost, holders
+from tests.rollout.test_partitions import cut_off
 from tests.simulator.histories import includes
 from tests.support.fabrics import without
+from tests.support.known_issues import expect_once_mended, known_issue
 
 ELSEWHERE = "o", "idle_rack"
 
@@ -71,3 +77,36 @@ def test_the_idle_rack_can_leave_with_no_loss(how):
     expect_no_shown_write_lost(cluster)
     cluster.settle()
     assert all(packet.delivered for packet in cluster.promises.packets)
+
+
+@known_issue("An owner whose standby is another machine's rack has no arbiter.")
+def test_a_machine_that_is_cut_off_serves_its_own_racks():
+    cluster = counting()
+    cut_off(cluster, cluster.fabric.neighbours.keys() - set(ELSEWHERE))
+    cluster.wait(3)
+    expect_once_mended(all_arrive(cluster))
+
+
+@known_issue("No node outside the machine can keep cells, and the store is a second behind.")
+def test_the_crash_of_a_machine_with_every_host_and_every_rack_undoes_no_shown_write():
+    made = fabric("wd9 de9 wg9 ge9 do9 go9", "dg", from_rack="w", to_rack="e")
+    cluster = Scenario(made.on_machines({node: "m1" if node == "o" else "m0" for node in made.neighbours}))
+    cluster.deploy("a", "X", blocks=1, pps=1)
+    cluster.wait(1)
+    shown = cluster.promises.histories.last_shown
+    earlier = shown[REGISTER]
+    cluster.until(lambda: shown[REGISTER] is not earlier)
+    before = shown[REGISTER]
+    for node in sorted(made.neighbours.keys() - {"o"}):
+        cluster.fail_node(node, "kill", 3)
+    cluster.wait(15)
+    assert all_arrive(cluster)
+    has_a_loss = cluster.stored.totals.get("a", Totals()).register_losses
+    expect_once_mended(includes(shown[REGISTER], before) and not has_a_loss)
+
+
+def test_a_keeper_that_has_left_the_fabric_is_written_off():
+    cluster = counting()
+    current = replace(cluster.stored.current("a"), keepers={REGISTER: (ReplicaSet(("retired",), 1),)})
+    *_, kept = custody.replica_sets(cluster.situation, current, REGISTER)
+    assert (kept.members, kept.is_short) == ((), True)

@@ -11,6 +11,7 @@ from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, progress
 from tests.rollout.test_stops import restart_all, restore, version_met
 from tests.simulator.control import Leader
+from tests.support.known_issues import expect_once_mended, known_issue
 
 REGISTER = "a:r0"
 
@@ -190,3 +191,22 @@ def test_no_flow_waits_for_one_terminated_member(member):
     cluster.fail_node(name, "kill", 600)
     idle(cluster, 3)
     assert (version_met(cluster, "a"), cluster.losses) == (1, 0)
+
+
+@known_issue(
+    "Keepers cannot be loaded until the store takes their cells, and every deployment needs loading."
+)
+def test_a_restore_beside_cells_that_lack_room_stops_no_other_deployment():
+    cluster = Counting(fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e"))
+    cluster.has_room = False
+    restore(cluster)
+    idle(cluster, 20)
+    expect_once_mended(version_met(cluster, "b") == 1)
+
+
+@known_issue("A restore books each register that was in use during the backup, before it knows of a loss.")
+def test_a_restore_that_keeps_every_write_reports_no_loss():
+    cluster = Counting()
+    restore(cluster)
+    cluster.expect_counting_to_go_on()
+    expect_once_mended(cluster.losses == 0)

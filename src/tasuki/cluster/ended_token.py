@@ -26,8 +26,10 @@ def after_a_restore(blueprint: Blueprint, state: StateFolder, oldest_token: int)
     if not blueprint.is_alone:
         return [f"{ended} Start each machine with the latest cluster file."]
     create_for_folders_owner(state.ended_token_file)
-    with os.fdopen(os.open(state.ended_token_file, os.O_WRONLY | os.O_TRUNC | os.O_NOFOLLOW), "w") as note:
-        note.write(str(oldest_token))
+    with os.fdopen(os.open(state.ended_token_file, os.O_RDWR | os.O_NOFOLLOW), "r+") as note:
+        highest = max(oldest_token, int(note.read() or 0))  # The store keeps an earlier restore's too.
+        note.seek(0)
+        note.write(str(highest))
     deadline_s = time.monotonic() + _RENEWED_WITHIN_S
     while state.info_file.exists() and state.ended_token_file.exists() and time.monotonic() < deadline_s:
         time.sleep(_POLL_S)

@@ -74,7 +74,9 @@ def holding_of(situation: Situation, node: str, register: str) -> Holding:
 
 
 def _is_lost(situation: Situation, node: str, register: str, generation: int) -> bool:
-    """Say whether a node has died, restarted or been reprogrammed since a generation, or is given up."""
+    """Say if a node has died, restarted, been reprogrammed or left since a generation, or is given up."""
+    if node not in situation.fabric.neighbours:
+        return True
     if node in situation.observed.dead or situation.state.node(node).pipeline.number > generation:
         return True
     report, holding = situation.observed.reports.get(node), holding_of(situation, node, register)

@@ -1,0 +1,11 @@
+# Open: a restore beside a large register stops other deployments
+
+**Found by** a tester that wrote none of the code.
+
+**Seen.** With a register of 12 MiB, a store of 16 MiB and no free switch, no deployment served 65 s after a restore. 0.5.0 served within 5 s.
+
+**Cause.** Keepers are not loaded until the store takes their cells.
+
+**Fix.** None has been tried. Custody through a restore stays, since without it cells were lost.
+
+**Test.** `test_a_restore_beside_cells_that_lack_room_stops_no_other_deployment`, which is expected to fail.
