@@ -180,7 +180,7 @@ DEPARTURES = (
     Departure("A read with no match ignores its priority", _ignores_priority),
     Departure("An index past the end is `UNKNOWN`", lambda d: _is(d, "counter", "OUT_OF_RANGE", "UNKNOWN")),
     Departure(
-        "It cannot write to all of a counter's cells",
+        "It cannot write to all of a counter's or a meter's cells",
         lambda d: d.part.flaw == "no index" and _is(d, "counter", "OK", "UNIMPLEMENTED"),
     ),
     Departure(

@@ -5,7 +5,8 @@
 **Cause.** A `TaskGroup` that is cancelled just as one of its parts fails raises only the failure. The node's driver took that for one more lost connection, and dialled again. The controller follows the next leader only once the last one's drivers have ended.
 
 **Fix.** The driver, and the leader for its controllers, run each attempt through `unless_cancelled`. `Task.cancelling()` was no use, since grpclib cancels a task to end a call, and never takes that back.
-The relay's loop has the same shape, though no hang of it is known. There the extra task left reference cycles behind each ended stream, so that was undone.
+The relay's loop has the same shape, though no hang of it is known. There the extra task made an ended stream hold other calls up for longer, which a test forbids, so that was undone.
+It was also blamed for reference cycles, wrongly: those came from `PacketOuts`.
 
 **Test.** `tests/control/domain/test_cancelling.py`.
 

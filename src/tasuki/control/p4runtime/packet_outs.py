@@ -293,6 +293,7 @@ class PacketOuts:
                     await self.join()
         async with self._offering:
             self._sending.cancel()
+        del self._sending, self._confirm  # Both refer back to this, and a cycle would pin the whole call.
         if not self._is_newest_stream:
             return  # The relay's next stream has them.
         shown[self._key] = left = list(self._waiting)
