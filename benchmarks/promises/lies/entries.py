@@ -129,6 +129,7 @@ LIES: dict[str, list[Lie]] = {
     "writes_are_live": [_show_write(1), _show_write(10**9), _miss_a_controllers_write],
     "writes_last": [
         lambda r: first_note(r, "entries").update(revision=0),
+        lambda r: first_note(r, "entry_write", name=WRITTEN)["answer"].update(revision=2),
         lambda r: first_note(r, "entries", name=CONTROLLED).update(are_the_last_written=False),
     ],
     "writes_end": [

@@ -1,5 +1,7 @@
 """Promises about writes of entries. Write n makes a packet show n, and one that met half a write shows 0."""
 
+import math
+
 import numpy as np
 
 from ..probes import CONTROLLED
@@ -56,9 +58,25 @@ def writes_are_live(seen: Evidence) -> Finding:
     return Finding(cases, breaches)
 
 
-def _is_numbered(name: str, revision: int, expected: int) -> bool:
-    """Each attempt at an edit that changes its file's rows may take a revision. Only `SHARDED` has those."""
-    return revision >= expected if name == SHARDED else revision == expected
+def _taken_by_edits(seen: Evidence, name: str, until: float) -> float:
+    """The most revisions that edits can have taken by then.
+
+    Each attempt may take one if it changes its file's rows, as only those of `SHARDED` do, or if it is made
+    behind a pause, where it writes the rows that serve again.
+    """
+    if name == SHARDED:
+        return math.inf
+    holds = [hold for hold in seen.record.notes["hold"] if hold["name"] == name]
+    return sum(
+        1 + edit.get("doubts", 0)
+        for edit in seen.record.notes["write"]
+        if edit["name"] == name and edit["action"] == "edit" and edit["began"] < until
+        if any(hold["at"] < edit["ended"] and edit["began"] < hold["until"] for hold in holds)
+    )
+
+
+def _is_numbered(seen: Evidence, name: str, revision: int, writes: int, at: float) -> bool:
+    return revision == writes or 0 < revision - writes <= _taken_by_edits(seen, name, at)
 
 
 def writes_last(seen: Evidence) -> Finding:
@@ -71,7 +89,8 @@ def writes_last(seen: Evidence) -> Finding:
         last = 0
         for number, write in enumerate(seen.entry_writes(name), 1):
             revision = write["answer"].get("revision", number)
-            if not _is_live_at(write, None) or not _is_numbered(name, revision, last + 1):
+            is_next = revision > last and _is_numbered(seen, name, revision, number, write["ended"])
+            if not _is_live_at(write, None) or not is_next:
                 when = seen.record.when(write["began"])
                 breaches.append(f"{name}: write {number}, at {when}, got {write['status']} {write['answer']}")
                 break
@@ -79,7 +98,7 @@ def writes_last(seen: Evidence) -> Finding:
             took_s.append(write["ended"] - write["began"])
     for held in seen.record.notes["entries"]:
         if not held["are_the_last_written"] or not _is_numbered(
-            held["name"], held["revision"], held["writes"]
+            seen, held["name"], held["revision"], held["writes"], held["at"]
         ):
             breaches.append(f"at {seen.record.when(held['at'])} the entries were others: {held}")
     return Finding(len(took_s), breaches, spread(took_s))

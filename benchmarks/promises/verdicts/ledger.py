@@ -3,11 +3,12 @@
 The model is docs/entries.md. It follows a wrong reading, so that one breach is told once.
 """
 
-import itertools
 import math
 from bisect import bisect
 from collections import defaultdict
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field, replace
+from typing import TypeVar
 
 from ..ledger import ANSWER_WITHIN_S, LEDGER, TABLES
 from ..programs import WRITING_TABLES
@@ -18,7 +19,9 @@ from .reach import wrongly_named_ports
 
 Cell = tuple[str, int]  # A table and a key.
 Rows = dict[Cell, int]
+Writes = dict[Cell, tuple[int | None, float | None]]  # A value, and its number if it was inserted.
 Shown = dict[Cell, frozenset[int]]  # What packets may show. A cell that has no row shows 0.
+Value = TypeVar("Value")
 NO_ROW = frozenset([0])
 REFUSED, WRONG = 409, 422
 
@@ -46,21 +49,95 @@ class Outcome:
 
     `inserted` numbers the rows that writes added, in their order. `set_aside` has the writes that an edit did
     not keep as writes, each with that number. `returned` are the cells whose writes it brought back. It
-    `strands` if it, or a version before it that never served, removed a table with writes.
+    `strands` if it, or a version before it that never served, removed a table with writes. `kept_file` has
+    the files' rows that `keep_entries` took over. They are no writes until the version serves. `unranked` are
+    the rows that an older version got by a modify of another file's row. Nothing says where they rank.
     """
 
     rows: Rows
     file: Rows
     inserted: dict[Cell, float] = field(default_factory=dict)
-    set_aside: dict[Cell, tuple[int | None, float | None]] = field(default_factory=dict)
+    set_aside: Writes = field(default_factory=dict)
     discarded_rows: int = 0
     returned: frozenset[Cell] = frozenset()
     strands: bool = False
+    kept_file: Rows | None = None
+    unranked: frozenset[Cell] = frozenset()
 
-    def writes(self) -> dict[Cell, tuple[int | None, float | None]]:
+    def as_held(self) -> "Outcome":
+        return self if self.kept_file is None else replace(self, file=self.kept_file)
+
+    def after(self, write: Note) -> "Outcome":
+        rows, inserted = dict(self.rows), dict(self.inserted)
+        for place, (how, table, key, value) in enumerate(write["changes"]):
+            rows[table, key] = value
+            if how == "insert":
+                inserted[table, key] = write["answer"]["revision"] + place / len(write["changes"])
+            if how == "delete":
+                del rows[table, key]
+                inserted.pop((table, key), None)
+        return replace(self, rows=rows, inserted=inserted)
+
+    def following(self, write: Note, latest: "Outcome") -> "Outcome":
+        """In an older version a row keeps its rank, and a new one takes that of the `latest`."""
+        rows = self.after(write).rows
+        ranks = {c: n for c, n in latest.inserted.items() if c not in self.rows} | self.inserted
+        inserted = {cell: number for cell, number in ranks.items() if cell in rows}
+        unranked = self.unranked.union(rows.keys() - self.rows.keys()).difference(inserted)
+        return replace(self, rows=rows, inserted=inserted, unranked=unranked)
+
+    def writes(self) -> Writes:
         """Every value is drawn once, so no write leaves a row as its file has it."""
         differing = (cell for cell in self.rows | self.file if self.rows.get(cell) != self.file.get(cell))
         return {cell: (self.rows.get(cell), self.inserted.get(cell)) for cell in differing}
+
+
+def _of(cells: dict[Cell, Value], tables: Container[str]) -> dict[Cell, Value]:
+    return {cell: value for cell, value in cells.items() if cell[0] in tables}
+
+
+def _within(whole: Outcome, tables: Container[str]) -> Outcome:
+    return Outcome(_of(whole.rows, tables), _of(whole.file, tables), _of(whole.inserted, tables))
+
+
+def _untouched_by(file: Rows, earlier: Outcome) -> Writes:
+    return {cell: each for cell, each in earlier.writes().items() if earlier.file.get(cell) == file.get(cell)}
+
+
+def _uncovered(latest: Outcome, serving: Outcome) -> Outcome:
+    """A file that has not served makes no write its own. The serving file stands in for it there."""
+    hidden = [c for c, (v, _) in serving.writes().items() if v == latest.rows.get(c) == latest.file.get(c)]
+    file = latest.file | {cell: serving.file.get(cell) for cell in hidden}
+    return replace(latest, file={cell: value for cell, value in file.items() if value is not None})
+
+
+def _merged(rows: Rows, file: Rows, on_top: Writes, writes: Writes, returned: Iterable[Cell] = ()) -> Outcome:
+    """Put some writes `on_top` of the `rows`, and account for all the `writes` that there were."""
+    merged = rows | {cell: value for cell, (value, _) in on_top.items()}
+    rows = {cell: value for cell, value in merged.items() if value is not None}
+    inserted = {cell: number for cell, (_, number) in on_top.items() if number is not None}
+    rows = dict(sorted(rows.items(), key=lambda row: inserted.get(row[0], -1)))
+    gone = [cell for cell, (value, _) in writes.items() if rows.get(cell) != value]
+    aside = {cell: each for cell, each in writes.items() if cell in gone or each[0] == file.get(cell)}
+    differing = frozenset(cell for cell in returned if rows.get(cell) != file.get(cell))
+    return Outcome(rows, file, inserted, aside, len(gone), differing)
+
+
+def _ranked_anew(origin: Outcome, expected: Outcome, read: Rows) -> list[Cell]:
+    """An edit that changes a rank puts its file's rows first, then other files', then inserted ones."""
+    ranking = _ranking(expected.rows)
+    given = [cell for cell in ranking if cell not in expected.inserted]
+    inserted, earlier = ranking[len(given) :], [cell for cell in _ranking(origin.rows) if cell in given]
+    had_them = set(earlier) == set(given) and origin.inserted.keys().isdisjoint(given)
+    if had_them and _ranking(origin.file) == _ranking(expected.file):
+        earlier = [cell for cell in earlier if cell not in origin.unranked]
+        for place, cell in enumerate(_ranking(read)):
+            if cell in origin.unranked and cell in given:
+                earlier.insert(place, cell)
+        return earlier + inserted
+    own = [cell for cell in given if cell in expected.file]
+    others = [cell for cell in _ranking(read) if cell in given and cell not in own]
+    return own + others + inserted
 
 
 @dataclass
@@ -71,17 +148,19 @@ class Model:
     programs: dict[int, str] = field(default_factory=dict)
     beginnings: dict[int, Outcome] = field(default_factory=dict)
     serving: dict[int, Shown] = field(default_factory=dict)  # Each version that packets may still meet.
-    copies: dict[int, Rows] = field(default_factory=dict)  # Each version's rows, with all later writes.
+    copies: dict[int, Outcome] = field(default_factory=dict)  # Each version's rows, with all later writes.
     answers: dict[str, Note] = field(default_factory=dict)
+    is_paused: bool = False
 
     def take(self, step: Note, *, may_be_refused: bool = False) -> list[str]:
         """Follow one step, and return what is wrong with its answer and with the reading after it."""
         flaws = [f"got {step['status']} {step['answer']}"] * (not (may_be_refused or self._may_answer(step)))
         is_done = step["status"] in (200, 201, 202) and step["action"] in ("write", "edit", "undo")
+        self.is_paused = {"pause": True, "resume": False}.get(step["action"], self.is_paused)
         expected, read = self._outcome(step) if is_done else self.present, _rows(step["read"]["rows"])
-        ranking = self._ranked(
-            expected, read, is_an_edit=is_done and step["action"] != "write" and not step.get("keeps")
-        )
+        ranking = _ranking(expected.rows)
+        if is_done and step["action"] != "write" and not step.get("keeps"):
+            ranking = _ranked_anew(self._origin(step), expected.as_held(), read)
         if expected.rows != read or _ranking(read) != ranking:
             flaws.append(f"left {read}, and not {expected.rows}")
         self.present = replace(expected, rows=read)
@@ -92,23 +171,6 @@ class Model:
             self.version, self.revision = step["read"]["version"], step["read"]["revision"]
         self.serving = {n: shown for n, shown in self.serving.items() if n >= (step["live_version"] or 0)}
         return flaws
-
-    def _ranked(self, expected: Outcome, read: Rows, *, is_an_edit: bool) -> list[Cell]:
-        """An edit that changes a rank puts its file's rows first, then other files', then inserted ones."""
-        ranking = _ranking(expected.rows)
-        if not is_an_edit:
-            return ranking
-        given = [cell for cell in ranking if cell not in expected.inserted]
-        inserted, earlier = (
-            ranking[len(given) :],
-            [cell for cell in _ranking(self.present.rows) if cell in given],
-        )
-        had_them = set(earlier) == set(given) and self.present.inserted.keys().isdisjoint(given)
-        if had_them and _ranking(self.present.file) == _ranking(expected.file):
-            return earlier + inserted
-        own = [cell for cell in given if cell in expected.file]
-        others = [cell for cell in _ranking(read) if cell in given and cell not in own]
-        return own + others + inserted
 
     def _may_answer(self, step: Note) -> bool:
         status, rows = 200 if _named_ports(step) else step["status"], self.present.rows
@@ -125,61 +187,82 @@ class Model:
         return status in (200, 201, 204)
 
     def _outcome(self, step: Note) -> Outcome:
-        if step["action"] != "write":
-            return self._after_an_edit(step)
-        rows, inserted = dict(self.present.rows), dict(self.present.inserted)
-        for place, (how, table, key, value) in enumerate(step["changes"]):
-            rows[table, key] = value
-            if how == "insert":
-                inserted[table, key] = step["answer"]["revision"] + place / len(step["changes"])
-            if how == "delete":
-                del rows[table, key]
-                inserted.pop((table, key), None)
-        return replace(self.present, rows=rows, inserted=inserted)
+        if step["action"] == "write":
+            return self.present.after(step)
+        served, is_held = step.get("served", 0), self._is_held(step)
+        for number in {served, served if is_held else self.version} & self.beginnings.keys():
+            self.beginnings[number] = replace(self.beginnings[number], kept_file=None)
+        after = self._after_an_undo if step["action"] == "undo" else self._after_an_edit
+        return after(step, self._origin(step), served, is_held=is_held)
 
-    def _after_an_edit(self, step: Note) -> Outcome:
-        present, tables, writes = self.present, TABLES[step["program"]], self.present.writes()
-        file = self.beginnings[step["to"]].file if step["action"] == "undo" else _rows(step["rows"])
-        rows, on_top, served = file, {}, step.get("served")
-        is_stranded = present.strands and served in self.copies and served != self.version
-        stranded, returned = Outcome({}, {}), frozenset[Cell]()
-        if is_stranded and step["action"] == "edit" and step["keeps"] is not False:
-            stranded = self._stranded_in(served, tables)
-            present = replace(present, rows=present.rows | stranded.rows, file=present.file | stranded.file)
-            writes, returned = present.writes(), frozenset(stranded.writes())
-        if step["action"] == "undo":
-            for number in range(step["to"] + 1, self.version + 1):
-                undone = self.beginnings[number]
-                on_top = {
-                    c: each for c, each in on_top.items() if c not in undone.returned
-                } | undone.set_aside
-            returned = frozenset(on_top)
-            on_top |= writes
-        elif step["keeps"]:
-            old_tables = {*TABLES[self.programs[self.version]], *(table for table, _ in returned)}
+    def _is_held(self, step: Note) -> bool:
+        return self.is_paused and step.get("served") in self.copies and step["served"] != self.version
+
+    def _undoes_all_held(self, step: Note) -> bool:
+        return step["action"] == "undo" and self._is_held(step) and step["to"] <= step["served"]
+
+    def _origin(self, step: Note) -> Outcome:
+        """The entries that a new version starts from."""
+        if self._undoes_all_held(step):
+            return self.copies[step["served"]]
+        return self.present.as_held() if self._is_held(step) else self.present
+
+    def _after_an_edit(self, step: Note, present: Outcome, served: int, *, is_held: bool) -> Outcome:
+        tables, file, keeps = TABLES[step["program"]], _rows(step["rows"]), step["keeps"]
+        if keeps is False:
+            return _merged(file, file, {}, present.writes())
+        old_tables = set(TABLES[self.programs[self.version]])
+        is_stranded = is_held or self._strands(served)
+        serving = self.copies[served] if is_stranded else Outcome({}, {})
+        back = _within(serving, set(tables) - old_tables)
+        last_file, present = present.file | back.file, _uncovered(present, _within(serving, old_tables))
+        present = replace(present, rows=present.rows | back.rows, file=present.file | back.file)
+        writes, returned, rows, kept_file = present.writes(), back.writes(), file, None
+        if keeps:
+            old_tables.update(TABLES[self.programs[served]] if is_stranded else ())
             rows = {cell: value for cell, value in file.items() if cell[0] not in old_tables}
             on_top = {cell: (value, present.inserted.get(cell)) for cell, value in present.rows.items()}
-        elif step["keeps"] is None:
-            on_top = {cell: each for cell, each in writes.items() if present.file.get(cell) == file.get(cell)}
-        on_top = {cell: each for cell, each in on_top.items() if cell[0] in tables}
-        merged = rows | {cell: value for cell, (value, _) in on_top.items()}
-        rows = {cell: value for cell, value in merged.items() if value is not None}
-        inserted = {cell: number for cell, (_, number) in on_top.items() if number is not None}
-        rows = dict(sorted(rows.items(), key=lambda row: inserted.get(row[0], -1)))
-        gone = [cell for cell, (value, _) in writes.items() if rows.get(cell) != value]
-        aside = {cell: each for cell, each in writes.items() if cell in gone or each[0] == file.get(cell)}
-        aside = {cell: aside[cell] for cell in aside.keys() - stranded.writes().keys()}
-        returned = frozenset(cell for cell in returned if rows.get(cell) != file.get(cell))
-        strands = step.get("keeps") is not False and (is_stranded or not _fit(writes, step["program"]))
-        return Outcome(rows, file, inserted, aside, len(gone), returned, strands)
+            kept_file = rows | _of(last_file, tables)
+        else:
+            on_top = _untouched_by(file, present)
+            returned |= {c: each for c, each in _untouched_by(file, serving).items() if c not in on_top}
+            on_top = _untouched_by(file, serving) | on_top
+        merged = _merged(rows, file, _of(on_top, tables), writes, returned)
+        aside = {cell: each for cell, each in merged.set_aside.items() if cell not in back.writes()}
+        strands = is_stranded or not _fit(writes, step["program"])
+        return replace(merged, set_aside=aside, strands=strands, kept_file=kept_file)
 
-    def _stranded_in(self, served: int, tables: tuple[str, ...]) -> Outcome:
-        """Return those of the `tables` that the latest version lacks, and the serving one has writes to."""
-        whole = Outcome(self.copies[served], self.beginnings[served].file)
-        back = {t for t, _ in whole.writes() if t in tables and t not in TABLES[self.programs[self.version]]}
-        return Outcome(
-            *({c: v for c, v in each.items() if c[0] in back} for each in (whole.rows, whole.file))
-        )
+    def _after_an_undo(self, step: Note, present: Outcome, served: int, *, is_held: bool) -> Outcome:
+        restored, origin, writes = self.beginnings[step["to"]], self.version, present.writes()
+        if self._undoes_all_held(step):
+            origin, writes = served, self._written_while_held(served) | writes
+        is_stranded, returned = origin != served and (is_held or self._strands(served)), Writes()
+        if is_stranded:
+            lacking = set(WRITING_TABLES) - set(TABLES[self.programs[origin]])
+            returned = _of(self.copies[served].writes(), lacking)
+        for undone in (self.beginnings[number] for number in range(step["to"] + 1, origin + 1)):
+            returned = {c: each for c, each in returned.items() if c not in undone.returned}
+            returned |= undone.set_aside
+        file = restored.as_held().file
+        merged = _merged(file, file, _of(returned | writes, TABLES[step["program"]]), writes, returned)
+        strands = is_stranded or not _fit(writes, step["program"])
+        return replace(merged, file=restored.file, strands=strands, kept_file=restored.kept_file)
+
+    def _strands(self, served: int) -> bool:
+        return self.present.strands and served in self.copies and served != self.version
+
+    def _written_while_held(self, served: int) -> Writes:
+        """A held version's last difference from its file is a write if the version that serves agrees."""
+        serving, last = self.copies[served], dict[Cell, int | None]()
+        for held in (self.beginnings[number] for number in range(served + 1, self.version + 1)):
+            last |= {cell: value for cell, (value, _) in held.set_aside.items()}
+            last |= {cell: serving.rows.get(cell) for cell in held.returned}
+        last |= {cell: value for cell, (value, _) in self.present.as_held().writes().items()}
+        return {
+            cell: (value, serving.inserted.get(cell))
+            for cell, value in _of(last, TABLES[self.programs[served]]).items()
+            if value == serving.rows.get(cell)
+        }
 
     def _take_change(self, step: Note) -> list[str]:
         answer, flaws = step["answer"], []
@@ -189,10 +272,7 @@ class Model:
                 flaws.append(f"got revision {answer['revision']} after {self.revision}")
             self.revision = answer["revision"]
             self.serving = {number: _after(shown, step["changes"]) for number, shown in self.serving.items()}
-            for number, (how, table, key, value) in itertools.product(self.serving, step["changes"]):
-                self.copies[number][table, key] = value
-                if how == "delete":
-                    del self.copies[number][table, key]
+            self.copies |= {n: self.copies[n].following(step, self.present) for n in self.serving}
             return flaws
         if self.present.discarded_rows != answer["discarded_rows"]:
             flaws.append(f"discarded {self.present.discarded_rows} rows, and got {answer}")
@@ -201,7 +281,7 @@ class Model:
         self.version, self.revision = self.version + 1, step["read"]["revision"]
         self.programs[self.version], self.beginnings[self.version] = step["program"], replace(self.present)
         self.serving[self.version] = _shown(self.present.rows)
-        self.copies[self.version] = dict(self.present.rows)
+        self.copies[self.version] = self.present
         return flaws
 
 
