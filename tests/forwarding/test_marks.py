@@ -130,7 +130,7 @@ class FanningOut:
 def test_steady_traffic_has_one_marker_on_each_link_whatever_its_segments_drop_or_copy(fan_outs):
     random, endpoint, links = Random(0), PacketLoop(48), []
     endpoint.set_ingress(VNI, IngressRule(0, (), {0: Exit(1, 7)}, 1500, 99, lanes=Lanes.of(1, 1, 1)))
-    endpoint.enter(b"".join(record(0, datagram(VNI, frame(random.choice(fan_outs), n))) for n in range(30)))
+    endpoint.enter(b"".join(record(0, datagram(VNI, frame(random.choice(fan_outs), n))) for n in range(300)))
     sender, ordering = endpoint, Ordering((0,), group=0, copy_bits=copy_bits(4) if max(fan_outs) > 1 else 0)
     for _ in range(5):
         [(_, records, origins)] = sender.take()

@@ -314,7 +314,6 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     policy = cluster.leader.reconciler.policy
     if not has_caught_up:  # The leader commits routes whose holders lack cells only once they are overdue.
         cluster.leader.reconciler.policy = replace(policy, install_timeout_s=0)
-    paused_s = cluster.now_s
     fail(cluster, between, "pause")
     cluster.tick(lambda: None)
     cluster.leader.reconciler.policy = policy
@@ -328,12 +327,6 @@ def test_cells_outlast_a_pause_of_the_switches_that_pass_them_on(has_leader, has
     cluster.wait(2)
     assert len(cluster.promises.seen[REGISTER]) > counted
     cluster.has_election = True
-    # A packet that still waited for its receipt when the owner was cut off is lost, with its write.
-    seen, met = cluster.promises.seen[REGISTER], cluster.promises.met[REGISTER]
-    for index, packet in enumerate(met):
-        if packet.sent_s == paused_s and not packet.delivered and seen.count(seen[index]) > 1:
-            del seen[index]
-            break
     expect_counting_to_go_on(cluster)
     assert not losses(cluster)
 

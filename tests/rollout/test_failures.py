@@ -66,9 +66,7 @@ def lost_since(cluster, first):
 @pytest.mark.parametrize("how", ["kill", "pause"])
 def test_a_packet_with_a_path_outlasts_several_failures_and_a_leader_that_is_away(how, seed):
     cluster = busy_cluster(("xYz", "Xy")[seed % 2])
-    routing = cluster.leader.state.current("a").routing
-    victims = set(choose_victims(cluster, random.Random(seed), are_silent=how == "pause"))
-    fail(cluster, sorted(victims), how)
+    fail(cluster, choose_victims(cluster, random.Random(seed), are_silent=how == "pause"), how)
     cluster.wait(ALLOWED_S * (how == "pause"))
     # By now no node takes them for heard lately, though a packet may only now come to their link.
     cluster.wiring.long_silent.update(cluster.fabric.switches)
@@ -77,16 +75,7 @@ def test_a_packet_with_a_path_outlasts_several_failures_and_a_leader_that_is_awa
         cluster.leader = None
         cluster.tick(cluster.send_packets)
     cluster.wait(5)
-    # An owner runs its first packets before it finds its standby and its arbiter dead. They get no receipt.
-    first_s = cluster.promises.packets[first].sent_s
-    unconfirmed = [
-        packet
-        for register, arbiter in routing.arbiters.items()
-        if how == "kill" and victims >= {arbiter, routing.holders[register][1]}
-        for packet in cluster.promises.met[register]
-        if packet.sent_s == first_s
-    ]
-    assert not [packet for packet in lost_since(cluster, first) if packet not in unconfirmed]
+    assert not lost_since(cluster, first)
 
 
 @pytest.mark.parametrize("seed", range(12))

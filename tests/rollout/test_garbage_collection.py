@@ -73,7 +73,9 @@ def test_traffic_detours_for_collection_only_once_too_much_has_gathered(cluster,
 
 def test_every_promise_holds_under_faults_when_collection_is_eager(monkeypatch):
     """Every storm must keep the promises. Whether one collects anything is chance, and three in four must."""
-    assert sum(collects_in_a_storm(monkeypatch, seed) for seed in range(16)) >= 12
+    collected = [collects_in_a_storm(monkeypatch, seed) for seed in range(16)]
+    assert sum(collected[:8]) >= 6
+    assert sum(collected) >= 12
 
 
 def collects_in_a_storm(monkeypatch, seed: int) -> bool:

@@ -23,7 +23,7 @@ def pool(cluster: Scenario) -> int:
 
 
 def test_what_an_edit_takes_from_the_pool_is_given_back_in_the_background():
-    cluster = Scenario(FABRIC, Policy(pool_share=2, shorten_after_s=15))
+    cluster = Scenario(FABRIC, Policy(pool_share=2, shorten_after_s=5))
     racks = 0, 3, 12, 15, -4, -1
     cluster.deploy("a", "sTu", blocks=8, racks=racks)
     at_first = pool(cluster)

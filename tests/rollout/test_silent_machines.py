@@ -196,6 +196,22 @@ def test_a_sweep_that_reaches_its_node_late_costs_no_packet_that_was_sent_after_
     expect_all_to_arrive(cluster, first)
 
 
+@pytest.mark.parametrize("no_hosts", ["z", "wxy"])
+def test_a_machine_that_was_given_up_delivers_nothing_old_on_its_return(no_hosts):
+    """With a host on the machine, the packets that stay on it arrive at once, and are never buffered."""
+    cluster = with_a_machine_said_off(racks=(0, 4), no_hosts=no_hosts)
+    cluster.wait(2)
+    skip(cluster, 2)
+    long_ago = [each for each in cluster.promises.packets if each.endpoint == "z-rack" and not each.delivered]
+    skip(cluster, 53)
+    idle(cluster, 10)
+    heal(cluster)
+    cluster.settle()
+    assert long_ago
+    assert not any(each.delivered for each in long_ago)
+    assert inside(packet_counts(cluster.leader.state)["a"]) == 0
+
+
 def test_a_rack_that_returns_after_long_counts_its_oldest_packets_and_sends_the_rest():
     cluster = with_a_machine_said_off(racks=(4, 0), no_hosts="z")
     cluster.wait(25)

@@ -14,8 +14,6 @@ import random
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import pairwise
-from operator import attrgetter
 
 from tasuki.place import single_failures
 from tasuki.rollout import Build
@@ -34,8 +32,6 @@ BACK_WITHIN_S = 3.0
 It allows for a fence time or two, and for this world's slow messages.
 """
 ON_ITS_WAY_S = 1.5
-TURNS_FOR_A_QUEUE = 45
-"""What links get to deliver late packets from behind an overloaded link: as many turns as in 1.5 s."""
 
 
 @dataclass(eq=False)
@@ -266,20 +262,7 @@ class RegisterWorld(World):
         if ends_s <= self.now_s + self.tick_s * 1.5 and failure.hidden <= failure.nodes:
             sent = self._sent_between(began_s + BACK_WITHIN_S, ends_s - ON_ITS_WAY_S)
             protected = [packet for packet in sent if self._must_outlast(packet, failure)]
-            late = [packet for packet in protected if not packet.delivered]
-            if late and self.wiring.was_overloaded(began_s + BACK_WITHIN_S):
-                # The leader does not know the links' rates, and the way that it chose may be too slow.
-                stalled = [packet for packet in late if self._longest_standstill_s(packet) > ON_ITS_WAY_S]
-                self._expect_delivered(stalled, PROGRESS, f"the only failure is {failure}")
-                self.wiring.carry_queues(self.now_s, TURNS_FOR_A_QUEUE)
             self._expect_delivered(protected, PROGRESS, f"the only failure is {failure}")
-
-    def _longest_standstill_s(self, late: Packet) -> float:
-        """The longest time, since a packet was sent, in which none arrived between the same two ports."""
-        ports = attrgetter("endpoint", "vni", "to_port")
-        arrivals_s = (each.delivered_s for each in self.promises.arrivals if ports(each) == ports(late))
-        times_s = [late.sent_s, *(at_s for at_s in arrivals_s if at_s > late.sent_s), self.now_s]
-        return max(later - earlier for earlier, later in pairwise(times_s))
 
     def _must_outlast(self, packet: Packet, failure: Failure) -> bool:
         """Says whether a packet's flow must survive a failure.

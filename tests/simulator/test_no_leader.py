@@ -92,7 +92,7 @@ def test_a_leader_that_comes_amid_pauses_drops_nothing_that_has_a_path(segments,
     lost = [packet.sent_s for packet in cluster.promises.packets if not packet.delivered]
     assert all(any(abs(sent_s - at_s) < 1.01 for at_s in paused_at_s) for sent_s in lost)
     counts = packet_counts(cluster.leader.state)["a"]
-    assert (counts["no_path"], counts["switch_failure"] + counts["overtaken"]) == (0, len(lost))
+    assert (counts["no_path"], counts["switch_failure"]) == (0, len(lost))
 
 
 def test_packets_wait_for_links_in_hold_down():

@@ -2,7 +2,6 @@
 
 import math
 import random
-from collections import Counter
 
 from tasuki.fabric import Fabric
 from tasuki.forwarding.machine import Batch
@@ -16,8 +15,6 @@ BYTES_PER_TURN = (150, 400, 400, 5000)
 A packet takes 20 bytes and a register's changes about 50, so bursts queue.
 """
 CRAWLING_BYTES_PER_TURN = 4
-OVERLOADED_SHARE = 0.8
-"""The share of its turns in which an overloaded link uses up its credit."""
 
 
 class TimedWiring(Wiring):
@@ -30,32 +27,17 @@ class TimedWiring(Wiring):
         self._rates: dict[frozenset[str], int] = {}
         self._credit: dict[tuple[str, str], tuple[float, int]] = {}  # In bytes, and as of which turn.
         self._paused_since_s: dict[Process, float] = {}
-        self._full_links: list[tuple[float, set[tuple[str, str]]]] = [(0.0, set())]  # Of each turn.
 
     @property
     def has_queues(self) -> bool:
         waiting = ((each, other) for each in self.processes.values() for other in each.machine.waiting)
         return super().has_queues or any(self._credit_of(each.name, other) <= 0 for each, other in waiting)
 
-    def was_overloaded(self, since_s: float) -> bool:
-        turns = [links for at_s, links in self._full_links if at_s >= since_s]
-        counts = Counter(link for links in turns for link in links)
-        return any(count >= OVERLOADED_SHARE * len(turns) for count in counts.values())
-
-    def carry_queues(self, now_s: float, turns: int) -> None:
-        """Gives links more turns for what waits, while no time passes and no timer runs."""
-        for _ in range(turns):
-            self._turns += 1
-            super().turn(now_s, tick=False)
-            if not self.has_queues:
-                return
-
     def is_awake(self, process: Process) -> bool:
         return super().is_awake(process) and process not in self._paused_since_s
 
     def turn(self, now_s: float, *, tick: bool) -> None:
         self._turns += 1
-        self._full_links.append((now_s, set()))
         for process in self.processes.values():
             if process.paused:
                 self._paused_since_s.setdefault(process, now_s)
@@ -78,8 +60,6 @@ class TimedWiring(Wiring):
                 parts = [item.records] if isinstance(item, Batch) else [each.cells for each in item.updates]
                 credit_bytes -= sum(map(len, parts))
         self._credit[process.name, neighbour] = credit_bytes, self._turns
-        if credit_bytes <= 0:
-            self._full_links[-1][1].add((process.name, neighbour))
         return items
 
     def _credit_of(self, sender: str, receiver: str) -> float:
