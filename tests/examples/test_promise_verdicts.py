@@ -12,8 +12,9 @@ from benchmarks.promises.lies import LIES
 from benchmarks.promises.lies.arrays import lose_counts_between_readings
 from benchmarks.promises.lies.packets import overtake
 from benchmarks.promises.lies.planting import NothingToDoctorError
-from benchmarks.promises.probes import TALLY, WRITTEN
+from benchmarks.promises.probes import CONTROLLED, TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
+from benchmarks.promises.sharded import SHARDED
 from benchmarks.promises.verdicts import PROMISES, TARGETS, arrays, entries, order
 from benchmarks.promises.verdicts.evidence import Evidence
 from benchmarks.promises.verdicts.packets import (
@@ -31,7 +32,9 @@ TRAFFIC_FROM_S, TRAFFIC_UNTIL_S, END_S, FLIGHT_S = 10, 70, 80, 0.01
 LIES_TOLD = {
     "leaders_are_replaced": 2,
     "successors_are_prompt": 2,
-    "ages_are_true": 2,
+    "successors_lead_in_time": 2,
+    "flips_keep_order": 3,
+    "ages_are_true": 3,
     "gaps_are_flagged": 1,
     "one_failure_undoes_no_write": 2,
     "digests_wait": 1,
@@ -153,6 +156,12 @@ def test_a_flow_may_reach_its_port_out_of_order_after_a_failure():
     assert order.flows_keep_order(Evidence(record)).breaches == []
 
 
+def test_a_backup_that_reorders_a_flow_as_a_switch_fails_is_not_blamed_on_a_flip():
+    record = faultless_record()
+    overtake("switch", "kill", -0.5, 40)(record)
+    assert order.flips_keep_order(Evidence(record)).breaches == []
+
+
 def test_a_host_that_no_reading_showed_may_lose_counts_if_that_is_reported():
     record = faultless_record()
     lose_counts_between_readings(record, is_a_host=True, is_named=True)
@@ -237,3 +246,22 @@ def test_no_packet_may_be_shown_as_waiting_once_all_are_delivered_or_counted(rea
     record = faultless_record()
     record.notes["statuses"][reading]["rows"][TALLY]["waiting"] = 1
     assert check(Evidence(record)).breaches
+
+
+def with_one_write_to(name, record, **write):
+    record.setup["streams"][NAMES.index(WRITTEN)]["name"] = name
+    record.notes["entry_write"][0] |= {"name": name, "status": 200, **write}
+    return record
+
+
+def test_a_controllers_write_may_not_wait_until_a_silent_machine_is_given_up():
+    record = with_one_write_to(CONTROLLED, wrongly_given_up("rack1"), began=21, ended=38)
+    assert entries.writes_end(Evidence(record)).breaches
+
+
+@pytest.mark.parametrize(("revision", "is_allowed"), [(4, False), (5, True), (6, True)])
+def test_a_read_of_sharded_entries_has_at_least_the_last_writes_revision(revision, is_allowed):
+    record = with_one_write_to(SHARDED, faultless_record(), answer={"revision": 5})
+    read = {"name": SHARDED, "writes": 1, "revision": revision, "are_the_last_written": True, "at": 31}
+    record.notes["entries"].append(read)
+    assert bool(entries.writes_last(Evidence(record)).breaches) != is_allowed

@@ -160,6 +160,14 @@ def _freeze_deliveries(record: Record) -> None:
     expect_clue(record, "deliveries")
 
 
+def _call_late_drops_fresh(record: Record) -> Record | None:
+    """A drop is 3 s late, which the promise of 5 s allows, but the reading claims to be 1 s old."""
+    doctored = _count_late(3, is_cut_off=False, says_so=False)(record)
+    last_pulse_row(record)["counts_age_s"] = 1
+    expect_clue(record, "drops")
+    return doctored
+
+
 def _call_counts_fresh(record: Record) -> None:
     expect_clue(record, "with an age of 0.1")
     expect_clue(record, "deliveries")
@@ -207,7 +215,11 @@ LIES: dict[str, list[Lie]] = {
         _count_late(9, is_cut_off=True, says_so=True),
         _freeze_deliveries,
     ],
-    "ages_are_true": [_call_counts_fresh, _count_late(9, is_cut_off=True, says_so=False)],
+    "ages_are_true": [
+        _call_counts_fresh,
+        _call_late_drops_fresh,
+        _count_late(9, is_cut_off=True, says_so=False),
+    ],
     "counts_never_run_ahead": [_count_ahead],
     "counts_are_shown": [_withhold_counts],
     "endpoint_gaps_are_reported": [_silence_events],

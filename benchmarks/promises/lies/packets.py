@@ -19,6 +19,7 @@ from .planting import (
     first_note,
     last_pulse_row,
     lose_a_packet,
+    place_on_last_switches,
     pulse_arrivals,
     switch_names,
 )
@@ -189,6 +190,18 @@ def _lose_beside_a_stop(at_s: float, until_s: float) -> Lie:
     return lie
 
 
+def _overtake_across_a_flip(record: Record) -> None:
+    """A node has just failed, but the first packet to pass the other was sent after a flip."""
+    overtake("switch", "pause", -0.5, 5)(record)
+    earlier, later = record.received["serial"][pulse_arrivals(record)[-2:]]
+    place_on_last_switches(record, "probe.pulse", nodes=switch_names(record))
+    record.sent["at"][later:] += 0.2
+    record.received["at"][pulse_arrivals(record)[-2:]] += 0.2
+    flip = {"what": "detoured", "deployment": "probe.pulse", "at_s": record.sent["at"][earlier] + 0.001}
+    record.notes["event"].append(flip)
+    expect_clue(record, "across a flip")
+
+
 def overtake(role: str, how: str, since_s: float, until_s: float) -> Lie:
     """A packet arrives after the next of its flow. The only fault's times are counted from its sending."""
 
@@ -243,6 +256,11 @@ LIES: dict[str, list[Lie]] = {
     "reachable_means_live": [_call_versions_reachable_early],
     "edits_reach_what_they_can": [_name_every_port],
     "none_made_up": [lambda r: replace(r, received=np.append(r.received, r.received[:1]))],
+    "flips_keep_order": [
+        overtake("switch", "pause", -5, -2),
+        overtake("switch", "kill", -3, 40),
+        _overtake_across_a_flip,
+    ],
     "flows_keep_order": [
         overtake("control", "stop", -3, -1),
         overtake("switch", "pause", -15, -10.5),

@@ -76,6 +76,7 @@ LIES: dict[str, list[Lie]] = {
         amid_a_fault(stall_a_rollout, "store", "pause"),
     ],
     "leaders_are_replaced": [_succeed_late("kill", 5.6), _succeed_late("pause", 8.8)],
+    "successors_lead_in_time": [_succeed_late("kill", 0.4), _succeed_late("pause", 3.6)],
     "requests_are_answered": [lambda r: first_note(r, "write", action="delete").update(status=409)],
     "errors_are_problems": [lambda r: first_note(r, "error").update(is_problem=False)],
     "unknown_keys_are_errors": [lambda r: first_note(r, "unknown_key").update(status=200)],

@@ -8,16 +8,13 @@ from .packets import COUNTED_WITHIN_S, COUNTS_LAG_S, count_lags
 
 
 def ages_are_true(seen: Evidence) -> Finding:
-    """Counts lack no delivery from before `counts_age_s`, and have `stale_counts_s` when over 5 s behind.
-
-    A drop is not held against the age, since no client can tell how long its packet was buffered first.
-    """
+    """Counts lack nothing from before `counts_age_s`, and have `stale_counts_s` when over 5 s behind."""
     breaches, cases = [], 0
     for life in seen.lives:
         cases += sum("counts_age_s" in row for row in life.readings)
         for what, lags_s in count_lags(seen, life).items():
             rows = zip(life.readings, lags_s, strict=True)
-            if untrue := [(lag_s, row) for row, lag_s in rows if _understates(row, what, lag_s)]:
+            if untrue := [(lag_s, row) for row, lag_s in rows if _understates(row, lag_s)]:
                 lag_s, row = max(untrue, key=lambda each: each[0])
                 worst = f"by {lag_s:.1f} s at {seen.record.when(row['asked'])}, with an age of"
                 breaches.append(
@@ -27,8 +24,8 @@ def ages_are_true(seen: Evidence) -> Finding:
     return Finding(cases, breaches)
 
 
-def _understates(row: Note, what: str, lag_s: float) -> bool:
-    age_s = row.get("counts_age_s") if what == "deliveries" else None
+def _understates(row: Note, lag_s: float) -> bool:
+    age_s = row.get("counts_age_s")
     return (age_s is not None and lag_s > age_s) or (lag_s > COUNTS_LAG_S and not row.get("stale_counts_s"))
 
 

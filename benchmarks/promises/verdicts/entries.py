@@ -79,6 +79,13 @@ def _is_numbered(seen: Evidence, name: str, revision: int, writes: int, at: floa
     return revision == writes or 0 < revision - writes <= _taken_by_edits(seen, name, at)
 
 
+def _revision_answered_before(seen: Evidence, read: Note) -> int:
+    if read["name"] != SHARDED:
+        return read["writes"]
+    earlier = seen.entry_writes(SHARDED)[: read["writes"]]
+    return max([read["writes"], *(write["answer"].get("revision", 0) for write in earlier)])
+
+
 def writes_last(seen: Evidence) -> Finding:
     """Each write deletes the rows of the one before, so it is refused after a loss or a repeat.
 
@@ -98,7 +105,7 @@ def writes_last(seen: Evidence) -> Finding:
             took_s.append(write["ended"] - write["began"])
     for held in seen.record.notes["entries"]:
         if not held["are_the_last_written"] or not _is_numbered(
-            seen, held["name"], held["revision"], held["writes"], held["at"]
+            seen, held["name"], held["revision"], _revision_answered_before(seen, held), held["at"]
         ):
             breaches.append(f"at {seen.record.when(held['at'])} the entries were others: {held}")
     return Finding(len(took_s), breaches, spread(took_s))
@@ -122,10 +129,6 @@ def _hindrances(seen: Evidence, name: str) -> list[tuple[float, float]]:
                 ]
             )
             spans.append((failure["at"], led + ROUTED_WITHIN_S))
-    if name == CONTROLLED:  # P4Runtime cannot answer that a write is live at only some ports.
-        spans += [
-            (at, until + ROUTED_WITHIN_S) for at, until in allowed.not_yet_given_up(seen.racks_of(name))
-        ]
     rotations = (each for each in seen.record.notes["operation"] if each["what"] == "rotation")
     own = [(each["at"], each["until"] + ANSWERED_WITHIN_S) for each in rotations if name == CONTROLLED]
     undos = (write for write in seen.record.notes["write"] if write["name"] == name and "restored" in write)

@@ -1,10 +1,14 @@
-"""The promise that edits and drains reorder nothing, held against the order of arrival in every flow."""
+"""The promise that flips, edits and drains reorder nothing, held against each flow's order of arrival."""
 
 from collections import defaultdict
 
 import numpy as np
 
 from .evidence import Evidence, Finding
+from .excuses import CRASH_S
+
+_FLIPS = ("flipped", "detoured", "stranded")
+_HEARD_WITHIN_S = 0.1  # From a flip's event until the rack takes the new routes.
 
 
 def _overtaken(seen: Evidence, index: int) -> np.ndarray:
@@ -45,4 +49,44 @@ def flows_keep_order(seen: Evidence) -> Finding:
             by_cause[_cause(seen, stream["name"], serial)].append(serial)
     remark = f"{len(by_cause.pop('', ()))} were passed after a node had failed or returned"
     breaches = [line for why, some in by_cause.items() for line in seen.bunches(some, f"were passed {why}")]
+    return Finding(int(seen.fates.copies.sum()), breaches, remark)
+
+
+def _first_overtaker_sent(seen: Evidence, serial: int) -> float:
+    at, stream, flow = seen.record.sent[serial].tolist()
+    later = seen.sent_between(stream, at, seen.fates.arrived[serial])
+    later = later[(seen.record.sent["flow"][later] == flow) & (seen.fates.copies[later] > 0)]
+    ahead = later[seen.fates.arrived[later] < seen.fates.arrived[serial]]
+    return seen.record.sent["at"][ahead].min(initial=seen.fates.arrived[serial])
+
+
+def _cause_beside_flips(seen: Evidence, name: str, serial: int, flips: np.ndarray) -> str:
+    """Empty if a backup, or a hop that returned, may have taken the first packet that passed this one."""
+    sent, arrived = seen.record.sent["at"][serial], seen.fates.arrived[serial]
+    failures = [f for f in seen.excuses.failures_around(sent, arrived) if seen.excuses.hits(name, f)]
+    if not failures:
+        return "with none of their nodes failed"
+    if ((sent < flips) & (flips + _HEARD_WITHIN_S < _first_overtaker_sent(seen, serial))).any():
+        return "across a flip, in a failure"
+    turns = [at for failure in failures for at in (failure["at"], failure["until"])]
+    if not any(sent < at + CRASH_S and at < arrived for at in turns):
+        return "though no node had just failed or returned"
+    return ""
+
+
+def flips_keep_order(seen: Evidence) -> Finding:
+    """No flip reorders a flow, not even one that repairs a failure.
+
+    Only a node on the deployment's own routes may, as it fails or returns.
+    """
+    by_cause = defaultdict(list)
+    for index, name in enumerate(stream["name"] for stream in seen.streams):
+        events = (event for event in seen.record.notes["event"] if event["deployment"] == name)
+        flips = np.array([event["at_s"] for event in events if event["what"] in _FLIPS])
+        for serial in _overtaken(seen, index):
+            by_cause[_cause_beside_flips(seen, name, serial, flips)].append(serial)
+    remark = f"{len(by_cause.pop('', ()))} were overtaken as a node failed or returned"
+    breaches = [
+        line for why, some in by_cause.items() for line in seen.bunches(some, f"were overtaken {why}")
+    ]
     return Finding(int(seen.fates.copies.sum()), breaches, remark)

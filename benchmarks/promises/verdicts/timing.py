@@ -10,6 +10,7 @@ from .evidence import Evidence, Finding, spread
 
 TRAFFIC_BACK_S = 0.2
 COPIES_BACK_S = 30
+SUCCESSOR_PROMISED_S = {"kill": 0.3, "pause": 3.5, "cut": 3.5}
 SILENCE_BEFORE_A_BID_S = {"kill": 0.3, "pause": 3.5, "cut": 3.5}
 POLLS_S = 0.2  # One to see the leader's last write, and one to see that the silence is over.
 STORE_ELECTION_S = 1  # A cut may take etcd's leader too.
@@ -31,11 +32,19 @@ def _lone_kills(seen: Evidence) -> list[Note]:
     return [kill for kill in kills if len(kill["names"]) == 1]
 
 
-def _successions(seen: Evidence, taking_over_s: float, *, only_alone: bool) -> Finding:
+def _after_the_election(taking_over_s: float) -> dict[str, float]:
+    """By kind of fault: the election's timers, and the time that the winner gets to take over."""
+    return {
+        how: silence_s + POLLS_S + STORE_ELECTION_S * (how == "cut") + taking_over_s
+        for how, silence_s in SILENCE_BEFORE_A_BID_S.items()
+    }
+
+
+def _successions(seen: Evidence, due_s: dict[str, float], *, only_alone: bool) -> Finding:
     """By when the successor was last asked and did not lead, or a second before it first answered.
 
-    It is due after the election's timers and `taking_over_s`. A fault that ended sooner than that, with no
-    successor yet, is no case.
+    It is due after the time that `due_s` has for the kind of fault. A fault that ended sooner than that, with
+    no successor yet, is no case.
     """
     breaches, waits_s, all_faults = [], defaultdict(list), seen.record.notes["fault"]
     for note in seen.record.notes["succession"]:
@@ -49,10 +58,9 @@ def _successions(seen: Evidence, taking_over_s: float, *, only_alone: bool) -> F
         ):
             continue
         wait_s = max(note["refused"], ended - excuses.CRASH_S) - fault["struck"]
-        due_s = SILENCE_BEFORE_A_BID_S[how] + POLLS_S + STORE_ELECTION_S * (how == "cut") + taking_over_s
-        if wait_s > due_s or note["succeeded"] < math.inf:
+        if wait_s > due_s[how] or note["succeeded"] < math.inf:
             waits_s[how].append(wait_s)
-        if wait_s > due_s:
+        if wait_s > due_s[how]:
             when = seen.record.when(fault["at"])
             breaches.append(f"no other led for {wait_s:.2f} s after the {how} at {when}")
     remark = "; ".join(f"{how}: {spread(waits)}" for how, waits in waits_s.items())
@@ -60,12 +68,17 @@ def _successions(seen: Evidence, taking_over_s: float, *, only_alone: bool) -> F
 
 
 def leaders_are_replaced(seen: Evidence) -> Finding:
-    return _successions(seen, REPORTS_DUE_S, only_alone=False)
+    return _successions(seen, _after_the_election(REPORTS_DUE_S), only_alone=False)
+
+
+def successors_lead_in_time(seen: Evidence) -> Finding:
+    """A known issue breaks this in every run, so `leaders_are_replaced` tells whether it has grown worse."""
+    return _successions(seen, SUCCESSOR_PROMISED_S, only_alone=False)
 
 
 def successors_are_prompt(seen: Evidence) -> Finding:
     """If only the leader has failed, its successor has no missing report to wait for."""
-    return _successions(seen, GREETED_WITHIN_S, only_alone=True)
+    return _successions(seen, _after_the_election(GREETED_WITHIN_S), only_alone=True)
 
 
 def edits_resume(seen: Evidence) -> Finding:
