@@ -15,6 +15,7 @@ from tasuki.store import Timing, campaign, election, open_store
 from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.wire.directory import Address
 from tests.control.domain.rig import Leader, Rig
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import PATIENCE_S, until
 
 QUICK = Timing(heartbeat_s=0.02, silence_s=0.1, give_up_s=3600)
@@ -145,10 +146,7 @@ async def test_a_leader_without_the_store_learns_of_its_successor_from_the_contr
                     await until(lost.done)
 
 
-@pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.5), (False, 3.7)])
-async def test_a_successor_bids_within_two_polls_of_the_silence(
-    store, term, monkeypatch, is_killed, promised_s
-):
+async def seconds_until_a_successor(store, term, monkeypatch, *, is_killed: bool) -> float:
     """The clock moves only while the successor sleeps. The leader fails just after a look at its head."""
     slept_s = []
 
@@ -165,7 +163,21 @@ async def test_a_successor_bids_within_two_polls_of_the_silence(
     monkeypatch.setattr(election, "time", SimpleNamespace(monotonic=lambda: sum(slept_s)))
     successor = await campaign(store, "b", "", is_gone=is_gone)
     await successor.resign()
-    assert round(sum(slept_s), 3) <= promised_s
+    return round(sum(slept_s), 3)
+
+
+@pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.5), (False, 3.7)])
+async def test_a_successor_bids_within_two_polls_of_the_silence(
+    store, term, monkeypatch, is_killed, promised_s
+):
+    assert await seconds_until_a_successor(store, term, monkeypatch, is_killed=is_killed) <= promised_s
+
+
+@known_issue("It bids only after the whole silence, which it counts from its next poll.")
+@pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.3), (False, 3.5)])
+async def test_a_successor_leads_as_soon_as_is_promised(store, term, monkeypatch, is_killed, promised_s):
+    waited_s = await seconds_until_a_successor(store, term, monkeypatch, is_killed=is_killed)
+    expect_once_mended(waited_s <= promised_s)
 
 
 async def test_a_leader_that_can_start_no_solver_asks_for_relief(store, term, monkeypatch):

@@ -12,6 +12,7 @@ from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import retry
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateless
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import Network, Step, datagram, frame
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
@@ -80,8 +81,7 @@ def test_buffered_packets_go_first_though_a_packet_comes_in_the_turn_of_the_comm
     assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_packets_that_a_switch_resumes_all_reach_their_port(seed):
+def arrivals_after_a_switch_resumes(seed: int) -> list[int]:
     """a has lost its ways on. Its packets go round by c, where the endpoint's later ones go too."""
     scene, graph = Scene(stateless(1), seed), Graph(2)
     scene.kill("d")
@@ -100,7 +100,17 @@ def test_packets_that_a_switch_resumes_all_reach_their_port(seed):
     scene.run(scene.rng)
     for _ in range(4):
         scene.tick_all()
-    assert sorted(packet.number for _, packet in scene.delivered) == list(range(8))
+    return [packet.number for _, packet in scene.delivered]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_packets_that_a_switch_resumes_all_reach_their_port(seed):
+    assert sorted(arrivals_after_a_switch_resumes(seed)) == list(range(8))
+
+
+@known_issue("A port does not wait for the packets that a repair resumes.")
+def test_a_port_waits_for_the_packets_that_a_switch_resumes():
+    expect_once_mended(all(arrivals_after_a_switch_resumes(seed) == list(range(8)) for seed in range(20)))
 
 
 @pytest.mark.parametrize("asker", ["west", "a"])
@@ -202,8 +212,7 @@ def ticks(scene, count):
         scene.tick_all()
 
 
-@pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
-def test_a_host_that_is_fenced_in_a_flip_loses_no_packet(is_fenced_from_behind_first):
+def arrivals_after_a_fence_in_a_flip(*, is_fenced_from_behind_first: bool) -> list[int]:
     scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
     scene.prepare(second)
     scene.paused.add("b")
@@ -224,7 +233,22 @@ def test_a_host_that_is_fenced_in_a_flip_loses_no_packet(is_fenced_from_behind_f
     scene.prepare(routes)
     scene.flip(routes)
     ticks(scene, 4)
-    assert sorted(packet.number for _, packet in scene.delivered) == [0, 1]
+    return [packet.number for _, packet in scene.delivered]
+
+
+@pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
+def test_a_host_that_is_fenced_in_a_flip_loses_no_packet(is_fenced_from_behind_first):
+    assert sorted(
+        arrivals_after_a_fence_in_a_flip(is_fenced_from_behind_first=is_fenced_from_behind_first)
+    ) == [0, 1]
+
+
+@known_issue("A port does not wait for the packets that a repair resumes.")
+@pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
+def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow(is_fenced_from_behind_first):
+    expect_once_mended(
+        arrivals_after_a_fence_in_a_flip(is_fenced_from_behind_first=is_fenced_from_behind_first) == [0, 1]
+    )
 
 
 def test_a_racks_only_uplink_that_is_fenced_in_a_flip_reorders_no_flow():
@@ -282,7 +306,7 @@ def test_resumed_packets_are_not_overtaken_on_a_faster_route():
     assert scene.counts_are_exact()
 
 
-def test_a_rack_that_has_restarted_gets_what_its_switch_had_buffered_for_it():
+def arrivals_after_a_racks_crash() -> list[int]:
     scene = Scene(without_backups(1, "a", "b").routes())
     scene.kill("east")
     scene.nodes["b"].receive_packets("a", record(100, frame(0, 0)))
@@ -299,10 +323,19 @@ def test_a_rack_that_has_restarted_gets_what_its_switch_had_buffered_for_it():
     scene.prepare(third.routes())
     scene.flip(third.routes())
     ticks(scene, 4)
-    assert sorted(packet.number for _, packet in scene.delivered) == [0, 1]
+    return [packet.number for _, packet in scene.delivered]
 
 
-def test_a_flip_with_a_resume_delivers_all_once_the_old_routes_close():
+def test_a_rack_that_has_restarted_gets_what_its_switch_had_buffered_for_it():
+    assert sorted(arrivals_after_a_racks_crash()) == [0, 1]
+
+
+@known_issue("A port does not wait for the packets that a repair resumes.")
+def test_a_rack_that_has_restarted_waits_for_what_its_switch_had_buffered_for_it():
+    expect_once_mended(arrivals_after_a_racks_crash() == [0, 1])
+
+
+def arrivals_after_a_slow_flip_with_a_resume() -> list[int]:
     """The old routes stay open for long, since their switch is short of a core."""
     scene, graph = Scene(stateless(1)), without_backups(2, "c", "d")
     graph.add("d", Resume(1, 0, 0), {0: (graph.add("east", Deliver(2)),)})
@@ -317,7 +350,16 @@ def test_a_flip_with_a_resume_delivers_all_once_the_old_routes_close():
     ticks(scene, 90)
     scene.resume("b")
     scene.run()
-    assert sorted(packet.number for _, packet in scene.delivered) == [0, 1]
+    return [packet.number for _, packet in scene.delivered]
+
+
+def test_a_flip_with_a_resume_delivers_all_once_the_old_routes_close():
+    assert sorted(arrivals_after_a_slow_flip_with_a_resume()) == [0, 1]
+
+
+@known_issue("A port does not wait for the packets that a repair resumes.")
+def test_deliveries_whose_waits_end_together_keep_their_order():
+    expect_once_mended(arrivals_after_a_slow_flip_with_a_resume() == [0, 1])
 
 
 def test_packets_that_a_flip_leaves_on_a_switch_are_counted_as_overtaken():

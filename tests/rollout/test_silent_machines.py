@@ -13,6 +13,7 @@ from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live
 from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.world import World
+from tests.support.known_issues import expect_once_mended, known_issue
 
 SWITCHES = ("z-spine", "z-leaf1", "z-leaf2")
 
@@ -119,14 +120,13 @@ def with_a_machine_said_off(racks: tuple[int, ...], domains: str = "z", no_hosts
     return cluster
 
 
-@pytest.mark.parametrize(("no_hosts", "noticed_after_s"), [("z", 0), ("wxy", 0.1)])
-def test_packets_for_a_machine_that_was_given_up_are_kept_from_when_its_links_are_back(
-    no_hosts, noticed_after_s
-):
-    """A host on the machine runs packets under its old routes, until a neighbour says that those are gone."""
+def lost_after_a_return(no_hosts: str, noticed_after_s: float, *, seed: int | None = None) -> int:
+    """A `seed` changes the order of the nodes' turns from the return on."""
     cluster = with_a_machine_said_off(racks=(0, 4), no_hosts=no_hosts)
     skip(cluster, 55)
     cluster.wait(4)
+    if seed is not None:
+        cluster.rng.seed(seed)
     cluster.wiring.cut.clear()
     cluster.wait(noticed_after_s)
     first = len(cluster.promises.packets)
@@ -134,8 +134,20 @@ def test_packets_for_a_machine_that_was_given_up_are_kept_from_when_its_links_ar
     heal(cluster)
     cluster.wait(3)
     idle(cluster, 3)
-    assert not [each for each in cluster.promises.packets[first:] if not each.delivered]
     assert not outages.is_said_off(cluster.leader.state, "z")
+    return sum(not each.delivered for each in cluster.promises.packets[first:])
+
+
+@pytest.mark.parametrize(("no_hosts", "noticed_after_s"), [("z", 0), ("wxy", 0.1)])
+def test_packets_for_a_machine_that_was_given_up_are_kept_from_when_its_links_are_back(
+    no_hosts, noticed_after_s
+):
+    assert not lost_after_a_return(no_hosts, noticed_after_s)
+
+
+@known_issue("The host runs packets under its old routes, until a neighbour says that those are gone.")
+def test_a_host_on_a_machine_that_was_given_up_loses_no_packet_from_when_its_links_are_back():
+    expect_once_mended(not any(lost_after_a_return("wxy", 0, seed=seed) for seed in range(24)))
 
 
 def with_a_pod_given_up() -> Scenario:

@@ -14,7 +14,9 @@ from tasuki.rollout.operations import restoring, stopping
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
+from tests.simulator.promises import Packet
 from tests.simulator.tenants import MODEL
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def stop(world: Scenario) -> None:
@@ -269,9 +271,8 @@ def test_a_restore_loads_a_racks_only_switch_again():
     assert version_met(world, "a") == 1
 
 
-@pytest.mark.parametrize("interruption", [stop, stop_and_restart, restore])
-@pytest.mark.parametrize("after_s", [0, 1])
-def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its_own(interruption, after_s):
+def send_one_packet_after(interruption: Callable[[Scenario], object], after_s: float) -> tuple[Packet, dict]:
+    """Returns the packet, and what it has added to its deployment's counts."""
     world = Scenario(small_clos(model=replace(MODEL, reprogram_ms=20_000)))
     world.deploy("a", "x")
     world.send_packets = lambda: None
@@ -285,11 +286,23 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
     start(world)
     world.settle()
     world.wait(10)
-    packet = world.promises.packets[-1]
+    return world.promises.packets[-1], packet_counts(world.leader.state)["a"] - before
+
+
+@pytest.mark.parametrize("interruption", [stop, stop_and_restart, restore])
+@pytest.mark.parametrize("after_s", [0, 1])
+def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its_own(interruption, after_s):
+    packet, counts = send_one_packet_after(interruption, after_s)
     was_inside_at_a_restore = packet.trail and interruption is restore and not after_s
     fate = "delivered" if packet.delivered else "switch_failure" if was_inside_at_a_restore else "no_path"
     doubt = {"unknown_fate": 1} if fate == "switch_failure" else {}
-    assert packet_counts(world.leader.state)["a"] - before == {"entered": 1, fate: 1, **doubt}
+    assert counts == {"entered": 1, fate: 1, **doubt}
+
+
+@known_issue("A restore removes the old routes without letting them close.")
+def test_a_packet_that_is_inside_at_a_restore_is_not_blamed_on_a_switch():
+    packet, counts = send_one_packet_after(restore, 0)
+    expect_once_mended(counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1})
 
 
 @pytest.mark.parametrize("interruption", [stop, restore])
@@ -509,7 +522,7 @@ def test_a_rack_that_crashes_unheard_after_a_restore_hides_no_packet_that_its_sw
     assert count_gaps(world) == 1
 
 
-def test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore():
+def with_a_store_that_was_lost_before_a_restore() -> tuple[Scenario, int, int]:
     def restore_onto_nothing():
         latest = world.leader.state
         state = restoring.restored(saved, world.fabric, after_serial=latest.serial, now_s=world.now_s)
@@ -519,7 +532,17 @@ def test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore(
     world = Scenario()
     world.deploy("a", "x")
     saved = world.leader.state
-    lost, _ = lost_in_a_restore(world, restore_onto_nothing)
+    return world, *lost_in_a_restore(world, restore_onto_nothing)
+
+
+@known_issue("Nothing says that the racks' counts belong with those in the backup.")
+def test_the_loss_of_the_store_before_a_restore_hides_no_lost_packet():
+    _, lost, counted = with_a_store_that_was_lost_before_a_restore()
+    expect_once_mended(counted >= lost)
+
+
+def test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore():
+    world, lost, _ = with_a_store_that_was_lost_before_a_restore()
     assert lost > 0
     assert (count_gaps(world), world.leader.state.totals["a"].counter_losses) == (1, 1)
 

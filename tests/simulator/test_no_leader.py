@@ -7,6 +7,7 @@ from tasuki.rollout import packet_counts
 from tests.rollout.scenario import Scenario
 from tests.simulator.promises import NO_DROPS, expect
 from tests.simulator.world import TICK_S, Weather, World
+from tests.support.known_issues import expect_once_mended, known_issue
 
 RECOVERY_S = 1.0
 
@@ -72,6 +73,13 @@ def test_traffic_returns_with_its_nodes_and_links(first):
         except Exception as error:
             error.add_note(f"The seed was {seed}.")
             raise
+
+
+@known_issue("A register does not wait for the packets that are stuck behind a failure.")
+def test_pauses_and_cuts_lose_only_the_packets_on_the_links_that_broke():
+    for seed in range(120):
+        (world := LeaderlessWorld(seed)).run()
+        expect_once_mended(not any(each["overtaken"] for each in packet_counts(world.leader.state).values()))
 
 
 @pytest.mark.parametrize("segments", ["x", "Xy", "XY"])

@@ -5,6 +5,7 @@ import json
 import queue
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -80,6 +81,7 @@ class Controller:
     """Its stream is read only when `receive` is called."""
 
     stream_lasts_s: float | None = 10 * PATIENCE_S
+    """If it is None, the stream has no deadline, and each wait for a message gets this long instead."""
 
     def __init__(self, address: str, *, metadata=(), credentials=None, device_id: int = 1) -> None:
         options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
@@ -111,7 +113,14 @@ class Controller:
         self._requests.put(p4r.StreamMessageRequest(**update))
 
     def receive(self) -> p4r.StreamMessageResponse:
-        return next(self._stream)
+        if self.stream_lasts_s:
+            return next(self._stream)
+        deadline = threading.Timer(10 * PATIENCE_S, self._stream.cancel)
+        deadline.start()
+        try:
+            return next(self._stream)
+        finally:
+            deadline.cancel()
 
     def bid(self, election_id: int) -> p4r.MasterArbitrationUpdate:
         self.election_id = p4r.Uint128(low=election_id)
