@@ -182,6 +182,7 @@ One that is *superseded in part* says at its top by what.
 - [A review of the fault tests that 0.5.0 changed](runs/a-review-of-changed-fault-tests.md)
 - [A second review of changed fault tests, of staged commits and of learners](runs/a-second-review-of-changed-fault-tests.md)
 - [A third review of changed fault tests](runs/a-third-review-of-changed-fault-tests.md)
+- [The loosened tests of 0.5.0](runs/the-loosened-tests-of-0.5.0.md)
 - [Opening the state of earlier releases](runs/opening-the-state-of-earlier-releases.md)
 - [A stricter promise check](runs/a-stricter-promise-check.md)
 - [A wider promise check](runs/a-wider-promise-check.md)

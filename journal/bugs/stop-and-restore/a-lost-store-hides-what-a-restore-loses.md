@@ -9,6 +9,9 @@ So were the program's counters from switches that have been reprogrammed since. 
 
 **Since.** Mended by [one table of run states](../../decisions/one-table-of-run-states.md).
 
+**Still open.** The gap is reported, but the packets are not counted. [A review of loosened tests](../../runs/the-loosened-tests-of-0.5.0.md) brought back
+`test_the_loss_of_the_store_before_a_restore_hides_no_lost_packet`, which is expected to fail. To book the difference as `unknown_fate` was not tried.
+
 **Test.** `test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore` in `tests/rollout/test_stops.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A successor led later than was promised
 
-> **Closed in 0.5.0 by restating the promise**, which had quoted two timers as bounds. No successor leads sooner for that. The test now holds the bid to those silences and two polls.
+> **Open.** 0.5.0 closed it by restating the promise, and no successor led sooner for that. [A review of loosened tests](../../runs/the-loosened-tests-of-0.5.0.md) brought back the promise, its test, and its verdict, `successors_lead_in_time`.
 
 **Seen.** P90 promises another leader 0.3 s after a kill, and 3.5 s after a pause. It first answered 0.6 to 3 s after a kill, 3.8 to 4.6 s
 after a pause, and 4.8 to 8.4 s after a cut, on busy cores.
