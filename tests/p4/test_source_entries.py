@@ -34,8 +34,10 @@ control D(packet_out p, in hs h) { apply { p.emit(h.h); } }
 V1Switch(P(), None(), In(), Out(), None(), D()) main;
 """
 
+needs_p4c = pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
 
-@pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
+
+@needs_p4c
 @pytest.mark.parametrize(("low", "high"), [(-5, -2), (-5, 5), (-128, 0), (3, 9)])
 def test_negative_entries_match_their_range_and_leave_registers_their_signs(tmp_path, low, high):
     (tmp_path / "signed.p4").write_text(SOURCE.replace("LOW", str(low)).replace("HIGH", str(high)))
@@ -47,20 +49,51 @@ def test_negative_entries_match_their_range_and_leave_registers_their_signs(tmp_
     assert signs == {"In.offset": True, "In.plain": False, "outer": True}
 
 
-@pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
-@pytest.mark.parametrize("key", ["h.h.a", "m.mood"])
-def test_a_registers_enum_is_noted_so_that_no_edit_renumbers_it_unasked(tmp_path, key):
+def with_moods(tmp_path, *members: str, key: str = "m.mood", parsing: str = "") -> list[bytes]:
+    """Return a document for each list of members of an enum that a register holds."""
     keyed = f"""register<mood_t>(1) moods;
     table u {{ key = {{ {key}: exact; }} actions = {{ hit; }} }}
     apply {{ moods.read(m.mood, 0); u.apply(); moods.write(0, mood_t.ANGRY); }}"""
     source = SOURCE.replace("LOW .. HIGH", "1 .. 2").replace("apply { t.apply(); }", keyed)
-    source = source.replace("struct ms {}", "enum mood_t { CALM, ANGRY } struct ms { mood_t mood; }")
-    bodies = []
-    for text in (source, source.replace("CALM, ANGRY", "CALM, GLAD, ANGRY")):
-        (tmp_path / "moods.p4").write_text(text)
+    source, bodies = source.replace("transition accept", f"{parsing} transition accept"), []
+    for each in members:
+        types = f"enum mood_t {{ {each} }} struct ms {{ mood_t mood; bit<32> n; }}"
+        (tmp_path / "moods.p4").write_text(source.replace("struct ms {}", types))
         bodies.append(document(1, program=compile_p4(tmp_path / "moods.p4"), p4info=None))
+    return bodies
+
+
+@needs_p4c
+@pytest.mark.parametrize("key", ["h.h.a", "m.mood"])
+def test_a_registers_enum_is_noted_so_that_no_edit_renumbers_it_unasked(tmp_path, key):
+    bodies = with_moods(tmp_path, "CALM, ANGRY", "CALM, GLAD, ANGRY", key=key)
     holders = [("register", "In.moods"), *[("key", "In.u", key)] * (key == "m.mood")]
     assert moved_members("app", bodies[0], *bodies) == {holder: {1: "ANGRY"} for holder in holders}
+
+
+@needs_p4c
+@pytest.mark.parametrize(
+    ("members", "moved"), [("CALM, ANGRY", {1: "GLAD", 2: "ANGRY"}), ("CALM, HAPPY, ANGRY", None)]
+)
+def test_a_removed_members_rows_go_to_no_other_member_but_a_renamed_one_keeps_its_own(
+    tmp_path, members, moved
+):
+    bodies = with_moods(tmp_path, "CALM, GLAD, ANGRY", members)
+    assert moved_members("app", bodies[0], *bodies).get(("key", "In.u", "m.mood")) == moved
+
+
+@needs_p4c
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="p4c quotes no source for a parser's constant.")
+def test_a_number_that_a_parser_sets_is_not_taken_for_an_enum(tmp_path):
+    bodies = with_moods(tmp_path, "CALM, ANGRY", "CALM, GLAD, ANGRY", key="m.n", parsing="m.n = 1;")
+    assert ("key", "In.u", "m.n") not in moved_members("app", bodies[0], *bodies)
+
+
+@needs_p4c
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rows are taken to have the serving numbers.")
+def test_rows_that_were_written_behind_a_held_renumbering_are_guarded_when_it_is_taken_back(tmp_path):
+    serving, held = with_moods(tmp_path, "CALM, ANGRY", "ANGRY, CALM")
+    assert moved_members("app", serving, held, serving)
 
 
 def program(keys: str, **more) -> bytes:

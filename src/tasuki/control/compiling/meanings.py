@@ -34,7 +34,15 @@ def moved_members(name: str, serving: bytes, latest: bytes, body: bytes) -> Move
         old, longer = members_of(served).get(enum, ()), members_of(writable).get(enum, ())
         old = longer if longer[: len(old)] == old else old
         numbers = {member: number for number, member in enumerate(members_of(new).get(enum, ()))}
-        return {number: member for number, member in enumerate(old) if numbers.get(member, number) != number}
+        moves = {number: numbers.get(member, number) for number, member in enumerate(old)}
+        # A removed member counts as moved if another takes its number. A renamed one does not.
+        return {
+            each: old[each]
+            for move in moves.items()
+            if move[0] != move[1]
+            for each in move
+            if each < len(old)
+        }
 
     by_enum = {enum: moved_in(attrgetter("enums"), enum) for enum in {*served.enums, *writable.enums}}
     moved: dict[Holder, dict[int, str]] = {}
