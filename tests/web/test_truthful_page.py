@@ -1,5 +1,6 @@
 """What the page shows is of the version, the deployment and the moment that it seems to be of."""
 
+import itertools
 import re
 import signal
 
@@ -76,6 +77,19 @@ def test_a_trace_follows_a_write(page, visit, rig):
     row = {"table": "step1", "match": {"key": 0}, "action_name": "set", "action_params": {"to": 5}}
     rig.client.write("app", insert=[row])
     expect(step).to_contain_text("hit")
+
+
+def test_a_trace_leaves_a_link_that_is_drained(page, visit, rig):
+    def crossed() -> set[tuple[str, str]]:
+        shown = re.search(r"Its route: (.*?) Traced", page.get_by_role("status").last.inner_text())
+        return set(itertools.pairwise(shown[1].split(" → "))) if shown else set()
+
+    rig.deploy("app", rig.vni())
+    visit(view="entries")
+    page.get_by_role("button", name="Trace").click()
+    link = min(each for each in eventually(crossed) if FABRIC.switches.keys() >= set(each))
+    rig.client.drain("optics", api.MaintenanceRequest(links=[api.LinkEnds(a=link[0], b=link[1])]))
+    eventually(lambda: (now := crossed()) and link not in now)
 
 
 def test_a_trace_that_is_on_its_way_is_not_shown_under_another_deployment(page, visit, rig):

@@ -16,6 +16,8 @@ import {
 } from "../lib/parts.js";
 
 const MOST_ROWS = 200;
+const RETRACE_MS = 2000;
+const REST_PER_TRACE = 10;
 const SEPARATORS = { lpm: "/", ternary: " &&& ", range: ".." };
 
 export class EntriesView {
@@ -73,7 +75,7 @@ export class EntriesView {
     );
   }
 
-  /** A trace is of one deployment, and is made again when anything that it rests on has changed. */
+  /** A trace is of one deployment. Registers and routes change with no sign in its status, so it also expires. */
   #follow(deployment, revision) {
     const { name, acknowledged_s, live_version, reachable_version, serving, hosts, stranded } =
       deployment ?? {};
@@ -85,16 +87,21 @@ export class EntriesView {
     }
     this.#deployment = name;
     this.#basis = basis;
-    if (this.#question?.isAnswered && this.#question.basis !== basis) this.#trace(this.#question.packet);
+    const question = this.#question;
+    if (!question?.expiresMs) return;
+    const isOutdated = question.basis !== basis;
+    if (isOutdated || performance.now() > question.expiresMs) this.#trace(question.packet, isOutdated);
   }
 
-  async #trace(packet) {
+  async #trace(packet, hidesTheLast = true) {
     const question = (this.#question = { packet, basis: this.#basis });
-    patch(this.#outcome, h("p.muted", "Tracing."));
+    const startedMs = performance.now();
+    if (hidesTheLast) patch(this.#outcome, h("p.muted", "Tracing."));
     const outcome = await post(["deployments", this.#deployment, "trace"], packet).then(traced, (error) =>
       h("p.notice.bad", error.message),
     );
-    question.isAnswered = true;
+    const restMs = Math.max(RETRACE_MS, REST_PER_TRACE * (performance.now() - startedMs));
+    question.expiresMs = performance.now() + restMs;
     if (question === this.#question) patch(this.#outcome, outcome);
   }
 }
