@@ -92,6 +92,20 @@ def test_a_trace_leaves_a_link_that_is_drained(page, visit, rig):
     eventually(lambda: (now := crossed()) and link not in now)
 
 
+def test_a_trace_and_its_packet_outlast_a_new_load_of_the_page(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    visit(view="entries")
+    page.get_by_label("From").fill("10.0.0.9:1234")
+    page.get_by_label("TCP").check()
+    with page.expect_request(re.compile("/trace$")) as first:
+        page.get_by_role("button", name="Trace").click()
+    with page.expect_request(re.compile("/trace$")) as second:
+        page.reload()
+    expect(page.get_by_role("status").last).to_contain_text("Its route")
+    expect(page.get_by_label("From")).to_have_value("10.0.0.9:1234")
+    assert second.value.post_data_json == first.value.post_data_json
+
+
 def test_a_trace_that_is_on_its_way_is_not_shown_under_another_deployment(page, visit, rig):
     rig.deploy("app", rig.vni())
     rig.deploy("other", rig.vni())

@@ -1,6 +1,6 @@
 // One deployment's tables and what they hold, and a form that traces a packet through them.
 
-import { addressOf } from "../lib/address.js";
+import { addressOf, addressWith } from "../lib/address.js";
 import { find, post } from "../lib/api.js";
 import { h, patch } from "../lib/dom.js";
 import { clock, number } from "../lib/format.js";
@@ -42,7 +42,11 @@ export class EntriesView {
   constructor() {
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
-      this.#trace(packetIn(new FormData(this.#form)));
+      const fields = new FormData(this.#form);
+      // A change of leader loads the page anew, from another origin. Only the address outlives that.
+      const asked = { deployment: this.#deployment, trace: String(new URLSearchParams(fields)) };
+      history.replaceState(null, "", addressWith(asked));
+      this.#trace(packetIn(fields));
     });
   }
 
@@ -56,7 +60,7 @@ export class EntriesView {
   }
 
   show({ deployment, tables, chosen, held }, context) {
-    this.#follow(deployment, held?.revision);
+    this.#follow(deployment, held?.revision, context.choices.trace);
     const items = context.deployments.map(({ name }) => ({
       address: addressOf({ view: "entries", deployment: name }),
       current: name === this.#deployment,
@@ -69,14 +73,14 @@ export class EntriesView {
       this.#tables,
       heading(h("span.name", deployment.name)),
       versionNote(deployment, held?.version, "These tables and entries are of"),
-      section("Tables", tableList(deployment, tables)),
+      section("Tables", tableList(deployment, tables, context.choices.trace)),
       chosen && section(`Entries of ${chosen.name}`, rowList(chosen, held?.table_entries ?? [])),
       !chosen && context.choices.table && h("p.muted", `It has no table ${context.choices.table}.`),
     );
   }
 
   /** A trace is of one deployment. Registers and routes change with no sign in its status, so it also expires. */
-  #follow(deployment, revision) {
+  #follow(deployment, revision, traceInAddress) {
     const { name, acknowledged_s, live_version, reachable_version, serving, hosts, stranded } =
       deployment ?? {};
     const versions = [acknowledged_s, live_version, reachable_version];
@@ -88,9 +92,18 @@ export class EntriesView {
     this.#deployment = name;
     this.#basis = basis;
     const question = this.#question;
+    if (!question && deployment && traceInAddress) this.#askAgain(new URLSearchParams(traceInAddress));
     if (!question?.expiresMs) return;
     const isOutdated = question.basis !== basis;
     if (isOutdated || performance.now() > question.expiresMs) this.#trace(question.packet, isOutdated);
+  }
+
+  #askAgain(fields) {
+    for (const input of this.#form.querySelectorAll("input")) {
+      if (input.type === "checkbox") input.checked = fields.has(input.name);
+      else input.value = fields.get(input.name) ?? input.defaultValue;
+    }
+    this.#trace(packetIn(new FormData(this.#form)));
   }
 
   async #trace(packet, hidesTheLast = true) {
@@ -119,9 +132,9 @@ function field(label, attributes) {
   return h("label", label, h("input", attributes));
 }
 
-function tableList(deployment, tables) {
-  const link = ({ name }) =>
-    h("a.name", { href: addressOf({ view: "entries", deployment: deployment.name, table: name }) }, name);
+function tableList(deployment, tables, trace) {
+  const choices = { view: "entries", deployment: deployment.name, trace };
+  const link = ({ name }) => h("a.name", { href: addressOf({ ...choices, table: name }) }, name);
   return table(
     [
       { title: "Table", cell: link },
