@@ -70,13 +70,13 @@ def unrouted_hand_overs(routing: Routing) -> tuple[Reason, ...]:
     return tuple(warning for warning in routing.warnings if warning.code == "no_path")
 
 
-def are_hand_overs_moot(situation: Situation, current: Generation | None, new: Routing) -> bool:
-    """Say whether dead links leave no flow a path, on the present routes or on the new ones.
+def are_hand_overs_moot(situation: Situation, current: Generation | None) -> bool:
+    """Say whether dead links leave no flow a path, so that nothing should wait for a hand-over with no route.
 
-    A register that cannot be handed over then needs no owner. Its holders become its keepers, and hand the
-    cells over once the links are back.
+    New routes give a register an owner only if enough holders can hand it over: see `custody.left_behind`.
+    Otherwise its holders become its keepers, and hand the cells over once the links are back.
     """
-    if current is None or current.routing.routes or current.waits or new.routes:
+    if current is None or current.routing.routes or current.waits:
         return False
     return bool(situation.dead_links())
 
@@ -112,7 +112,7 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         # Reprogrammings alone can divide a small fabric, and the cells must then wait for a way across.
         # But stranded flows do not wait for a failed node to open that way, unless drops are allowed.
         may_wait = situation.reprogramming() or situation.state.may_drop() or not newly_stranded(new, old)
-        if may_wait and not are_hand_overs_moot(situation, current, new):
+        if may_wait and not are_hand_overs_moot(situation, current):
             # A hand-over that the present routes lack as well is no reason to drop packets that could be
             # buffered.
             excused = unrouted_hand_overs(old) if proposal.waits and not current.waits else ()

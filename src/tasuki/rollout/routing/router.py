@@ -54,8 +54,9 @@ def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generati
     awaited = {port.endpoint for port in coming.chain.service.ports if port.port in known}
     awaited = {rack for rack in awaited if not is_given_up(situation, rack)}
     routing = excusing(flip.routing, coming, severed_racks(situation, coming) - awaited)
-    if are_hand_overs_moot(situation, situation.state.current(deployment.id), routing):
-        routing = replace(routing, warnings=())
+    if are_hand_overs_moot(situation, situation.state.current(deployment.id)):
+        moot = unrouted_hand_overs(routing)
+        routing = replace(routing, warnings=tuple(each for each in routing.warnings if each not in moot))
     return _excusing_pairs(routing, new_pairs_at_lost_racks(situation, serving, coming))
 
 
