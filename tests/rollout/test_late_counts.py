@@ -12,6 +12,7 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_partitions import cut_off, heal, idle, whole_rack
 from tests.rollout.test_silent_machines import is_the_rehearsal_of_a_drain, with_a_pod_given_up
 from tests.rollout.test_slow_workers import SlowJobs
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def send(cluster, name: str, port, to_port: int, packets: int) -> None:
@@ -21,6 +22,23 @@ def send(cluster, name: str, port, to_port: int, packets: int) -> None:
 
 def undelivered(cluster) -> int:
     return sum(not packet.delivered for packet in cluster.promises.packets)
+
+
+@known_issue("A rack reports only to a controller, and not by way of its switches.")
+def test_what_a_rack_delivers_is_counted_while_no_controller_hears_it():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    near, far = cluster.build("a", "x").chain.service.ports[:2]
+    cluster.out_of_reach.add(far.endpoint)
+    idle(cluster, 3)
+    send(cluster, "a", near, far.port, 20)
+    idle(cluster, 6)
+    assert not undelivered(cluster)
+    counted = packet_counts(cluster.leader.state)["a"]["delivered"]
+    heal(cluster)
+    idle(cluster, 6)
+    assert packet_counts(cluster.leader.state)["a"]["delivered"] == len(cluster.promises.packets)
+    expect_once_mended(counted == len(cluster.promises.packets))
 
 
 def world_cut_in_two(seed: int):

@@ -1,6 +1,7 @@
 """A write that a switch cannot apply keeps its own deployment on its hosts, and leaves no other waiting."""
 
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -16,6 +17,7 @@ from tests.rollout.test_drains_end import ask_for, progress_of
 from tests.rollout.test_partitions import idle, is_live
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
 from tests.simulator.writes import Replica, WritingLeader, WritingWorld
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 class Failing(Scenario, WritingWorld):
@@ -75,6 +77,35 @@ def test_a_drain_is_blocked_and_says_why_until_new_hosts_can_apply_the_writes_th
     cluster.is_failing = False
     cluster.until(lambda: progress_of(cluster, "m").state == "ready", within_s=60)
     cluster.expect_nothing_lost()
+
+
+@known_issue("Switches apply a deployment's writes in turn, and the leader takes none back.")
+def test_a_write_goes_live_behind_one_that_no_switch_can_apply(monkeypatch):
+    cluster = Failing()
+    cluster.deploy("a", "xy")
+    apply, first = Replica.apply, []
+
+    def apply_all_but_the_first(replica, record):
+        first.append(record)
+        if record == first[0]:
+            raise MemoryError
+        return apply(replica, record)
+
+    def deliver_through_the_switches_queues() -> None:
+        feeds, cluster.feeds = cluster.feeds, []
+        for node, feed, sender in feeds:
+            Replicas(cluster.wiring.processes[node].machine).feed(feed, partial(sender.writer.hear, node))
+
+    with monkeypatch.context() as patch, capture_logs():
+        patch.setattr(Replica, "apply", apply_all_but_the_first)
+        patch.setattr(cluster, "_deliver_feeds", deliver_through_the_switches_queues)
+        for key in range(2):
+            cluster.leader.write("a", {("repeated", key): 1})
+            cluster.wait(5)
+        unanswered = len(cluster.leader.asked)
+    assert first
+    cluster.until(lambda: not cluster.leader.asked)
+    expect_once_mended(unanswered < 2)
 
 
 def test_a_drain_goes_ahead_once_the_deployment_is_deleted():

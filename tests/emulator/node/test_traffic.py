@@ -17,6 +17,7 @@ from tasuki.emulator.node.load import MachineLoad
 from tasuki.forwarding import NO_DEPLOYMENT, TICK_S, Phase
 from tests.emulator.node.rig import Packet, counting_segment, serve_alone
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, square, stateful, stateless
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.process_probes import process_probe_of
 from tests.support.waiting import until
 
@@ -185,6 +186,21 @@ async def test_a_fenced_switch_is_told_so_in_the_last_bytes_of_its_session(start
         rig.nodes["a"].probe(frozenset({"b"}))
         await until(lambda: "b" in rig.progress(1)["a"].cut)
         assert session.recv(1 << 16, socket.MSG_PEEK).endswith(FENCED)
+
+
+@known_issue("A machine that answers nothing for so long cannot be told from one that hangs.")
+async def test_a_neighbour_is_not_fenced_while_its_whole_machine_only_lacks_cores(start_rig):
+    rig = await start_rig(fence_s=0.5, one_machine=False)
+    await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    address = rig.directory.nodes["b"].process_probe
+    with socket.socket(type=socket.SOCK_DGRAM) as starved_probe, rig.stopped("b"):
+        starved_probe.bind((address.host, address.port))
+        rig.nodes["a"].probe(frozenset({"b"}))
+        for _ in range(600):
+            if is_fenced := "b" in rig.progress(1)["a"].cut:
+                break
+            await asyncio.sleep(0.1)
+    expect_once_mended(not is_fenced)
 
 
 async def test_a_slow_neighbour_is_fenced_once_its_machine_sees_it_stopped(frozen_owner):
