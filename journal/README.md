@@ -261,6 +261,7 @@ One that is *superseded in part* says at its top by what.
 - [A rack whose switches wake with no leader carries nothing until there is one](bugs/buffering/a-rack-whose-switches-wake-waits-for-a-leader.md)
 - [Failures that still cost packets or an edit](bugs/buffering/failures-that-still-cost-packets.md)
 - [The healing of a cut still costs packets and time](bugs/buffering/real-cuts-still-cost-packets-and-time.md)
+- [A running neighbour is fenced once its link has passed nothing for 7.2 s](bugs/buffering/a-running-neighbour-is-fenced-in-the-end.md)
 - [Flows, edits and writes that wait for longer than they should](bugs/buffering/waits-that-have-tests.md)
 - [Some programs that clone and recirculate are refused](bugs/compiler-and-placer/some-clones-of-later-passes-are-refused.md)
 - [Some refusals are needless](bugs/compiler-and-placer/some-refusals-are-needless.md)
@@ -280,4 +281,4 @@ One that is *superseded in part* says at its top by what.
 - [A restore reports a register's loss that is none](bugs/stop-and-restore/a-restore-reports-a-loss-that-is-none.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
-- [Four that were seen once, and not again](bugs/seen-once.md)
+- [Nine that have no test](bugs/seen-once.md)

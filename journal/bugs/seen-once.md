@@ -1,6 +1,6 @@
-# Open: four that were seen once, and not again
+# Open: nine that have no test
 
-None has a test. The seeds of the first two were not recorded.
+Each was seen once, or only on a large or starved cluster. The seeds of the first two were not recorded.
 
 | seen | what was tried since |
 |---|---|
@@ -8,3 +8,8 @@ None has a test. The seeds of the first two were not recorded.
 | A drain with `allow_drops`, granted while another switch was dead, left a first version no room. | 48 small cases with the three events in different orders, and 600 fresh seeds of `--stops`. None showed it. |
 | `tasuki up --cluster` never ended after SIGTERM. | The guess was that a poll of the control plane swallows its cancellation. Cancelled at each of its first 59 steps, against a port that refuses, closes or answers, it never did. TLS was not tried. |
 | After [a machine of `kestrel` was lost](../runs/kestrel-on-eleven-machines.md), flows stopped for 2.3 s and edits took 15.5 s. | Nothing. It took eleven machines under load. |
+| Beside a cut-off machine, on starved cores, a first version waited 69 s for one switch to drain. | Nothing. |
+| With under 2% of a core for each orchestrator, rollouts made almost no progress. | [Leaders now keep their terms](leader-stalls/busy-leaders-deposed-each-other.md). The rest is speed. |
+| A version took 72 s to go live on [a full WAN with five cores](planner/too-few-cores-for-a-full-fabric.md). | Nothing. |
+| A drain of 20 of 304 switches ended `blocked` on a fabric that was 80% full. | Nothing. |
+| [A crashed state folder of 0.3.0](../runs/opening-the-state-of-earlier-releases.md) showed 8 to 12 packets as `switch_failure` that had been delivered. | Nothing. |
