@@ -146,9 +146,19 @@ class Fabric:
         return list(dict.fromkeys(group for node in nodes for group in self.risk_groups[node]))
 
     def risks_shared_by(self, nodes: Collection[str]) -> list[RiskGroup]:
-        """List the failures that would take out all of these nodes at once."""
-        of_one = self.risk_groups.get(next(iter(nodes), ""), ())
-        return [group for group in of_one if group.nodes.issuperset(nodes)]
+        """List the failures that would take out all of these nodes at once.
+
+        A machine that has every switch counts if some rack would outlast it.
+        """
+        of_one = (*self._machines_with_every_switch, *self.risk_groups.get(next(iter(nodes), ""), ()))
+        return [group for group in of_one if nodes and group.nodes.issuperset(nodes)]
+
+    @cached_property
+    def _machines_with_every_switch(self) -> tuple[RiskGroup, ...]:
+        names = {machine for node, machine in self.machines.items() if node in self.switches}
+        nodes = frozenset(node for node, machine in self.machines.items() if machine in names)
+        is_outlasted = len(names) == 1 and len(nodes) < len(self.machines)
+        return (RiskGroup("machine", min(names), nodes),) if is_outlasted else ()
 
     def cabling(self, node: str) -> Cabling:
         mbps = {neighbour: self.capacity_mbps.get((node, neighbour)) for neighbour in self.neighbours[node]}

@@ -295,8 +295,11 @@ class _Draft:
                     finder, ledger, self._traffic, segment, hosts, self._holders, arbiters, usual
                 )
             holders = (found[0] if found else hosts).holders()
-            if len(holders) == 1 or (holders and segment.has_tenants_registers):
-                found = find_standby_on_a_rack(finder, ledger, mbps, holders, spare.racks) or found
+            on_a_rack = partial(find_standby_on_a_rack, finder, ledger, self._traffic, mbps, holders)
+            if len(holders) == 1:
+                found = on_a_rack(spare.racks) or on_a_rack(spare.ending_racks)
+            elif holders and segment.has_tenants_registers:
+                found = on_a_rack(spare.racks) or found
             if found is None:
                 continue
             self._hosts[index], self._replications[index] = found

@@ -20,17 +20,19 @@ class SpareSram:
     """Where a chain's cells may be kept. A switch that `free_blocks` does not list has room for them all.
 
     `kept_blocks` are not free, and have the chain's own cells already. One of the `racks` is the standby if
-    no switch can be. Unless it `is_for_standbys`, switches have room only for arbiters.
+    no switch is as safe, and one of the `ending_racks` only if the owner would be alone. Unless it
+    `is_for_standbys`, switches have room only for arbiters.
     """
 
     free_blocks: Mapping[str, int] = field(default_factory=dict)
     kept_blocks: KeptBlocks = field(default_factory=dict)
     racks: tuple[str, ...] = ()
+    ending_racks: tuple[str, ...] = ()
     is_for_standbys: bool = True
 
     def on(self, node: str) -> object:
-        """All that decides what one node may keep."""
-        return self.free_blocks.get(node), self.kept_blocks.get(node), node in self.racks
+        """All that decides what one switch may keep."""
+        return self.free_blocks.get(node), self.kept_blocks.get(node)
 
 
 class SramLedger:

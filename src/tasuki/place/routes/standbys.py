@@ -58,9 +58,14 @@ def find_cells_only_standby(
 
 
 def find_standby_on_a_rack(
-    finder: Pathfinder, ledger: Ledger, mbps: float, holders: Sequence[str], racks: Collection[str]
+    finder: Pathfinder,
+    ledger: Ledger,
+    traffic: Traffic,
+    mbps: float,
+    holders: Sequence[str],
+    racks: Collection[str],
 ) -> tuple[Hosts, Replication] | None:
-    """Takes the rack that shares the fewest risks with the owner, and then the nearest.
+    """Takes the rack that shares the fewest risks with the owner, then one with a port, and then the nearest.
 
     It must be safer than any standby among the `holders`. Its writes get a path even if none has room. Late
     receipts then cost time, and holders that fail together would cost writes.
@@ -69,7 +74,8 @@ def find_standby_on_a_rack(
     risks_to_beat = len(fabric.risks_shared_by(holders))
     risks = {rack: len(fabric.risks_shared_by((owner, rack))) for rack in racks if risks_to_beat}
     safer = (rack for rack in risks if risks[rack] < risks_to_beat)
-    for rack in sorted(safer, key=lambda rack: (risks[rack], finder.view.hops(owner, rack))):
+    idle = risks.keys() - traffic.endpoints.values()
+    for rack in sorted(safer, key=lambda rack: (risks[rack], rack in idle, finder.view.hops(owner, rack))):
         if writes := finder.find_with_room(owner, rack, ledger, mbps):
             return Hosts((owner,), cells_only=rack), Replication(writes)
     return None

@@ -17,6 +17,7 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
 from tasuki.rollout.routing import custody, rest
 from tasuki.rollout.routing.phases import note_moments
+from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import fairness
@@ -32,7 +33,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
     for switch in situation.switches_in(AdminState.REPROGRAMMING):
         _finish_loading(situation, switch)
     for switch in situation.switches_in(AdminState.DRAINED):
-        if switch in maintained or departures.is_going(state, switch):
+        if switch in maintained or giving_up.is_going(state, switch):
             continue
         if lacks_a_segment(situation, switch, wanted_when_empty(state)):
             _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)

@@ -10,13 +10,14 @@ The answer stays true until the node has gone. A switch that `is_going` is not t
 """
 
 import enum
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import custody, generations, left_cells, standbys
+from tasuki.rollout.routing import custody, generations, left_cells
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 
@@ -68,11 +69,6 @@ def lasting_blocks(situation: Situation, node: str, departure: Departure) -> tup
     return () if may_be_back_soon else blocks(situation, node, departure)
 
 
-def is_going(state: State, node: str) -> bool:
-    """Say whether a node's machine has been told to end its process. No such order can be taken back."""
-    return state.node(node).is_restarting or (state.move is not None and node in state.move.wave)
-
-
 def allows_drops(state: State, node: str) -> bool:
     """Say whether the operator wants a node gone even if its traffic is lost."""
     move = state.move
@@ -92,22 +88,36 @@ def _held_by_registers(situation: Situation, node: str) -> Wait | None:
     what = f"{node} to hand its registers over"
     if node in situation.fabric.switches:
         return Wait(what) if custody.is_keeper(situation, node) else None
-    if not (custody.is_keeper(situation, node) or _is_needed_as_standby(situation, node)):
+    resting = _resting_on(situation, node)
+    if not (resting or custody.is_keeper(situation, node)):
         return None
-    silent = custody.held_for_silent_holders(situation, node)
-    return Wait(what, silent or custody.held_for_want_of_an_owner(situation, node))
+    reasons = custody.held_for_silent_holders(situation, node)
+    reasons = reasons or custody.held_for_want_of_an_owner(situation, node)
+    return Wait(what, reasons or _lacking_relief(situation, node, resting))
 
 
-def _is_needed_as_standby(situation: Situation, rack: str) -> bool:
-    """Say whether another rack is to relieve a standby first, or its owner has failed and awaits a repair."""
+def _resting_on(situation: Situation, rack: str) -> dict[str, Generation]:
+    """Return the registers whose standby a rack is, or is about to be, each with the newest such routes.
+
+    A meter's buckets keep no rack that could not be relieved.
+    """
     state = situation.state
-    for generation in state.generations.on(rack) if situation.up(rack) else ():
-        owners = [owner for owner, *others in generation.routing.holders.values() if rack in others]
-        if owners and generation is state.current(generation.deployment):
-            has_its_owners = all(situation.holds(owner, generation) for owner in owners)
-            if not has_its_owners or rack in standbys.racks_to_relieve(situation, generation):
-                return True
-    return False
+    return {
+        register: generation
+        for generation in (() if giving_up.is_gone(situation, rack) else state.generations.on(rack))
+        if generation.stage is Stage.PENDING or generation is state.current(generation.deployment)
+        for register, standby in generation.routing.cells_only.items()
+        if standby == rack and (custody.is_the_tenants(register) or rack not in generation.misplaced_racks)
+    }
+
+
+def _lacking_relief(situation: Situation, rack: str, resting: Mapping[str, Generation]) -> tuple[Reason, ...]:
+    for register, generation in resting.items():
+        if rack in generation.misplaced_racks and generation is situation.state.newest(generation.deployment):
+            message = f"No other switch or rack can relieve {rack} as the standby of the register {register}."
+            remedy = "Put a second switch with SRAM in service, or add a rack. Or set `copies` to 1."
+            return (Reason("registers", message, subjects=(register, rack), remedy=remedy),)
+    return ()
 
 
 def _held_by_switch(situation: Situation, switch: str, departure: Departure) -> Wait | None:

@@ -20,6 +20,7 @@ from tasuki.rollout.hardware.departures import Departure, Wait
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import MOVE, Home, NodeMove, Topology
 from tasuki.rollout.model.state import Maintenance, State
+from tasuki.rollout.routing import standbys
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import intent
@@ -103,7 +104,7 @@ def _next_wave(situation: Situation, move: NodeMove) -> list[str]:
         wait = _awaited_by(situation, node)
         if wait is None:
             ready.append(node)
-        elif not (wait.reasons or situation.state.node(node).blocked):
+        elif not (wait.reasons or situation.state.node(node).blocked or standbys.goes_last(situation, node)):
             return []
     return ready
 

@@ -94,6 +94,8 @@ class Generation:
     ended_vnis: frozenset[tuple[str, int]] = frozenset()
     ended_documents: frozenset[str] = frozenset()
     """If it `stands_for_ended_routes`: their VNIs by rack, and the documents of their versions."""
+    misplaced_racks: frozenset[str] = frozenset()
+    """The racks that it could not relieve as standbys, or could not make standbys. See `standbys.py`."""
 
     @property
     def stands_for_ended_routes(self) -> bool:

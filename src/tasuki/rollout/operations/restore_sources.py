@@ -11,11 +11,10 @@ import enum
 from dataclasses import replace
 
 from tasuki.fabric import Fabric
-from tasuki.rollout.hardware.departures import is_going
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT, Machine
 from tasuki.rollout.model.state import TABLES, Maintenance, Node, Nodes, State
-from tasuki.rollout.view.giving_up import is_about_a_machine
+from tasuki.rollout.view.giving_up import is_about_a_machine, is_going
 
 
 class Source(enum.Enum):

@@ -248,6 +248,7 @@ class Router:
             has_leave_to_drop=bool(routing.stranded) and _has_leave_to_drop(state, deployment),
             borrows_from=borrows_from,
             keepers=custody.keepers_for(situation, state.current(deployment.id), release),
+            misplaced_racks=standbys.misplaced_racks(situation, release, routing, avoided),
             awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
             loading=counted_on(situation, deployment, release) & release.switches.union(routing.entries),
             unswept=unswept_nodes(situation, deployment.id, routing),
@@ -330,8 +331,9 @@ def _with_fewer_entries(job: RouteJob, routing: Routing, full: Set[str]) -> Rout
     crossed.update(*(path for path in sides.writes if path and path[-1] in routing.cells_only.values()))
     if not (routing.cells_only and crossed & full):
         return None
-    less = replace(spare, is_for_standbys=False) if spare.is_for_standbys else replace(spare, racks=())
-    return replace(job, spare_sram=less)
+    if spare.is_for_standbys:
+        return replace(job, spare_sram=replace(spare, is_for_standbys=False))
+    return replace(job, spare_sram=replace(spare, racks=(), ending_racks=()))
 
 
 def _may_outlast(
@@ -444,7 +446,6 @@ def _missing(
     # Flawed routes might gain from anything that returns. But no switch can make up for an endpoint, and in
     # a large outage every wave would have them all routed anew.
     is_flawed = release.is_flawed_on(routing, situation.inevitable_failures(release))
-    is_flawed = is_flawed or standbys.may_gain_an_idle_rack(situation, release, routing)
     if is_makeshift or (is_flawed and not lacks_only_endpoints):
         return away.union(hold_downs)
     usual = usual_nodes(situation, deployment.id, release)

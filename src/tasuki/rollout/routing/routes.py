@@ -64,9 +64,8 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         or custody.usable_hosts(situation, current, release) != current.hosts
         or is_outdated(state, current)
         or any(is_gone(situation, each) for each in current.routing.awaited_standbys)
-        or bool(standbys.racks_to_relieve(situation, current))
+        or standbys.is_another_standby_due(situation, current, release)
         or standbys.has_room_come_free(situation, current, release)
-        or standbys.is_an_idle_rack_leaving(situation, current)
         or _gains_from_what_is_back(situation, current, release)
     )
     if has_changed:

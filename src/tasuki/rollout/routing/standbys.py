@@ -3,18 +3,25 @@
 The routes that avoid a switch give each register another standby, and `custody.py` keeps the old one until
 the new one has the cells. Where no other copy of the segment will do, the new standby keeps only the cells.
 This module finds the room for those, and for arbiters' cells: see `place/routes/sram.py`.
+
+It also says which racks may be standbys. Routes are laid again whenever `misplaced_racks` names a rack that
+it did not name when they were laid, whatever has caused that.
 """
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 
 from tasuki.fabric import Fabric, Reason, stage_use
 from tasuki.forwarding.entries import blocks_beside_the_pipeline
 from tasuki.place import Network, Routing, SpareSram, SramLedger
+from tasuki.place.network import FAR
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import cached_while_alive, inverted, mapped
 from tasuki.rollout.model.state import State
+from tasuki.rollout.routing.custody import is_the_tenants
+from tasuki.rollout.view.giving_up import is_going
 from tasuki.rollout.view.situation import Situation
 
 Blocks = Mapping[str, int]
@@ -39,18 +46,40 @@ def spare_sram(situation: Situation, release: Release, loading: Collection[str] 
     own = {register.id for register in release.build.registers}
     # A switch that is overdrawn has got another pipeline since, and no longer has those cells.
     keeping = (each for each in kept.keys() & short.keys() if short[each] >= 0 and own & kept[each].keys())
+    own_racks, racks = _own_racks(release), _racks_to_stand_by(situation, release)
     return SpareSram(
         free_blocks=short,
         kept_blocks={each: {r: kept[each][r] for r in own & kept[each].keys()} for each in keeping},
-        racks=_racks_to_stand_by(situation, release),
+        racks=tuple(sorted(racks)),
+        ending_racks=tuple(sorted(rack for rack in own_racks - racks if _may_be_kept(situation, rack))),
     )
 
 
-def _racks_to_stand_by(situation: Situation, release: Release) -> tuple[str, ...]:
-    """List the racks that may keep a release's cells. If all are about to end, it is the last to restart."""
-    racks = sorted(filter(situation.up, _own_racks(release) | _idle_racks(situation, release)))
-    ending = _racks_about_to_end(situation)
-    return tuple([rack for rack in racks if rack not in ending] or racks[-1:])
+def _racks_to_stand_by(situation: Situation, release: Release) -> set[str]:
+    """Return the racks that may keep a release's cells.
+
+    Where several are about to end and none would stay, on one machine or on all, one of them goes last.
+    """
+    ending, machines = _racks_about_to_end(situation), situation.fabric.machines
+    racks = _own_racks(release) | _idle_racks(situation, release, ending)
+    chosen = set(filter(situation.up, racks - ending))
+    upset = {machines.get(rack) for rack in racks & ending}
+    for group in (*({rack for rack in racks if machines.get(rack) == each} for each in upset), racks):
+        if chosen.isdisjoint(group) and len(group & ending) > 1:
+            chosen.update(sorted(rack for rack in group if _may_be_kept(situation, rack))[-1:])
+    return chosen
+
+
+def _may_be_kept(situation: Situation, rack: str) -> bool:
+    return situation.up(rack) and not is_going(situation.state, rack)
+
+
+def goes_last(situation: Situation, rack: str) -> bool:
+    """Say whether a rack is to stay a standby until other racks have ended and come back."""
+    state = situation.state
+    keeping = (each for each in state.generations.on(rack) if rack in each.routing.cells_only.values())
+    releases = (state.release(each.release) for each in keeping if each is state.current(each.deployment))
+    return any(release and rack in _racks_to_stand_by(situation, release) for release in releases)
 
 
 def _racks_about_to_end(situation: Situation) -> set[str]:
@@ -63,44 +92,49 @@ def _racks_about_to_end(situation: Situation) -> set[str]:
     return {node for node in ending if node in racks}
 
 
-def racks_to_relieve(situation: Situation, current: Generation) -> set[str]:
-    """Return a generation's standbys that are racks about to end, if another rack can take their place."""
-    ending, release = _racks_about_to_end(situation), situation.state.release(current.release)
-    found = {node for holders in current.routing.holders.values() for node in holders if node in ending}
-    others = _racks_to_stand_by(situation, release) if found and release else ()
-    return found.difference(others) if others else set()
+def misplaced_racks(
+    situation: Situation, release: Release, routing: Routing, avoided: frozenset[str]
+) -> frozenset[str]:
+    """Return the racks that are standbys and are to go, and those in reach that would be safer standbys."""
+    fabric = situation.fabric
+    standing_by = {node for node in routing.cells_only.values() if node in fabric.endpoints}
+    pairs = {pair for each, pair in routing.holders.items() if len(pair) > 1 and is_the_tenants(each)}
+    exposed = [(pair[0], len(risks)) for pair in pairs if (risks := fabric.risks_shared_by(pair))]
+    if not (standing_by or exposed):
+        return frozenset()
+    racks, outage = _racks_to_stand_by(situation, release), situation.outage()
+    found = (standing_by - racks) & (_racks_about_to_end(situation) | _leaving(situation.state))
+    for owner, count in exposed:
+        if safer := [rack for rack in racks if len(fabric.risks_shared_by((owner, rack))) < count]:
+            view = situation.network.without(replace(outage, draining=outage.draining | avoided))
+            found.update(rack for rack in safer if view.hops(rack, owner) < FAR)
+    return frozenset(found)
+
+
+def is_another_standby_due(situation: Situation, current: Generation, release: Release) -> bool:
+    """Say whether new routes could relieve a rack, or give a register a safer standby."""
+    leaving = situation.memory.drain_plan.leaving
+    return not misplaced_racks(situation, release, current.routing, leaving) <= current.misplaced_racks
 
 
 def _own_racks(release: Release) -> set[str]:
     return {port.endpoint for port in release.chain.service.ports}
 
 
-def _idle_racks(situation: Situation, release: Release) -> set[str]:
-    """If one machine has all of a release's racks, return the racks that are to stay on other machines."""
-    fabric = situation.fabric
-    if len(machines := set(map(fabric.machines.get, _own_racks(release)))) > 1:
+def _idle_racks(situation: Situation, release: Release, ending: Collection[str]) -> set[str]:
+    """Unless a release has racks that stay on two machines, return the racks of all other machines."""
+    fabric, own = situation.fabric, _own_racks(release)
+    staying = own.difference(ending)
+    if len(machines := set(map(fabric.machines.get, set(filter(situation.up, staying)) or staying))) > 1:
         return set()
     elsewhere = {rack for rack in fabric.endpoints if fabric.machines.get(rack) not in machines}
-    return elsewhere - _leaving(situation.state)
-
-
-def may_gain_an_idle_rack(situation: Situation, release: Release, routing: Routing) -> bool:
-    """Say whether a register's two holders share a machine, although another machine has an idle rack."""
-    pairs = (holders for holders in routing.holders.values() if len(holders) > 1)
-    share_a_machine = any(len(set(map(situation.fabric.machines.get, each))) == 1 for each in pairs)
-    return share_a_machine and bool(_idle_racks(situation, release))
+    return elsewhere - own - _leaving(situation.state)
 
 
 def _leaving(state: State) -> set[str]:
     """Return the nodes that are to be moved or retired."""
     retired = state.topology.difference.retired_nodes if state.topology else ()
     return {*retired, *(state.move.targets if state.move else ())}
-
-
-def is_an_idle_rack_leaving(situation: Situation, current: Generation) -> bool:
-    """Say whether a rack that only keeps a generation's cells is to be moved or retired."""
-    idle = situation.idle_racks_of(current)
-    return bool(idle and idle & _leaving(situation.state))
 
 
 def has_room_come_free(situation: Situation, current: Generation, release: Release) -> bool:

@@ -146,6 +146,11 @@ def awaited_machines(situation: Situation) -> dict[str, Machine]:
     return {name: each for name, each in situation.state.machines.items() if not is_off(situation, name)}
 
 
+def is_going(state: State, node: str) -> bool:
+    """Say whether a node's machine has been told to end its process. No such order can be taken back."""
+    return state.node(node).is_restarting or (state.move is not None and node in state.move.wave)
+
+
 def is_gone(situation: Situation, node: str) -> bool:
     """Say whether a node runs no more, by the word of its supervisor or of the operator."""
     return node in situation.observed.dead or is_given_up(situation, node)

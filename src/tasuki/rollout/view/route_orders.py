@@ -68,6 +68,8 @@ class Order:
         ):
             return False
         then, now = self.job.spare_sram, job.spare_sram
+        if then and now and (then.racks, then.ending_racks) != (now.racks, now.ending_racks):
+            return False
         if then and now and any(then.on(each) != now.on(each) for each in routing.beside_pipelines):
             return False
         return routing.entries.keys().isdisjoint((new.nodes - old.nodes) | (new.draining - old.draining))
