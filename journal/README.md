@@ -275,7 +275,6 @@ One that is *superseded in part* says at its top by what.
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [A cut-off machine waits for a standby on another](bugs/registers/a-cut-off-machine-waits-for-its-standby.md)
-- [A moved rack is not the standby again](bugs/registers/a-moved-rack-is-not-the-standby-again.md)
 - [A restore beside a large register stops other deployments](bugs/stop-and-restore/a-restore-beside-a-large-register-stops-others.md)
 - [A raised quota of etcd is not noticed](bugs/stop-and-restore/a-raised-quota-is-not-noticed.md)
 - [A restore reports a register's loss that is none](bugs/stop-and-restore/a-restore-reports-a-loss-that-is-none.md)

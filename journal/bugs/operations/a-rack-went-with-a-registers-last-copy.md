@@ -6,7 +6,7 @@
 
 **Cause.** `departures.py` asked only of switches whether they keep a register.
 
-**Fix.** It asks of every node. That alone still lost the register when the move began before the leader knew of the crash. So a standby that is about to end is also relieved first by a rack that stays (`standbys.racks_to_relieve`). If no rack can, the owner is alone until the rack is back, and its crash then would lose the register.
+**Fix.** It asks of every node. That alone still lost the register when the move began before the leader knew of the crash. So a standby that is about to end is also relieved first by a rack that stays. Where no rack could, [the owner was still left alone](../registers/a-standby-rack-went-unrelieved.md).
 
 **Test.** `tests/rollout/test_rack_standbys.py`.
 
