@@ -8,6 +8,9 @@ import pytest
 from finsy.proto import p4i, p4r, stratum
 from google.protobuf import text_format
 
+from tasuki import p4
+from tasuki.p4runtime.data_types import DataTypes
+from tasuki.p4runtime.digests import names_of_unnamed
 from tasuki.p4runtime.p4info import read_p4info
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, row, row_colours, turning_on
 from tests.p4runtime.test_specification import one_shot
@@ -87,22 +90,66 @@ def test_an_acknowledgement_of_an_unknown_digest_gets_an_error(switch):
     assert error.WhichOneof("details") == "digest_list_ack" and "no digest with id 7" in error.message
 
 
-def test_a_digest_with_no_named_type_is_found_by_its_widths(new_switch):
+def with_unnamed_digests(first_tuple: int) -> dict:
     info = read_p4info(externs.P4INFO_TEXT)
     for number, digest in enumerate(reversed(info.digests)):
         members = info.type_info.structs[digest.type_spec.struct.name].members
         digest.preamble.name = f"digest_{number}"
         digest.type_spec.tuple.members.extend(each.type_spec for each in members)
     program = json.loads(externs.PROGRAM)
-    for number, learn_list in enumerate(program["learn_lists"]):
+    for number, learn_list in enumerate(program["learn_lists"], first_tuple):
         learn_list["name"] = f"tuple_{number}"
-    switch = new_switch(program=program, p4info=text_format.MessageToString(info), cpu_port=None)
+    return {"program": program, "p4info": text_format.MessageToString(info)}
+
+
+@pytest.mark.parametrize("new_tuples", [0, 1, -1])
+def test_a_digest_with_no_named_type_is_found_by_its_widths(new_switch, new_tuples):
+    switch = new_switch(**with_unnamed_digests(1), cpu_port=None)
     controller = switch.primary()
     assert controller.write((INSERT, turning_on("stranger_t"))) == ["OK"]
+    if new_tuples:
+        switch.deploy(**with_unnamed_digests(1 + new_tuples), cpu_port=None)
     findings(switch, externs.frame(5))
     digests = controller.receive().digest
     assert digests.digest_id == externs.IDS["stranger_t"]
     assert [each.bitstring for each in digests.data[0].tuple.members] == [b"\5", b"\1"]
+
+
+@pytest.mark.parametrize(
+    ("spec", "name", "widths"),
+    [
+        ("bitstring { bit { bitwidth: 48 } }", "digest", [48]),
+        ("tuple { members { bool {} } members { error {} } }", "tuple_3", [1, 32]),
+        ('tuple { members { header { name: "h" } } members { bool {} } }', "tuple_0", [8, 16, 1]),
+        (
+            'tuple { members { enum { name: "e" } } members { serializable_enum { name: "s" } } }',
+            "tuple_0",
+            [32, 4],
+        ),
+    ],
+)
+def test_a_digest_with_no_named_type_is_found_whatever_its_members(spec, name, widths):
+    info = read_p4info(
+        f'digests {{ preamble {{ name: "digest_0" }} type_spec {{ {spec} }} }}'
+        """type_info {
+            headers { key: "h" value {
+                members { type_spec { bit { bitwidth: 8 } } } members { type_spec { int { bitwidth: 16 } } }
+            } }
+            enums { key: "e" value {} }
+            serializable_enums { key: "s" value { underlying_type { bitwidth: 4 } } }
+        }"""
+    )
+    fields = [[f"tmp_{at}", bits] for at, bits in enumerate(widths)]
+    elements = [{"type": "field", "value": ["scalars", field]} for field, _ in fields]
+    program = {
+        "header_types": [{"name": "scalars_0", "fields": fields}],
+        "headers": [{"name": "scalars", "id": 0, "header_type": "scalars_0"}],
+        "learn_lists": [{"id": 1, "name": name, "elements": elements}],
+    }
+    declared = p4.load_externs(json.dumps(program).encode())
+    assert names_of_unnamed(info, DataTypes(info.type_info), declared) == {
+        "digest_0": declared.unnamed_digests[1]
+    }
 
 
 def test_a_files_clone_session_0_can_be_changed_but_not_made(new_switch):

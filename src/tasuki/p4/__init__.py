@@ -25,7 +25,7 @@ from tasuki.p4.bmv2.pipelines import in_program_order
 from tasuki.p4.bmv2.profiles import ActionProfile, load_profiles
 from tasuki.p4.bmv2.schema import InitialEntries
 from tasuki.p4.bmv2.source_map import LAST_CHOICE, Excerpt, map_source
-from tasuki.p4.digests import DigestConfig, digest_config_in, digest_row, digest_table
+from tasuki.p4.digests import DigestConfig, digest_config_in, digest_row, digest_table, unnamed_digest
 from tasuki.p4.entries import Call, Entries, Entry, Masked, Match, Range, TableEntries, by_precedence, row_id
 from tasuki.p4.expressions import (
     COMPARISONS,
@@ -362,6 +362,7 @@ __all__ = [
     "state_steered_by",
     "statements_in",
     "stored",
+    "unnamed_digest",
     "unused_rows",
     "unused_tables",
     "valid",

@@ -10,7 +10,7 @@ chain.
 Only the digests that the entries name are rewritten. The others cost nothing.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import replace
 from typing import Annotated, NamedTuple
 
@@ -64,10 +64,15 @@ class DigestEntry(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class LearnList(NamedTuple):
-    """What one call of `digest` sends. p4c gives calls with the same type the same name."""
+    """What one call of `digest` sends, and under which names. Calls with the same type have the same ones."""
 
-    digest: str
+    names: Container[str]
     fields: tuple[Field, ...]
+
+
+def unnamed_digest(widths: Iterable[int]) -> str:
+    """Name a digest that has no named type. p4c's own names for it change with unrelated edits."""
+    return "_".join(["unnamed", *map(str, widths)])
 
 
 def digest_table(digest: str) -> str:
@@ -99,7 +104,7 @@ def rewrite_digests(program: Program, lists: Sequence[LearnList], named: Iterabl
     notes = {_LAST_CALL.name: FieldType(len(lists).bit_length()), _LEFT_INGRESS.name: FieldType(1)}
     headers = {**program.headers, _NOTES: Header(_NOTES, notes, metadata=True)}
     for digest in named:
-        calls = {number: each.fields for number, each in enumerate(lists, 1) if each.digest == digest}
+        calls = {number: each.fields for number, each in enumerate(lists, 1) if digest in each.names}
         header = headers[digest_table(digest)] = _header_for(digest, calls, program)
         is_wanted, *values = header.all_fields()[:-1]
         table = editor.add(_table(header.name, is_wanted, values, ending))

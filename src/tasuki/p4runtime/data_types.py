@@ -16,6 +16,7 @@ from tasuki.p4runtime.values import to_bytes, to_signed_bytes
 
 _DEEPEST_NESTING = 16
 _MOST_NESTED_MEMBERS = 1 << 16
+_ENUM_BITS = 32
 
 
 @dataclass(frozen=True)
@@ -23,6 +24,7 @@ class DataType:
     """`kind` is the field of `P4Data` that holds a value. `names` are those of the members, or of the values.
 
     `signed_bits` is 0 for an unsigned type. `translated` is the name of a translated type.
+    `bits` is the width of a lone number in the program, or 0 if the P4Info does not give it.
     """
 
     kind: str = "bitstring"
@@ -30,6 +32,7 @@ class DataType:
     names: tuple[str, ...] = ()
     signed_bits: int = 0
     translated: str = ""
+    bits: int = 0
 
     @property
     def is_struct_like(self) -> bool:
@@ -54,6 +57,10 @@ class DataType:
     def leaves(self) -> list["DataType"]:
         """Return the types that are left once structs and tuples are taken apart."""
         return [leaf for each in self.members for leaf in each.leaves()] if self.is_struct_like else [self]
+
+    def widths(self) -> list[int]:
+        """Return the width of each number that makes up a value."""
+        return [bits for each in self.members for bits in each.widths()] if self.members else [self.bits]
 
     def write(self, numbers: Sequence[int]) -> p4d.P4Data:
         """Too many or too few numbers, as with another program's P4Info, are written as plain bit strings."""
@@ -85,6 +92,10 @@ class DataType:
         return to_signed_bytes(number, self.signed_bits) if self.signed_bits > 0 else to_bytes(number)
 
 
+def _bit_string(spec: p4t.P4BitstringLikeTypeSpec) -> DataType:
+    return DataType(signed_bits=spec.int.bitwidth, bits=spec.bit.bitwidth or spec.int.bitwidth)
+
+
 class DataTypes:
     """Looks up the types of one P4Info, whose structs could otherwise nest without end."""
 
@@ -94,16 +105,18 @@ class DataTypes:
 
     def of(self, spec: p4t.P4DataTypeSpec, depth: int = 0) -> DataType:
         self._count(1, depth)
-        info, found = self.info, DataType(signed_bits=spec.bitstring.int.bitwidth)
+        info, found = self.info, _bit_string(spec.bitstring)
         match spec.WhichOneof("type_spec"):
             case "bool":
-                found = DataType("bool")
+                found = DataType("bool", bits=1)
             case "serializable_enum":
-                found = DataType("enum_value")
+                enum = info.serializable_enums.get(spec.serializable_enum.name)
+                found = DataType("enum_value", bits=enum.underlying_type.bitwidth if enum else 0)
             case "enum" if spec.enum.name in info.enums:
-                found = DataType("enum", names=tuple(m.name for m in info.enums[spec.enum.name].members))
+                names = tuple(each.name for each in info.enums[spec.enum.name].members)
+                found = DataType("enum", names=names, bits=_ENUM_BITS)
             case "error":
-                found = DataType("error", names=tuple(info.error.members))
+                found = DataType("error", names=tuple(info.error.members), bits=_ENUM_BITS)
             case "tuple":
                 found = DataType("tuple", tuple(self.of(each, depth + 1) for each in spec.tuple.members))
             case "struct" if spec.struct.name in info.structs:
@@ -112,7 +125,7 @@ class DataTypes:
                 return DataType("struct", types, tuple(each.name for each in members))
             case "header" if spec.header.name in info.headers:
                 fields = info.headers[spec.header.name].members
-                types = tuple(DataType(signed_bits=each.type_spec.int.bitwidth) for each in fields)
+                types = tuple(_bit_string(each.type_spec) for each in fields)
                 found = DataType("header", types, tuple(each.name for each in fields))
             case "new_type" if spec.new_type.name in info.new_types:
                 new = info.new_types[spec.new_type.name]

@@ -1,6 +1,5 @@
 """Digests as a controller sees them: their types, and the lists in which they are sent and acknowledged."""
 
-import contextlib
 import itertools
 import math
 from collections import defaultdict
@@ -13,7 +12,6 @@ from finsy.proto import p4d, p4i, p4r
 
 from tasuki import digests, p4
 from tasuki.entries import TableEntry, View
-from tasuki.errors import InputError
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.values import field_head, invalid
 
@@ -117,22 +115,17 @@ class Digest:
         return self.type.write([int.from_bytes(words[place], "little") for place in _places(widths)])
 
 
-def names_of_tuples(info: p4i.P4Info, program: p4.Program, externs: p4.Externs) -> dict[str, str]:
-    """p4c calls a digest with no named type `digest_N` in the P4Info, and `tuple_M` in the program.
+def names_of_unnamed(info: p4i.P4Info, types: DataTypes, externs: p4.Externs) -> dict[str, str]:
+    """p4c calls a digest with no named type `digest_N` in the P4Info, and something else in the program.
 
-    Return the second name by the first, for each that its members' widths tell from all the others.
+    Return by that name the program's, for each that its members' widths tell from all the others.
     """
-    described: defaultdict[tuple[int, ...], list[str]] = defaultdict(list)
-    sent: defaultdict[tuple[int, ...], list[str]] = defaultdict(list)
+    described: defaultdict[str, list[str]] = defaultdict(list)
     for each in info.digests:
         if each.preamble.name not in externs.digests:
-            types = (member.bitstring for member in each.type_spec.tuple.members)
-            widths = tuple(kind.bit.bitwidth or kind.int.bitwidth for kind in types)
-            described[widths].append(each.preamble.name)
-    for name in externs.digests.keys() - {each.preamble.name for each in info.digests} if described else ():
-        with contextlib.suppress(InputError):  # Such a digest could not be turned on.
-            sent[tuple(map(program.bits, externs.digest_fields(name, program)))].append(name)
-    return {names[0]: sent[key][0] for key, names in described.items() if len(names) == len(sent[key]) == 1}
+            described[p4.unnamed_digest(types.of(each.type_spec).widths())].append(each.preamble.name)
+    sent = externs.digest_names
+    return {names[0]: own for own, names in described.items() if len(names) == 1 and own in sent}
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:

@@ -15,7 +15,7 @@ from tasuki.errors import InputError
 from tasuki.p4.faults import unknown
 from tasuki.p4.settings import Member
 from tasuki.p4runtime.data_types import DataType, DataTypes
-from tasuki.p4runtime.digests import Digest, names_of_tuples
+from tasuki.p4runtime.digests import Digest, names_of_unnamed
 from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.strings import StringFields
@@ -219,7 +219,7 @@ def _bind(
     headers = {header.preamble.name: header for header in info.controller_packet_metadata}
     widths = {name: header_widths(header, info.type_info, program) for name, header in headers.items()}
     types, strings = DataTypes(info.type_info), string_fields(info, schema, widths)
-    unnamed = names_of_tuples(info, program, externs)
+    unnamed = names_of_unnamed(info, types, externs)
     return Pipeline(
         p4info=as_given,
         tables=tables,

@@ -4,6 +4,7 @@ A `Program` keeps only the externs that its settings name, in rewritten form. A 
 of them.
 """
 
+import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
@@ -14,12 +15,15 @@ from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.architectures import naming_the_architecture
 from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import key_bits, read_key
+from tasuki.p4.digests import unnamed_digest
 from tasuki.p4.expressions import Field
 from tasuki.p4.faults import Document, Place, decode, find, read_number
 from tasuki.p4.hashes import CUSTOM_CRCS, Crc
 from tasuki.p4.limits import MAX_DIGESTS
 from tasuki.p4.program import Program
 from tasuki.p4.settings import CrcEntry, Member, Settings
+
+_P4CS_OWN_NAME = re.compile(r"digest|tuple_\d+")
 
 
 class _Pipeline(Struct):
@@ -29,6 +33,8 @@ class _Pipeline(Struct):
 class _Declarations(Struct):
     """The part of a `schema.Program` that is needed here, which is far quicker to read."""
 
+    header_types: list[schema.HeaderType] = []
+    headers: list[schema.Header] = []
     parsers: list[schema.Parser] = []
     pipelines: list[_Pipeline] = []
     meter_arrays: list[schema.Array] = []
@@ -44,6 +50,7 @@ class Externs:
 
     `selects` has the keys of the last select that uses each value set, and `selecting` every state with
     one. `register_signs` says whether a register is an `int<W>`, if the JSON was annotated from its source.
+    `unnamed_digests` has a second name, by the id of its learn list, for each digest with no named type.
     """
 
     meters: Mapping[str, schema.Array] = field(default_factory=dict)
@@ -53,6 +60,7 @@ class Externs:
     selects: Mapping[str, list[schema.Operand]] = field(default_factory=dict)
     register_signs: Mapping[str, bool] = field(default_factory=dict)
     selecting: Mapping[str, list[schema.State]] = field(default_factory=dict)
+    unnamed_digests: Mapping[int, str] = field(default_factory=dict)
 
     @classmethod
     def of(cls, raw: schema.Program | _Declarations) -> "Externs":
@@ -76,7 +84,12 @@ class Externs:
             {name: states[-1].transition_key for name, states in selecting.items()},
             {each.name: each.is_signed for each in raw.register_arrays if each.is_signed is not None},
             selecting,
+            _unnamed_digests(raw),
         )
+
+    @property
+    def digest_names(self) -> set[str]:
+        return {*self.digests, *self.unnamed_digests.values()}
 
     def key_widths(self, value_set: str, program: Program) -> tuple[int, ...]:
         """Return the width of each value in a member of a set.
@@ -107,7 +120,7 @@ class Externs:
         """Raise `InputError` if the settings name anything that is not here, or do not fit it."""
         for name in sorted(settings.rated_meters):
             find(self.meters, name, "meter")
-        for name in sorted(settings.digests):
+        for name in sorted(settings.digests - self.digest_names):
             find(self.digests, name, "digest")
         if len(settings.digests) > MAX_DIGESTS:
             raise UnsupportedError(f"a program may send {MAX_DIGESTS} kinds of digest")
@@ -125,7 +138,7 @@ class Externs:
             value_sets[name] = settings.value_sets[name]
         return Settings(
             rated_meters=frozenset(self.meters.keys() & self.rated_meters(settings)),
-            digests=settings.digests.intersection(self.digests),
+            digests=settings.digests & self.digest_names,
             value_sets=value_sets,
             crcs={name: crc for name, crc in settings.crcs.items() if self._takes(crc)},
         )
@@ -151,6 +164,22 @@ class Externs:
                 data_reflected=entry.data_reflected,
                 remainder_reflected=entry.remainder_reflected,
             )
+
+
+def _unnamed_digests(raw: schema.Program | _Declarations) -> dict[int, str]:
+    lists = [each for each in raw.learn_lists if _P4CS_OWN_NAME.fullmatch(each.name)]
+    if not lists:
+        return {}
+    widths = {each.name: {field.name: field.bits for field in each.fields} for each in raw.header_types}
+    by_header = {header.name: widths.get(header.header_type, {}) for header in raw.headers}
+
+    def bits_of(element: schema.Operand) -> int:
+        match element.value:
+            case [str(header), str(name)] if isinstance(bits := by_header.get(header, {}).get(name), int):
+                return bits
+        return 0
+
+    return {each.id: unnamed_digest(map(bits_of, each.elements)) for each in lists}
 
 
 def load_externs(document: Document) -> Externs:

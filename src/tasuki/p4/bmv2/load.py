@@ -140,11 +140,11 @@ def _learn_lists(raw: schema.Program, scope: Scope, settings: Settings) -> list[
         raise UnsupportedError(f"a program may send {MAX_DIGESTS} kinds of digest")
     for each in written:
         scope.digest_calls[each.id] = (Learn(each.name, scope.learned_fields(each)),)
+    unnamed = Externs.of(raw).unnamed_digests if settings.digests else {}
     for number, each in enumerate(raw.learn_lists if settings.digests else (), 1):
         scope.digest_calls[each.id] = (ask_for_digest(number),)
-        lists.append(
-            LearnList(each.name, scope.learned_fields(each) if each.name in settings.digests else ())
-        )
+        names = {each.name, unnamed.get(each.id, each.name)} & settings.digests
+        lists.append(LearnList(names, scope.learned_fields(each) if names else ()))
     return lists
 
 
