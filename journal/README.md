@@ -247,7 +247,6 @@ One that is *superseded in part* says at its top by what.
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
-- [Some edits still renumber an enum unasked](bugs/controllers/a-reordered-enum-changes-written-cells.md)
 - [Parting merged string types can give a row another string](bugs/controllers/merged-string-types-can-disagree.md)
 - [An undo can bring back the rows of a file that never served](bugs/controllers/an-undo-revives-a-held-files-rows.md)
 - [An upgrade reorders the flows to a rack that is slow to restart](bugs/packet-order/a-slow-restart-reorders-an-upgrade.md)

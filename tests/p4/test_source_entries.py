@@ -49,15 +49,18 @@ def test_negative_entries_match_their_range_and_leave_registers_their_signs(tmp_
     assert signs == {"In.offset": True, "In.plain": False, "outer": True}
 
 
-def with_moods(tmp_path, *members: str, key: str = "m.mood", parsing: str = "") -> list[bytes]:
+def with_moods(
+    tmp_path, *members: str, key: str = "m.mood", parsing: str = "", using: str = ""
+) -> list[bytes]:
     """Return a document for each list of members of an enum that a register holds."""
     keyed = f"""register<mood_t>(1) moods;
     table u {{ key = {{ {key}: exact; }} actions = {{ hit; }} }}
-    apply {{ moods.read(m.mood, 0); u.apply(); moods.write(0, mood_t.ANGRY); }}"""
+    apply {{ {using} moods.read(m.mood, 0); u.apply(); moods.write(0, mood_t.ANGRY); }}"""
     source = SOURCE.replace("LOW .. HIGH", "1 .. 2").replace("apply { t.apply(); }", keyed)
     source, bodies = source.replace("transition accept", f"{parsing} transition accept"), []
     for each in members:
-        types = f"enum mood_t {{ {each} }} struct ms {{ mood_t mood; bit<32> n; }}"
+        types = f"""enum mood_t {{ {each} }} const mood_t BAD = mood_t.ANGRY; typedef mood_t alias_t;
+        struct ms {{ mood_t mood; mood_t other; bit<32> n; }}"""
         (tmp_path / "moods.p4").write_text(source.replace("struct ms {}", types))
         bodies.append(document(1, program=compile_p4(tmp_path / "moods.p4"), p4info=None))
     return bodies
@@ -68,7 +71,7 @@ def with_moods(tmp_path, *members: str, key: str = "m.mood", parsing: str = "") 
 def test_a_registers_enum_is_noted_so_that_no_edit_renumbers_it_unasked(tmp_path, key):
     bodies = with_moods(tmp_path, "CALM, ANGRY", "CALM, GLAD, ANGRY", key=key)
     holders = [("register", "In.moods"), *[("key", "In.u", key)] * (key == "m.mood")]
-    assert moved_members("app", bodies[0], *bodies) == {holder: {1: "ANGRY"} for holder in holders}
+    assert moved_members("app", bodies[0], *bodies).of_serving == {holder: {1: "ANGRY"} for holder in holders}
 
 
 @needs_p4c
@@ -79,21 +82,31 @@ def test_a_removed_members_rows_go_to_no_other_member_but_a_renamed_one_keeps_it
     tmp_path, members, moved
 ):
     bodies = with_moods(tmp_path, "CALM, GLAD, ANGRY", members)
-    assert moved_members("app", bodies[0], *bodies).get(("key", "In.u", "m.mood")) == moved
+    assert moved_members("app", bodies[0], *bodies).of_serving.get(("key", "In.u", "m.mood")) == moved
 
 
 @needs_p4c
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="p4c quotes no source for a parser's constant.")
-def test_a_number_that_a_parser_sets_is_not_taken_for_an_enum(tmp_path):
-    bodies = with_moods(tmp_path, "CALM, ANGRY", "CALM, GLAD, ANGRY", key="m.n", parsing="m.n = 1;")
-    assert ("key", "In.u", "m.n") not in moved_members("app", bodies[0], *bodies)
+@pytest.mark.parametrize(
+    "use", [{"parsing": "m.n = 1;"}, {"using": "if (m.mood == mood_t.ANGRY && m.n == 1) { h.h.a = 2; }"}]
+)
+def test_a_small_number_is_not_taken_for_an_enum(tmp_path, use):
+    bodies = with_moods(tmp_path, "CALM, ANGRY", "CALM, GLAD, ANGRY", key="m.n", **use)
+    assert ("key", "In.u", "m.n") not in moved_members("app", bodies[0], *bodies).of_serving
 
 
 @needs_p4c
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rows are taken to have the serving numbers.")
-def test_rows_that_were_written_behind_a_held_renumbering_are_guarded_when_it_is_taken_back(tmp_path):
-    serving, held = with_moods(tmp_path, "CALM, ANGRY", "ANGRY, CALM")
-    assert moved_members("app", serving, held, serving)
+@pytest.mark.parametrize(
+    "use",
+    [
+        {"using": "if (m.other == BAD) { h.h.a = 2; }"},
+        {"using": "if (h.h.a == 2) { m.other = alias_t.ANGRY; }"},
+        {"using": "switch (m.other) { BAD: { h.h.a = 2; } default: {} }"},
+        {"parsing": "m.other = mood_t.CALM;"},
+    ],
+)
+def test_members_are_found_where_the_json_does_not_name_their_enum(tmp_path, use):
+    bodies = with_moods(tmp_path, "CALM, ANGRY", "ANGRY, CALM", key="m.other", **use)
+    assert ("key", "In.u", "m.other") in moved_members("app", bodies[0], *bodies).of_serving
 
 
 def program(keys: str, **more) -> bytes:

@@ -102,6 +102,18 @@ def test_no_member_is_written_under_a_number_that_packets_take_for_another(new_s
     assert switch.primary().write(*updates) == ["OK", "FAILED_PRECONDITION", "FAILED_PRECONDITION"]
 
 
+def test_cells_behind_a_held_renumbering_are_read_as_packets_take_them(new_switch):
+    switch = new_switch(**with_moods("CALM", "ANGRY"))
+    controller, cell = (
+        switch.primary(),
+        {"register_id": P4INFO.registers[0].preamble.id, "index": {"index": 1}},
+    )
+    assert controller.write((MODIFY, p4r.RegisterEntry(**cell, data={"enum": "ANGRY"}))) == ["OK"]
+    switch.rig.client.pause(switch.name)
+    submit(switch, **with_moods("CALM", "GLAD", "ANGRY"), accept_loss=True)
+    assert controller.read(p4r.RegisterEntry(**cell))[0].data.enum == "ANGRY"
+
+
 def test_a_struct_that_contains_itself_is_an_error():
     spec = p4t.P4DataTypeSpec(struct={"name": "loop_t"})
     with pytest.raises(InputError, match="nested"):

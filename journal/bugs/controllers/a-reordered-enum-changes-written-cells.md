@@ -14,4 +14,4 @@
 
 **What failed.** The first guard also refused a commit that clears the cells, and missed members that a held version had appended. Both have tests beside that one.
 
-**Still open.** Nothing guards a written row that is keyed on a plain enum. Nor are cells guarded if a `.p4` source has such a key, for which p4c writes no P4Info, or if 0.5.0 deployed the source. The JSON's own `enums` could guard all three, but cannot say which enum is stored, so it would refuse sound edits.
+Rows, and programs with no P4Info, got [a guard of their own](../entries-and-cells/an-enum-key-was-renumbered-in-silence.md).

@@ -8,7 +8,7 @@
 A controller cannot write a moved member while a version with its old number serves.
 Converting the rows was not tried: controllers and files give plain numbers, and would no longer name the same rows.
 
-**Still open.** The types are inferred. A place that meets members only under other names is missed. A 32-bit field to which a parser gives a small constant can be taken for an enum.
+**What failed.** That guard had [gaps](gaps-in-the-guard-for-enums.md).
 
 **Test.** `tests/p4runtime/test_enum_rows.py`, `tests/p4/test_source_entries.py`.
 

@@ -25,7 +25,7 @@ from tasuki.control.compiling.key_changes import (
     tables_to_check,
 )
 from tasuki.control.compiling.meanings import (
-    Moved,
+    MovedMembers,
     exchanged_strings,
     moved_members,
     renumbered_cells,
@@ -181,6 +181,7 @@ class _Edit:
             change = replace(change, kept_files=self._kept_files(merged, file))
             if mode is not Mode.REPLACE:
                 orphans += await in_steps(orphaned_rows(merged))
+                orphans += await self._renumbered_rows(moved, merged, document) if moved else ()
                 strands_writes |= strands_any(merged)
             revise = partial(self._revised, merged.catalog.schema)
             blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
@@ -198,7 +199,8 @@ class _Edit:
             change,
             carries_writes=mode is not Mode.REPLACE and has_serving_writes,
             discarded_rows=discarded.total(),
-            orphaned_rows=orphans + await self._renumbered(moved),
+            orphaned_rows=orphans + renumbered_cells(moved.of_serving if self.heritage.registers else {}),
+            disputed=moved.disputed,
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
         )
         change = await self._with_strings_compared(change, document)
@@ -330,29 +332,28 @@ class _Edit:
             orphaned += kept.orphaned
         return document, discarded, tuple(map(orphaned_value_set, dict.fromkeys(orphaned)))
 
-    async def _moved_members(self) -> Moved:
-        """Find the members of enums that get other numbers, unless the request accepts or asks for that."""
+    async def _moved_members(self) -> MovedMembers:
+        """Compare the enums. A request that accepts or asks for a loss gets only the disputed numbers."""
         serving, request, submission = self._serving_release, self.document.request, self.submission
         is_asked_for = submission.accepts_loss or submission.clears_arrays or submission.restores
         with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
-            if (request.enum_members or request.enums) and not is_asked_for:
-                latest = await self._body_of(self._origin)
+            if request.enum_members or request.enums:
+                latest = await self._body_of(self.known.version)
                 served = await self._body_of(serving.version) if serving else latest
                 comparing = partial(moved_members, self.known.name, served, latest, self.document.body)
-                return await self.leader.workers.run(comparing, self._tenant)
-        return {}
+                moved = await self.leader.workers.run(comparing, self._tenant)
+                return MovedMembers(disputed=moved.disputed) if is_asked_for else moved
+        return MovedMembers()
 
-    async def _renumbered(self, moved: Moved) -> tuple[Reason, ...]:
-        """Name the cells and rows whose numbers would stand for other members. Writes wait meanwhile."""
-        reasons = renumbered_cells(moved) if self.heritage.registers else ()
-        keeps_rows = moved and self._mode is not Mode.REPLACE
-        for number in filter(None, (self._origin, self._stranded_in) if keeps_rows else ()):
-            file = await self._earlier_file(self._version(number).file, number)
-            copy = await self.leader.entries.as_serving(self.known, number, file)
-            replaced = Catalog(file.schema, {}) if self._mode is Mode.KEEP else file
-            kept = await in_steps(writes_in(copy.contents, copy.catalog.schema, replaced))
-            reasons += await in_steps(renumbered_rows(moved, kept))
-        return tuple(dict.fromkeys(reasons))
+    async def _renumbered_rows(
+        self, moved: MovedMembers, merged: Merged, document: Document
+    ) -> tuple[Reason, ...]:
+        """Name the rows whose numbers would stand for other members. Writes wait meanwhile."""
+        file, kept_from = await self._given_by(document.body, *document.request.row_texts.values()), None
+        if self._mode is Mode.KEEP:
+            number = serving.version if (serving := self._serving_release) else self._origin
+            kept_from = await self.leader.entries.as_serving(self.known, number, file)
+        return await in_steps(renumbered_rows(moved, merged, file, kept_from))
 
     async def _with_strings_compared(self, change: EntriesChange, document: Document) -> EntriesChange:
         """Add the fields whose numbers would stand for other strings to the losses."""

@@ -39,7 +39,7 @@ from tasuki.entries.items import row_key
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.p4 import state_id
 from tasuki.p4runtime import arrays, digests, meters, profiles, replication, tables, value_sets
-from tasuki.p4runtime.pipeline import Pipeline, Table, by_id, chosen
+from tasuki.p4runtime.pipeline import Array, Pipeline, Table, by_id, chosen
 from tasuki.p4runtime.values import invalid
 
 Found = TypeVar("Found")
@@ -122,6 +122,15 @@ class Reader:
             elif name not in self._counts:
                 self._counts[name] = await self._fetch(name, None)
         await self.locks.aclose()
+
+    async def served_members(self, register: Array) -> dict[int, Array]:
+        """Give the register that serves, for each value that a held version takes for another member."""
+        switch, name = self.switch, register.name
+        values = [value for own, value in switch.disputed_cells(self._version) if own == name]
+        if not (values and switch.deployment.paused and (serving := switch.serving)):
+            return {}
+        served = (await switch.config(serving.version)).pipeline.registers.values()
+        return {value: each for each in served if each.name == name for value in values}
 
     def close(self) -> None:
         if self._view:
@@ -539,8 +548,9 @@ async def _read_registers(reader: Reader, wanted: p4r.RegisterEntry) -> AsyncIte
         except ConflictError as error:
             raise GRPCError(Status.FAILED_PRECONDITION, str(error)) from None
         found = registers.each_cell(switch.leader, switch.deployment, wanted_cells, reader.copied_registers)
+        served = await reader.served_members(register)
         async for index, value in found:
-            data = arrays.write_value(register, value)
+            data = arrays.write_value(served.get(value, register), value)
             message = p4r.RegisterEntry(register_id=register.id, index=p4r.Index(index=index), data=data)
             yield p4r.Entity(register_entry=message)
 

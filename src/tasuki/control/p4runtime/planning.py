@@ -266,10 +266,8 @@ class Planner:
     async def _plan_each(self, is_wanted: Callable[[int, p4r.Update], bool]) -> Batch:
         self.basis = await Basis.latest(self.switch)
         pipeline, serving = self.basis.pipeline, self.switch.serving
-        is_behind = serving and serving.version != self.basis.release.version and _members_in(pipeline)
-        served = (await self.switch.config(serving.version)).pipeline if serving and is_behind else pipeline
         has_same_cells = serving and serving.build.counter_epoch == self.basis.release.build.counter_epoch
-        moved = _moved_members(served, pipeline) if has_same_cells else set()
+        moved = self.switch.disputed_cells(self.basis.release.version) if has_same_cells else set()
         translator, renumbered = (
             self.switch.translator(pipeline),
             renumbered_ids(self._first_pipeline, pipeline),
@@ -317,28 +315,6 @@ class Planner:
             if match_words > MAX_MATCH_WORDS:
                 raise GRPCError(Status.RESOURCE_EXHAUSTED, TOO_MANY_KEYS)
         return batch
-
-
-def _members_in(pipeline: Pipeline) -> dict[str, tuple[str, ...]]:
-    return {
-        each.name: each.cell.names
-        for each in pipeline.registers.values()
-        if each.cell.kind in ("enum", "error")
-    }
-
-
-def _moved_members(serving: Pipeline, latest: Pipeline) -> set[tuple[str, int]]:
-    """Return the register and both numbers of each member that the two versions number differently."""
-    served = {
-        name: {member: n for n, member in enumerate(each)} for name, each in _members_in(serving).items()
-    }
-    return {
-        (name, either)
-        for name, members in _members_in(latest).items()
-        for number, member in enumerate(members)
-        if served.get(name, {}).get(member, number) != number
-        for either in (number, served[name][member])
-    }
 
 
 def _leave_only_the_key(message: object) -> None:

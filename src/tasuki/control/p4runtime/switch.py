@@ -247,6 +247,12 @@ class Switch:
             ):
                 yield from (Host(copy, segment.id) for copy in copies if copy in generation.routing.lasting)
 
+    def disputed_cells(self, number: int) -> set[tuple[str, int]]:
+        """Return each register and value that is another member in a version than in the one that serves."""
+        version, serving = self.leader.state.versions.get(version_key(self.found.id, number)), self.serving
+        disputed = version.disputed if version and serving and serving.version < number else ()
+        return {(name, n) for (kind, name, *_), numbers in disputed if kind == "register" for n in numbers}
+
     def translator(self, pipeline: Pipeline) -> Translator:
         """Return what translates a version's messages, with the strings that have numbers now."""
         state, fields = self.leader.state, pipeline.strings

@@ -26,6 +26,8 @@ from tasuki.split.result import COMPILER_VERSION
 
 KeptFiles = Mapping[str, tuple[Space, ...]]
 """By an earlier file's digest, the spaces in which a version with `keep_entries` has that file's rows."""
+DisputedNumbers = tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
+"""Each register, key or parameter with an enum, and the numbers that two versions give to other members."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +76,8 @@ class Version:
     """Whether it only adds a controller's settings to the version before it."""
     kept_files: KeptFiles = field(default_factory=dict)
     """Where the rows that it has kept came from. It is emptied once those rows count as written."""
+    disputed: DisputedNumbers = ()
+    """Between it and the version that served. No write may have such a number while both run."""
 
     @property
     def submitted(self) -> str:
@@ -101,6 +105,7 @@ class EntriesChange:
     """For an edit that merges string types, the strings that it was checked against. They must not change."""
     kept_files: KeptFiles = field(default_factory=dict)
     strands_writes: bool = False
+    disputed: DisputedNumbers = ()
 
 
 @dataclass(frozen=True, slots=True)

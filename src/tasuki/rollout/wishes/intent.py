@@ -307,6 +307,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         carries_writes=edit.entries.carries_writes,
         kept_files=edit.entries.kept_files,
         strands_writes=edit.entries.strands_writes,
+        disputed=edit.entries.disputed,
     )
     _forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
