@@ -1,6 +1,7 @@
 """What writes, edits and undos do to the entries of `lab.Shape`, as docs/entries.md has it."""
 
 import copy
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -56,8 +57,18 @@ class Version:
     """For an undo, the written routes as they were before it did without their offsets."""
     kept_file: dict[str, Table] = field(default_factory=dict)
     """The earlier files' rows that it has kept. They stand in for its own file until it serves."""
+    kept_from: dict[str, Table] = field(default_factory=dict)
+    """The same rows, as their own version had them."""
     filled: dict[object, tuple] = field(default_factory=dict)
     """What the routes do whose offsets nobody has written, until it serves."""
+    were_filled: dict[object, tuple] = field(default_factory=dict)
+    """The same for the routes that it has set aside."""
+    revived: dict[tuple, tuple | None] = field(default_factory=dict)
+    """By table and key, what the rows do that only an undo has brought back, until it serves."""
+    spared: dict[tuple, tuple | None] = field(default_factory=dict)
+    """The same for all the writes that only an undo has put on top of its file."""
+    withdrawn: dict[str, Writes] = field(default_factory=dict)
+    """The revived rows that it has done without."""
     number: int = 0
     passes_over: int = 0
 
@@ -95,11 +106,12 @@ class Version:
             return None if self.added_offset is None else row._replace(offset=self.added_offset)
         return row._replace(offset=None) if may_drop else None
 
-    def inherit(self, origin: "Version") -> None:
+    def inherit(self, origin: "Version", *, needs_room: bool = True) -> None:
         self.inherited = origin = origin.inherited or origin
         for table, rows in origin.file.items():
             found = {k: self.converted(origin.shape, table, k, row, may_drop=True) for k, row in rows.items()}
-            self.file[table] = dict([each for each in found.items() if each[1]][: self.capacity(table)])
+            room = self.capacity(table) if needs_room else None
+            self.file[table] = dict([each for each in found.items() if each[1]][:room])
 
     def is_ranked(self, table: str) -> bool:
         return table == RULES or (table == ROUTES and self.shape.has_second_key)
@@ -182,13 +194,60 @@ class Change:
                     latest.file[table] = {k: each for k, each in (file | {key: new[1]}).items() if each}
         self.latest = latest
 
+    def _withdraw(self) -> None:
+        """Take out the rows that only a held undo has given, unless all entries are kept."""
+        latest, version, serving = copy.deepcopy(self.latest), self.version, self.serving
+        version.withdrawn, version.revived, version.spared = {table: {} for table in KEYS}, {}, {}
+        noted, latest.revived = latest.revived, {}
+        for (table, key), did in noted.items() if serving else ():
+            row, writes = latest.tables[table].get(key), serving.writes(table)
+            copied = row and serving.converted(latest.shape, table, key, row, may_drop=True)
+            follows = copied if row else serving.has_the_key(latest.shape, table, key)
+            if does(row) != did or (follows and key in writes and does(writes[key]) == does(copied)):
+                continue
+            if self.keeps and (table != RULES or version.capacity(table)):
+                latest.revived[table, key] = did
+                continue
+            version.withdrawn[table][key] = row
+            rows = latest.tables[table] | {key: latest.file[table].get(key)}
+            latest.tables[table] = {key: row for key, row in rows.items() if row}
+        self.latest = latest
+
+    def _was_spared(self, table: str, key) -> bool:
+        did = self.latest.spared.get((table, key), ())
+        return bool(self.serving) and did == does(self.latest.tables[table].get(key))
+
+    def _note_what_an_undo_gave(self, table: str, key, row: Row | None) -> None:
+        if (table, key) in self.latest.revived:
+            self.version.revived[table, key] = does(row)
+        is_undo, whole = (
+            self.undone is not None,
+            self._untrimmed(table, key, self.latest.tables[table].get(key)),
+        )
+        is_spared = self._was_spared(table, key) or (
+            is_undo and (whole or self._file_has_changed(table, key))
+        )
+        if is_spared and (self.keeps or is_undo):
+            self.version.spared[table, key] = does(row)
+
+    def _is_overruled(self, table: str, key) -> bool:
+        """A write that nobody made over a held file is judged by the file that serves."""
+        latest, serving = self.latest, self.serving
+        if not (serving and key in serving.writes(table) and latest.has_the_key(serving.shape, table, key)):
+            return False
+        is_carried = self._was_spared(table, key) or latest.kept_from.get(table) == serving.file[table]
+        return is_carried and Change(serving, self.version)._file_has_changed(table, key)
+
     def make(self) -> None:
         if self.serving:
             self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
+        self._withdraw()
+        self.version.were_filled = self.latest.filled if self.serving else {}
         if self.serving and self.keeps is not False and self.undone is None:
             self._uncover_writes()
         latest, version = self.latest, self.version
-        own_file, version.file, version.filled = version.file, version.file | version.kept_file, {}
+        kept = {t: dict([*rows.items()][: version.capacity(t)]) for t, rows in version.kept_file.items()}
+        own_file, version.file, version.filled = version.file, version.file | kept, {}
         aside = {table: self._merge(table) for table in KEYS}
         keeps_rules = self.keeps and self.serving and not latest.capacity(RULES)
         if (
@@ -203,21 +262,37 @@ class Change:
             version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
         version.file = own_file
         self.version.set_aside = self.latest.shape, aside
-        trims = self.undone is not None and latest.shape.has_offset > version.shape.has_offset
-        version.trimmed = {key: row for key, row in latest.writes(ROUTES).items() if row and trims}
+        trims = self.keeps is not False and latest.shape.has_offset > version.shape.has_offset
+        version.trimmed = {
+            key: row
+            for key, row in latest.writes(ROUTES).items()
+            if row
+            and trims
+            and version.were_filled.get(key) != does(row)
+            and does(version.tables[ROUTES].get(key)) == does(row._replace(offset=None))
+        }
 
-    def _converted(self, table: str, key, row: Row) -> Row | None:
+    def _untrimmed(self, table: str, key, row: Row | None) -> Row | None:
         for undone in reversed(self.undone or ()) if table == ROUTES else ():
             if (whole := undone.trimmed.get(key)) and does(whole._replace(offset=None)) == does(row):
-                shape, row = replace(self.latest.shape, has_offset=True), row._replace(offset=whole.offset)
-                return self.version.converted(shape, table, key, row, may_drop=True)
-        return self.version.converted(self.latest.shape, table, key, row, may_drop=self.undone is not None)
+                return row._replace(offset=whole.offset)
+        return None
+
+    def _converted(self, table: str, key, row: Row, *, may_drop: bool = False) -> Row | None:
+        if whole := self._untrimmed(table, key, row):
+            return self.version.converted(
+                replace(self.latest.shape, has_offset=True), table, key, whole, may_drop=True
+            )
+        return self.version.converted(
+            self.latest.shape, table, key, row, may_drop=self.undone is not None or may_drop
+        )
 
     def _followed(self, table: str, key, row: Row) -> Row | None:
         version = self.version
         is_filled = table == ROUTES and self.serving and self.latest.filled.get(key) == does(row)
         if not is_filled:
-            new = self._converted(table, key, row)
+            may_drop = self._was_spared(table, key) and not self.serving.shape.has_offset
+            new = self._converted(table, key, row, may_drop=may_drop)
         elif new := version.converted(self.latest.shape, table, key, row, may_drop=True):
             new = new._replace(offset=version.added_offset or new.offset)
         if new and new.offset and (is_filled or row.offset is None):
@@ -243,19 +318,25 @@ class Change:
             )
             rows, on_top = rows if is_new and not version.inherited else {}, writes | latest.tables[table]
             if not is_new:
-                (kept := replace(version, file={})).inherit(replace(latest, inherited=None))
+                (kept := replace(version, file={})).inherit(replace(latest, inherited=None), needs_room=False)
                 version.kept_file[table] = kept.file[table]
+                version.kept_from[table] = (latest.kept_from if self.serving else {}).get(
+                    table, latest.file[table]
+                )
         elif self.keeps is None:
             for key, row in latest.tables[table].items():
                 if row.order >= FIRST_INSERTED and not (key in writes or self._file_has_changed(table, key)):
                     rows[key] = rows[key]._replace(order=row.order)
         for key, row in on_top.items():
             gives_way = self.keeps is False or (
-                self.keeps is None and not is_undo and self._file_has_changed(table, key)
+                self.keeps is None
+                and not is_undo
+                and (self._file_has_changed(table, key) or self._is_overruled(table, key))
             )
             new = row and self._followed(table, key, row)
             if new if row else version.has_the_key(latest.shape, table, key):
                 followed[key] = new
+                self._note_what_an_undo_gave(table, key, new)
                 if not gives_way:
                     rows[key] = new
             elif row and not (gives_way or is_undo or is_gone):
@@ -305,25 +386,50 @@ class Change:
 
     def _bring_back(self, table: str, rows: Table, decided: set) -> None:
         version, met = self.version, set()
-        for undone in reversed(self.undone or ()):
-            shape, aside = undone.set_aside
-            for key, row in sorted(aside[table].items(), key=lambda item: item[1].order if item[1] else -1):
+        for shape, aside, were_filled in self._owed(table) if self.undone is not None else ():
+            for key, row in sorted(aside.items(), key=lambda item: item[1].order if item[1] else -1):
                 new = row and version.converted(shape, table, key, row, may_drop=True)
                 has_room = key in rows or len(rows) < version.capacity(table)
                 if not (new if row else version.has_the_key(shape, table, key)):
                     continue
                 met.add(key)
                 if key not in decided and (has_room or not row):
+                    if new and new.offset and (row.offset is None or were_filled.get(key) == does(row)):
+                        new = new._replace(offset=version.added_offset or new.offset)
+                        version.filled[key] = does(new)
                     decided.add(key)
                     self.restored += does(new) != does(rows.pop(key, None))
                     rows.update({key: new} if new else {})
-            decided |= {
-                key for key in undone.returned[table] if version.has_the_key(undone.shape, table, key)
-            }
+                    if _is_written(new, version.file[table].get(key), version.is_ranked(table)):
+                        version.revived[table, key] = version.spared[table, key] = does(new)
         is_ranked = version.is_ranked(table)
         version.returned[table] = {
             key for key in met if _is_written(rows.get(key), version.file[table].get(key), is_ranked)
         }
+
+    def _owed(self, table: str) -> Iterator[tuple[Shape, Writes, dict]]:
+        """Yield what the undone edits have set aside, and no undo has brought back for good."""
+
+        def fitting(shape: Shape, keys) -> list:
+            return [key for key in keys if self.version.has_the_key(shape, table, key)]
+
+        shape, own, returned = self.latest.shape, self.version.withdrawn[table], set()
+        withdrawn = {key: (shape, own[key]) for key in fitting(shape, own)}
+        for undone in reversed(self.undone):
+            shape, aside = undone.set_aside
+            standing = {
+                key for key in fitting(undone.shape, undone.returned[table]) if not withdrawn.pop(key, None)
+            }
+            blocked = returned | withdrawn.keys()
+            yield (
+                shape,
+                {key: row for key, row in aside[table].items() if key not in blocked},
+                undone.were_filled,
+            )
+            returned, own = returned | standing, undone.withdrawn[table]
+            withdrawn |= {key: (shape, own[key]) for key in fitting(shape, own) if key not in returned}
+        for shape in dict.fromkeys(shape for shape, _ in withdrawn.values()):
+            yield shape, {key: row for key, (own, row) in withdrawn.items() if own == shape}, {}
 
     def _ranked(self, table: str, rows: Table) -> Table:
         """Rank the file's rows, then those that other files gave, and then the inserted ones."""
@@ -335,6 +441,13 @@ class Change:
             and present.keys() >= set(given)
         ):
             ranks = present
+        if self.undone is not None:  # The rows rank as they did in the restored version.
+            had = {k: row for k, row in self.version.tables[table].items() if row.order < FIRST_INSERTED}
+            file = self.version.file[table]
+            is_as_its_file = sorted(had, key=lambda key: had[key].order) == [
+                key for key in file if key in had
+            ]
+            ranks = file if is_as_its_file else had
         strays = sorted((key for key in given if key not in ranks), key=lambda key: rows[key].order)
         first = 1 + max((row.order for row in ranks.values()), default=-1)
         orders = {key: row.order for key, row in ranks.items()} | {k: n for n, k in enumerate(strays, first)}
@@ -362,7 +475,7 @@ class Model:
             latest, undone = self.serving, undone[: -self.held]
             version.passes_over, written = self.held, frozenset(self.written_while_held)
         if undone is not None and version.number in self.served | {self.serving.number}:
-            version.kept_file = {}
+            version.kept_file, version.kept_from = {}, {}
         return Change(
             latest,
             version,
@@ -379,6 +492,7 @@ class Model:
     def acknowledge(self, version: Version) -> None:
         for passed_over in self.versions[len(self.versions) - version.passes_over :]:
             passed_over.set_aside = passed_over.shape, {table: {} for table in KEYS}
+            passed_over.withdrawn = {table: {} for table in KEYS}
             passed_over.returned = {table: set() for table in KEYS}
         if not self.held:
             self.written_while_held.clear()

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from tasuki import api
 from tasuki.rollout.wishes.intent import KEPT_VERSIONS
-from tests.p4runtime.entries_model import Change, RefusedError, Version
+from tests.p4runtime.entries_model import ROUTES, Change, RefusedError, Version
 from tests.p4runtime.one_switch import CHOICES, Comparison, comparison
 from tests.p4runtime.test_keeping import submit
 from tests.support.cluster import running_rig
@@ -35,16 +35,24 @@ class HeldVersions(Comparison):
 
     def hold_versions_and_replace_them(self) -> None:
         self.client.pause(self.switch.name)
+        self._has_held_an_undo = False
         for _ in range(self.random.randint(1, 3)):
+            if self.random.random() < 0.35:
+                self._hold_an_undo()
+                continue
             version, keeps = self._draw_edit(), self.random.choice([None, None, True, True, False])
             with contextlib.suppress(api.RefusedError):
                 submit(self.switch, **self._keys_of(version), keep_entries=keeps, accept_loss=True)
                 self.history.append(f"held {version.shape} {version.file} {version.added_offset} {keeps=}")
         if self.random.random() < 0.3 or not any(self._try_an_edit() for _ in range(3)):
-            abandoned = self.random.choice(self.client.versions(self.switch.name)).number
-            self.history.append(f"held undo to {abandoned}")
-            self.client.restore(self.switch.name, abandoned)
+            self._hold_an_undo()
             self.undo_to_one_that_served()
+
+    def _hold_an_undo(self) -> None:
+        abandoned = self.random.choice(self.client.versions(self.switch.name)).number
+        self.history.append(f"held undo to {abandoned}")
+        self.client.restore(self.switch.name, abandoned)
+        self._has_held_an_undo = True
 
     def _draw_edit(self) -> Version:
         version = self._draw_version(self._draw_shape())
@@ -70,8 +78,22 @@ class HeldVersions(Comparison):
             self.history.append(str(error.reasons))
         assert codes == expected, (codes, expected)
         if number:
+            self._keep_returned_offsets(version)
             self._serve(version, number)
         return bool(number)
+
+    def _keep_returned_offsets(self, version: Version) -> None:
+        """Allow the one trace that loses nothing: a written offset that a held undo has given back."""
+        if self._has_held_an_undo and version.shape.has_offset > self.model.latest.shape.has_offset:
+            listed, routes = self.client.entries(self.switch.name).table_entries, version.tables[ROUTES]
+            for key, whole in (each for earlier in self.model.versions for each in earlier.trimmed.items()):
+                row = (
+                    routes[key]._replace(offset=whole.offset)
+                    if key in version.writes(ROUTES).keys() & routes.keys()
+                    else None
+                )
+                if row and row.value == whole.value and version.spelt(ROUTES, key, row) in listed:
+                    routes[key] = row
 
     def undo_to_one_that_served(self) -> None:
         versions, latest = self.model.versions, self.client.deployment(self.switch.name).version

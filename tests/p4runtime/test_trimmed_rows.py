@@ -184,7 +184,6 @@ def test_a_held_undo_that_is_undone_has_brought_no_row_back(new_switch):
         assert client.entries(switch.name).table_entries == rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An undo ranks the file's rows first.")
 def test_an_undo_ranks_kept_rows_as_their_version_did(new_switch):
     first, second = rule(1, 11), rule(1, 22, mask=1)
     switch = new_switch(**PLAIN.keys(first, second))
@@ -192,3 +191,51 @@ def test_an_undo_ranks_kept_rows_as_their_version_did(new_switch):
     switch.deploy(**PLAIN.keys(keep_entries=False))
     undo(switch, 2)
     assert met(switch, 1).rule == 11
+
+
+def test_an_undo_goes_back_and_forth_between_a_files_order_and_a_kept_one(new_switch):
+    first, second = rule(1, 11), rule(1, 22, mask=1)
+    switch = new_switch(**PLAIN.keys(first, second))
+    switch.deploy(**PLAIN.keys(second, first))
+    switch.deploy(**PLAIN.keys(first, second, keep_entries=True))
+    for version, winner in ((1, 11), (3, 22), (4, 11)):
+        undo(switch, version)
+        assert met(switch, 1).rule == winner
+
+
+@pytest.mark.parametrize("held", [Shape(value_bits=8), Shape(rules_size=2)])
+def test_a_held_version_with_no_place_for_a_kept_files_row_makes_no_row_a_written_one(new_switch, held):
+    switch = new_switch(**PLAIN.keys(rule(1, 300), rule(2, 22), rule(3, 33)))
+    write(switch, modify=[rule(1, 11)], delete=[rule(2)])
+    switch.rig.client.pause(switch.name)
+    submit(switch, **held.keys(keep_entries=True))
+    submit(switch, **PLAIN.keys())
+    assert switch.rig.client.entries(switch.name).table_entries == []
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_an_undo_takes_no_argument_that_a_held_version_filled_in(new_switch, is_replaced):
+    switch = new_switch(**WITH_OFFSET.keys(added_params={"route": {"offset": 5}}))
+    switch.deploy(**PLAIN.keys())
+    write(switch, insert=[route(1, 10)])
+    switch.rig.client.pause(switch.name)
+    submit(switch, **WITH_OFFSET.keys(added_params={"route": {"offset": 6}}))
+    if is_replaced:
+        submit(switch, **PLAIN.keys(max_hops=20))
+        resume(switch)
+    switch.rig.client.restore(switch.name, 1)
+    assert switch.rig.client.entries(switch.name).table_entries == [offset_route(1, 10, 5)]
+
+
+def test_an_edit_may_do_without_the_arguments_that_a_held_undo_gave_back(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    client = switch.rig.client
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    undo(switch, 1)
+    client.pause(switch.name)
+    submit(switch, **PLAIN.keys(max_hops=20))
+    client.restore(switch.name, 2)
+    assert client.entries(switch.name).table_entries == [offset_route(1, 10, 7)]
+    submit(switch, **PLAIN.keys(max_hops=21))
+    assert client.entries(switch.name).table_entries == [route(1, 10)]

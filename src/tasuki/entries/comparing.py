@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from tasuki.entries import items
 from tasuki.entries.catalog import Catalog
+from tasuki.entries.filling import Filled, filled_in
 from tasuki.entries.following import Follower
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Kind, Space
 from tasuki.entries.rows import (
@@ -32,9 +33,19 @@ class Original(NamedTuple):
 
     follower: Follower
     body: bytes
+    filled: set[str]
+    """The parameters whose values nobody wrote."""
 
 
-def file_rows(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
+class EarlierRows(NamedTuple):
+    """Some rows of one space, as another version had them."""
+
+    schema: Schema
+    writes: Differences
+    filled: Filled
+
+
+def file_rows(file: Catalog, schema: Schema, space: Space, *, needs_room: bool = True) -> Steps[Rows]:
     """Return the rows of a file that a version can hold. The file may be for another program."""
     if not file.schema.can_hold(space) or file.schema.is_writable(space) != schema.is_writable(space):
         return {}
@@ -49,6 +60,8 @@ def file_rows(file: Catalog, schema: Schema, space: Space) -> Steps[Rows]:
         with contextlib.suppress(CannotFollowError):
             new_key, rates = follower.key(space, key), row.rates if rates_table(schema, space) else None
             followed[new_key] = Row(row.order, follower.body(space, new_key, row.body), rates)
+    if not needs_room:
+        return followed
     return dict(list(followed.items())[: schema.capacity(item_spaces(schema, space)[0])])
 
 
@@ -65,6 +78,24 @@ def follows_unchanged(origin: Schema, schema: Schema, space: Space) -> bool:
 def has_ranks(schema: Schema, space: Space) -> bool:
     """Say whether the order of a space's rows can decide which one a packet meets."""
     return space.kind is Kind.ROW and space != SESSIONS and schema.tables[space.name].has_priorities
+
+
+def kept_order(rows: Rows, file: Rows) -> Steps[list[bytes]]:
+    """List the rows that nobody inserted by their rank. Return none if the `file` has them in that order."""
+    orders, step = {}, items.Step(ITEMS_IN_A_STEP)
+    for key, row in rows.items():
+        if step.is_full_after(None):
+            yield
+        if row.order < FIRST_WRITTEN_ORDER:
+            orders[key] = row.order
+    keys, last = sorted(orders, key=orders.__getitem__), -1
+    for key in keys:
+        if step.is_full_after(None):
+            yield
+        if key not in file or file[key].order < last:
+            return keys
+        last = file[key].order
+    return []
 
 
 def differs_from_file(row: Row | None, in_the_file: Row | None, *, is_ranked: bool) -> bool:
@@ -95,8 +126,8 @@ def written_rows(present: Rows, file: Rows, schema: Schema, space: Space) -> Ste
 
 def originals_of(
     present: Rows,
-    saved: Sequence[tuple[Schema, Differences]],
-    trimmed: Sequence[tuple[Schema, Differences]],
+    saved: Sequence[EarlierRows],
+    trimmed: Sequence[EarlierRows],
     edit: Follower,
     space: Space,
 ) -> Steps[dict[bytes, Original]]:
@@ -107,7 +138,7 @@ def originals_of(
     """
     found: dict[bytes, Original | None] = {}
     step = items.Step(ITEMS_IN_A_STEP)
-    for number, (schema, writes) in enumerate((*saved, *trimmed)):
+    for number, (schema, writes, were_filled) in enumerate((*saved, *trimmed)):
         copying, whole = Follower(schema, edit.origin, drops_arguments=True), Follower(schema, edit.origin)
         onward = Follower(schema, edit.schema, drops_arguments=number >= len(saved))
         for key, row in writes.items():
@@ -117,14 +148,17 @@ def originals_of(
                 own_key = copying.key(space, key, present)
                 copy = present.get(own_key)
                 if row and copy and copy.body == copying.body(space, own_key, row.body):
-                    is_whole = _can_follow(whole, space, own_key, row.body)
-                    found.setdefault(own_key, None if is_whole else Original(onward, row.body))
+                    filled = filled_in(were_filled, key, row.body)
+                    if not _can_follow(whole, space, own_key, row.body, filled):
+                        found.setdefault(own_key, Original(onward, row.body, filled))
+                    elif number < len(saved):
+                        found.setdefault(own_key, None)
     return {key: original for key, original in found.items() if original}
 
 
-def _can_follow(follower: Follower, space: Space, key: bytes, body: bytes) -> bool:
+def _can_follow(follower: Follower, space: Space, key: bytes, body: bytes, filled: set[str]) -> bool:
     try:
-        follower.body(space, key, body)
+        follower.body(space, key, body, filled)
     except CannotFollowError:
         return False
     return True

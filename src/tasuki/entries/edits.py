@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.comparing import Differences
+from tasuki.entries.comparing import Differences, EarlierRows
 from tasuki.entries.contents import Contents
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import Change, Space
@@ -19,6 +19,8 @@ Successors = dict[bytes, bytes | None]
 
 No two rows get the same key.
 """
+Noted = dict[Space, dict[bytes, bytes]]
+"""Fingerprints of some rows, by their keys. They show whether a write has changed a row since."""
 
 
 class Mode(enum.Enum):
@@ -59,6 +61,26 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     """For an undo of held versions, the rows of the last one that it trims."""
     filled: dict[Space, Filled] = {}
     """The new version's rows with arguments from its `added_params`, or those of unserved ones before it."""
+    were_filled: dict[Space, Filled] = {}
+    """The same for the `writes`, if the version that had them never served."""
+    revived: Noted = {}
+    """The new version's rows that an unserved undo has brought back."""
+    spared: Noted = {}
+    """Its written rows that only an unserved undo has put on top of its file."""
+    withdrawn: dict[Space, Differences] = {}
+    """The revived rows of a held version that the edit did not keep. See `reviving.py`."""
+    ranks: dict[Space, list[bytes]] = {}
+    """The keys of the rows from files, in the order that they had, where kept rows decide or decided that.
+
+    An empty list stands for the file's own order.
+    """
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.writes or self.filled or self.revived or self.spared or self.withdrawn or self.ranks)
+
+    def rows_of(self, space: Space) -> EarlierRows:
+        return EarlierRows(self.schema, self.writes.get(space, {}), self.were_filled.get(space, {}))
 
     @classmethod
     def decode(cls, blob: bytes) -> "SetAside":
@@ -105,6 +127,10 @@ class Edit:
     """As in the `SetAside` of the version that it starts from, unless that serves."""
     held: Sequence[SetAside] = ()
     """For an undo that passes over held versions: see `held_writes.py`."""
+    revived: Mapping[Space, Differences] = field(default_factory=dict)
+    """What only a held undo has given the version that it starts from."""
+    spared: Noted = field(default_factory=dict)
+    """As in the `SetAside` of the version that it starts from, if a pause holds that back."""
 
     def file_of(self, space: Space) -> Catalog:
         return self.kept.get(space, self.file)

@@ -34,6 +34,11 @@ def keys_written_while_held(
                 with contextlib.suppress(CannotFollowError):
                     is_written.setdefault(follower.key(space, key, present), True)
         follower = Follower(each.schema, serving, drops_arguments=True)
+        for key in each.withdrawn.get(space, ()):
+            if step.is_full_after(None):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                is_written.setdefault(follower.key(space, key, present), False)
         for key, row in each.writes.get(space, {}).items():
             if step.is_full_after(row.body if row else None):
                 yield

@@ -28,6 +28,7 @@ from tasuki.entries.comparing import (
     file_rows,
     follows_unchanged,
     has_ranks,
+    kept_order,
     originals_of,
     unconverted_items,
     written_rows,
@@ -41,6 +42,7 @@ from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.held_writes import keys_written_while_held
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, SESSION_SPACES, Change, Kind, Space
 from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, size_bytes_of, unshared
+from tasuki.entries.reviving import fingerprint_of, note_row
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
     SESSIONS,
@@ -78,7 +80,8 @@ def writes_in(
     writes = {}
     for space in spaces_of(schema):
         present = yield from rows_in(contents.spaces, schema, space)
-        before = yield from file_rows((kept or {}).get(space, file), schema, space)
+        own_file = (kept or {}).get(space, file)
+        before = yield from file_rows(own_file, schema, space, needs_room=own_file is file)
         if differences := (yield from written_rows(present, before, schema, space)):
             writes[space] = differences
     return SetAside(schema, writes)
@@ -103,6 +106,8 @@ class _Merge:
         self._hidden: dict[Space, _Hidden] = {}
         self._direct_keys: dict[Space, dict[bytes, bytes]] = {}
         """The new keys that present rows get from the version that serves, and not through the latest."""
+        self._overruled: dict[Space, set[bytes]] = {}
+        """The present writes that give way, since the new file has changed the serving file's row."""
         self._written_while_held: dict[Space, list[bytes]] = {}
         self._originals: dict[Space, dict[bytes, Original]] = {}
         self._undoing = self._completing = Undoing(edit.undone, self._merged)
@@ -159,7 +164,7 @@ class _Merge:
 
     def _note_what_is_inherited(self, space: Space) -> None:
         edit, merged = self._edit, self._merged
-        if filled := edit.filled.get(space):
+        if edit.mode is not Mode.REPLACE and (filled := edit.filled.get(space)):
             merged.set_aside.filled[space] = filled
         has_file_rows = any(file.base.get(space) for file in (edit.file, edit.last_file_of(space)))
         if edit.mode is Mode.KEEP and (has_file_rows or space == SESSIONS) and self._is_in_both(space):
@@ -174,12 +179,12 @@ class _Merge:
         return origin.is_writable(space) and schema.is_writable(space) and not comes_into_use
 
     def _find_originals(self, space: Space) -> Steps[None]:
-        saved = [(each.schema, each.writes[space]) for each in self._edit.saved if space in each.writes]
+        saved = [each.rows_of(space) for each in self._edit.saved if space in each.writes]
         trimmed = (yield from self._completing.trimmed_rows(space)) if space in self._new_spaces else []
         if self._edit.mode is Mode.UNDO:
             saved, trimmed = [], saved + trimmed
         if (saved or trimmed) and space in self._old_spaces:
-            present = yield from rows_in(self._contents.spaces, self._origin, space)
+            present, _ = yield from self._present_and_file(space)
             self._originals[space] = yield from originals_of(present, saved, trimmed, self._follower, space)
 
     # Spaces that need no look at their rows
@@ -194,7 +199,7 @@ class _Merge:
             return False
         if self._originals.get(space) or self._stranded.get(space) or self._hidden.get(space):
             return False
-        if self._written_while_held.get(space):
+        if self._written_while_held.get(space) or space in self._edit.revived or space in self._edit.spared:
             return False
         if space in self._edit.filled and origin.added_params != schema.added_params:
             return False
@@ -210,7 +215,7 @@ class _Merge:
     def _has_the_same_file(self, space: Space) -> bool:
         """Say whether the new file gives the new version just the rows that the last file gave the latest."""
         edit, spaces = self._edit, item_spaces(self._schema, space)
-        if self._undoing.touches(space):
+        if self._undoing.touches(space) or (space in edit.kept and has_ranks(self._schema, space)):
             return False
         if self._has_const_rows(space):
             return False
@@ -266,9 +271,11 @@ class _Merge:
             if self._step.is_full_after(present.get(key)):
                 yield
             is_written, is_as_wanted = not are_alike(now, was), are_alike(now, wanted)
-            if is_written and not is_as_wanted and self._edit.mode is Mode.UNDO:
-                changes.append(Change(key, present.get(key), wanted is None))
-                continue
+            if is_written and self._edit.mode is Mode.UNDO:
+                note_row(self._merged.set_aside.spared, space, key, now)
+                if not is_as_wanted:
+                    changes.append(Change(key, present.get(key), wanted is None))
+                    continue
             if is_written:
                 aside[key] = now
                 discarded += not is_as_wanted
@@ -293,11 +300,12 @@ class _Merge:
     # Merging one space
 
     def _merge(self, space: Space) -> Steps[None]:
-        edit, present, before = self._edit, Rows(), Rows()
-        if space in self._old_spaces:
-            present = yield from rows_in(self._contents.spaces, self._origin, space)
-            before = yield from file_rows(edit.last_file_of(space), self._origin, space)
-            yield from self._uncover_writes(space, present, before)
+        edit, (present, before) = self._edit, (yield from self._present_and_file(space))
+        if withdrawn := self._withdrawn(space):
+            self._merged.set_aside.withdrawn[space] = withdrawn
+        if present and has_ranks(self._origin, space) and (order := (yield from kept_order(present, before))):
+            self._merged.set_aside.ranks[space] = order
+        yield from self._uncover_writes(space, present, before)
         writes = yield from written_rows(present, before, self._origin, space)
         writes |= {key: present[key] for key in self._originals.get(space, ())}
         writes |= {key: present.get(key) for key in self._written_while_held.get(space, ())}
@@ -318,9 +326,10 @@ class _Merge:
             self._const_rows[space] = {key: row for key, row in given.items() if self._is_const(space, key)}
             rows |= self._const_rows[space]
         followed = yield from self._follow(space, layer, before, file)
+        yield from self._note_what_an_undo_gave(space, followed, present, before, file)
         if edit.mode is not Mode.REPLACE:
             yield from self._put_on_top(space, rows, followed, before, file)
-        if self._undoing.touches(space):
+        if edit.mode is Mode.UNDO and (withdrawn or self._undoing.touches(space)):
             written = {key for key, _ in followed.values()}
             yield from self._undoing.bring_back(space, rows, file, written, self._converted)
         yield from self._add_stranded(space, rows, file)
@@ -331,11 +340,52 @@ class _Merge:
         if is_rekeyed:
             self._merged.successors[space.name] = successors
         if edit.mode is not Mode.REPLACE and not self._merged.misfits:
-            if edit.mode is not Mode.KEEP:
-                yield from self._put_in_order(
-                    rows, (yield from self._ranks(space, rows, present, before, file))
-                )
+            yield from self._rank(space, rows, present, before, file)
             yield from self._lay_out(space, rows, present, successors)
+
+    def _note_what_an_undo_gave(
+        self,
+        space: Space,
+        followed: Mapping[bytes, tuple[bytes, Row | None]],
+        present: Rows,
+        before: Rows,
+        file: Rows,
+    ) -> Steps[None]:
+        edit, own = self._edit, self._merged.set_aside
+        for key in followed if edit.mode in (Mode.KEEP, Mode.UNDO) else ():
+            if self._step.is_full_after(None):
+                yield
+            if edit.mode is Mode.KEEP and key in edit.revived.get(space, ()):
+                note_row(own.revived, space, *followed[key])
+            spares_it = edit.mode is Mode.UNDO and (
+                key in self._originals.get(space, ()) or self._file_has_changed(space, key, before, file)
+            )
+            if spares_it or self._was_spared(space, key, present.get(key)):
+                note_row(own.spared, space, *followed[key])
+
+    def _was_spared(self, space: Space, key: bytes, row: Row | None) -> bool:
+        spared = self._edit.spared.get(space, {})
+        return key in spared and spared[key] == fingerprint_of(row)
+
+    def _withdrawn(self, space: Space) -> Differences:
+        keeps_them = self._edit.mode is Mode.KEEP and space in self._new_spaces
+        return {} if keeps_them else self._edit.revived.get(space, {})
+
+    def _present_and_file(self, space: Space) -> Steps[tuple[Rows, Rows]]:
+        """Return the latest version's rows, as they are without the withdrawn ones, and those of its file."""
+        if space not in self._old_spaces:
+            return {}, {}
+        present = yield from rows_in(self._contents.spaces, self._origin, space)
+        last_file, is_kept = self._edit.last_file_of(space), space in self._edit.last_kept
+        before = yield from file_rows(last_file, self._origin, space, needs_room=not is_kept)
+        for key in self._withdrawn(space):
+            if self._step.is_full_after(None):
+                yield
+            if key in before:
+                present[key] = before[key]
+            else:
+                present.pop(key, None)
+        return present, before
 
     def _uncover_writes(self, space: Space, present: Rows, before: Rows) -> Steps[None]:
         """A file that has not served makes no write its own. The serving file stands in for it there."""
@@ -386,10 +436,7 @@ class _Merge:
         return file_rows(file if has_them else self._edit.given, self._schema, space)
 
     def _writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
-        if space not in self._old_spaces:
-            return {}, {}
-        present = yield from rows_in(self._contents.spaces, self._origin, space)
-        before = yield from file_rows(self._edit.last_file_of(space), self._origin, space)
+        present, before = yield from self._present_and_file(space)
         return (yield from written_rows(present, before, self._origin, space)), before
 
     def _rows_of_what_is_new(self, space: Space) -> Steps[Rows]:
@@ -411,13 +458,20 @@ class _Merge:
         were_filled, are_filled = self._merged.set_aside.filled.pop(space, {}), Filled()
         parameters = parameters_of(self._schema, space)
         added = parameters - parameters_of(self._origin, space) if layer else set()
+        only_held = (
+            self._parameters_since_serving(space) - parameters if space in self._edit.spared else set()
+        )
         for key, row in layer.items():
             if self._step.is_full_after(row.body if row else None):
                 yield
             try:
                 original = self._originals.get(space, {}).get(key)
-                filled = filled_in(were_filled, key, row.body) if row and not original else set()
-                new_key, new_row = self._converted(self._follower, space, key, row, file, original, filled)
+                filled = (
+                    original.filled if original else filled_in(were_filled, key, row.body) if row else set()
+                )
+                if only_held and self._was_spared(space, key, row):
+                    filled = filled | only_held
+                new_key, new_row = self._converted(self._follower, space, key, row, file, filled, original)
                 new_key = self._direct_keys.get(space, {}).get(key, new_key)
                 if taken.get(new_key) and new_row:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
@@ -435,6 +489,12 @@ class _Merge:
             self._merged.set_aside.filled[space] = are_filled
         return followed
 
+    def _parameters_since_serving(self, space: Space) -> set[str]:
+        """An edit may do without the arguments that only a held undo has given back."""
+        if (serving := self._edit.serving) is None or not serving.catalog.schema.can_hold(space):
+            return set()
+        return parameters_of(self._origin, space) - parameters_of(serving.catalog.schema, space)
+
     def _converted(
         self,
         follower: Follower,
@@ -442,8 +502,8 @@ class _Merge:
         key: bytes,
         row: Row | None,
         file: Rows,
-        original: Original | None = None,
         filled: Container[str] = (),
+        original: Original | None = None,
     ) -> tuple[bytes, Row | None]:
         """Convert a write. Of a const entry only the rates were written. Rates go with their meter."""
         new_key = follower.key(space, key, file)
@@ -459,7 +519,7 @@ class _Merge:
             if new_key not in file:
                 raise CannotFollowError("the program no longer has it")
             return new_key, replace(file[new_key], rates=row.rates, cell=row.cell)
-        follower, written = original or (follower, row.body)
+        follower, written = (original.follower, original.body) if original else (follower, row.body)
         body = follower.body(space, new_key, written, filled)
         if items.sources_in(body):
             resolved = self._result.with_calls_of_sources(body)
@@ -470,6 +530,8 @@ class _Merge:
 
     def _must_follow(self, space: Space, key: bytes, before: Rows, file: Rows) -> bool:
         if not self._origin.is_writable(space) or self._edit.mode in (Mode.REPLACE, Mode.UNDO):
+            return False
+        if key in self._overruled.get(space, ()):
             return False
         return self._edit.mode is Mode.KEEP or not self._file_has_changed(space, key, before, file)
 
@@ -517,6 +579,8 @@ class _Merge:
             is_in_a_file = key in before or new_key in file
             if mode is Mode.MERGE and is_in_a_file and self._file_has_changed(space, key, before, file):
                 continue
+            if key in self._overruled.get(space, ()):
+                continue
             if row is None:
                 rows.pop(new_key, None)
                 continue
@@ -541,6 +605,7 @@ class _Merge:
         """Keep for an undo each write that is discarded or trimmed, or that the new file makes too."""
         aside, trimmed, discarded = Differences(), dict[bytes, bool](), 0
         trimming = Trimming(self._origin, self._schema, space) if followed else None
+        filled = self._edit.filled.get(space, {})
         is_ranked = space in self._new_spaces and has_ranks(self._schema, space)
         for key, written in writes.items():
             if self._step.is_full_after(None):
@@ -556,7 +621,12 @@ class _Merge:
                 is_there = are_alike(row, kept)
                 stays = is_whole and is_there
                 differs = differs_from_file(rows.get(new_key), file.get(new_key), is_ranked=is_ranked)
-                if is_there and written and trimming and trimming.trims(written):
+                if (
+                    is_there
+                    and written
+                    and trimming
+                    and trimming.trims(written, filled_in(filled, key, written.body))
+                ):
                     trimmed[key] = differs
                 elif stays and differs:
                     continue
@@ -566,6 +636,8 @@ class _Merge:
             discarded += not stays
         if aside:
             self._merged.set_aside.writes[space] = aside
+        if aside and filled:
+            self._merged.set_aside.were_filled[space] = filled
         if trimmed:
             self._merged.set_aside.trimmed[space] = trimmed
         if discarded:
@@ -625,8 +697,20 @@ class _Merge:
             if changes := (yield from self._changes(base, held)):
                 self._merged.rewritten[each] = changes
 
+    def _rank(self, space: Space, rows: Rows, present: Rows, before: Rows, file: Rows) -> Steps[None]:
+        """Put the new rows in order. If that may not be their file's, note that the order before them was."""
+        if self._edit.mode is not Mode.KEEP:
+            yield from self._put_in_order(rows, (yield from self._ranks(space, rows, present, before, file)))
+        if has_ranks(self._schema, space) and (
+            space in self._edit.kept or (yield from kept_order(rows, file))
+        ):
+            self._merged.set_aside.ranks.setdefault(space, [])
+
     def _ranks(self, space: Space, rows: Rows, present: Rows, before: Rows, file: Rows) -> Steps[Rows]:
         """Return the rows that define the order: the present rows, unless the file reorders or adds rows."""
+        if self._edit.mode is Mode.UNDO:
+            keys = yield from self._undoing.restored_order(space, file)
+            return {key: Row(order, b"") for order, key in enumerate(keys)} or file
         if not has_ranks(self._schema, space) or space not in self._old_spaces:
             return file
         now, earlier = Rows(), Rows()
@@ -694,6 +778,8 @@ class _MergeOfStranded(_Merge):
             self._merged.set_aside.writes[space] = writes
         elif hands_on:
             yield from self._merge(space)
+            if space in self._merged.set_aside.ranks:
+                self._main._merged.set_aside.ranks[space] = []
             file = yield from self._file_rows(space)
             undoing = self._main._undoing
             keys = yield from undoing.followed_keys(space, self._origin, writes, file)
@@ -706,7 +792,7 @@ class _MergeOfStranded(_Merge):
         writes, file = yield from self._writes_and_file(space)
         latest, beneath = self._main._origin, _Hidden()
         to_latest = Follower(self._origin, latest)
-        present = (yield from rows_in(self._main._contents.spaces, latest, space)) if writes else {}
+        present = (yield from self._main._present_and_file(space))[0] if writes else {}
         for key, written in writes.items() if latest.is_writable(space) else ():
             if self._step.is_full_after(written.body if written else None):
                 yield
@@ -735,6 +821,7 @@ class _MergeOfStranded(_Merge):
         file = (yield from self._file_rows(space)) if writes else {}
         to_latest, present = Follower(self._origin, self._main._origin), self._main._contents.spaces[space]
         direct_keys, unfit = self._main._direct_keys.setdefault(space, {}), []
+        yield from self._find_overruled(space, writes, before, file)
         for key, row in writes.items():
             if self._step.is_full_after(row.body if row else None):
                 yield
@@ -752,6 +839,28 @@ class _MergeOfStranded(_Merge):
         if unfit and self._edit.mode is Mode.MERGE and self._origin.is_writable(space):
             yield from self._refuse_discarded(space, unfit)
         return kept
+
+    def _find_overruled(self, space: Space, writes: Differences, before: Rows, file: Rows) -> Steps[None]:
+        """Judge by the serving file the writes that nobody has made over a held one.
+
+        A held version that has kept the serving file may have no place for the row beneath a write.
+        """
+        main, kept = self._main, self._main._edit.last_kept.get(space)
+        has_this_file = kept is not None and kept.base.get(space) == self._edit.last_file.base.get(space)
+        if self._edit.mode is not Mode.MERGE or not (has_this_file or space in main._edit.spared):
+            return
+        to_latest, (present, _) = (
+            Follower(self._origin, main._origin),
+            (yield from main._present_and_file(space)),
+        )
+        for key in writes:
+            if self._step.is_full_after(None):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                own_key = to_latest.key(space, key, present)
+                is_carried = has_this_file or main._was_spared(space, own_key, present.get(own_key))
+                if is_carried and self._file_has_changed(space, key, before, file):
+                    main._overruled.setdefault(space, set()).add(own_key)
 
     def _refuse_discarded(
         self, space: Space, unfit: list[tuple[bytes, Row, CannotFollowError]]

@@ -5,15 +5,24 @@ back once, and never over a later write.
 """
 
 import contextlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
 from tasuki.entries import items
-from tasuki.entries.comparing import Differences, differs_from_file, file_rows, has_ranks, written_rows
+from tasuki.entries.comparing import (
+    Differences,
+    EarlierRows,
+    differs_from_file,
+    file_rows,
+    has_ranks,
+    written_rows,
+)
 from tasuki.entries.edits import Merged, Returned, Serving, SetAside
+from tasuki.entries.filling import filled_in, note_filled, parameter_name, parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
+from tasuki.entries.reviving import note_row
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
     SESSIONS,
@@ -29,7 +38,7 @@ from tasuki.entries.rows import (
 from tasuki.entries.schema import Schema
 from tasuki.p4.key_conversion import CannotFollowError
 
-Convert = Callable[[Follower, Space, bytes, Row | None, Rows], tuple[bytes, Row | None]]
+Convert = Callable[[Follower, Space, bytes, Row | None, Rows, Container[str]], tuple[bytes, Row | None]]
 
 
 class Trimming:
@@ -38,20 +47,23 @@ class Trimming:
     def __init__(self, origin: Schema, schema: Schema, space: Space) -> None:
         self._takes_rates = bool(rates_table(origin, space) and not rates_table(schema, space))
         old, new = ({} if space == SESSIONS else each.actions_of(space) for each in (origin, schema))
-        self._actions = {
-            action
+        self._lost_parameters = {
+            action: {parameter_name(action, name) for name in lost}
             for action in old.keys() & new.keys()
-            if {each.name for each in old[action]} - {each.name for each in new[action]}
+            if (lost := {each.name for each in old[action]} - {each.name for each in new[action]})
         }
 
     def __bool__(self) -> bool:
-        return self._takes_rates or bool(self._actions)
+        return self._takes_rates or bool(self._lost_parameters)
 
-    def trims(self, row: Row) -> bool:
+    def trims(self, row: Row, filled: Container[str] = ()) -> bool:
+        """To do without a `filled` argument, which nobody wrote, is no loss."""
         if row.rates and self._takes_rates:
             return True
-        calls = items.unpack_calls(items.decode_body(row.body).calls) if self._actions else ()
-        return any(call.action in self._actions for call in calls)
+        calls = items.unpack_calls(items.decode_body(row.body).calls) if self._lost_parameters else ()
+        return any(
+            name not in filled for call in calls for name in self._lost_parameters.get(call.action, ())
+        )
 
 
 def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
@@ -79,25 +91,34 @@ class Undoing:
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def touches(self, space: Space) -> bool:
-        return any(space in each.writes for each in self._undone)
+        parts = (part for each in self._undone for part in (each.writes, each.withdrawn, each.ranks))
+        return any(space in part for part in parts)
+
+    def restored_order(self, space: Space, file: Rows) -> Steps[list[bytes]]:
+        """Return the restored version's `kept_order`. The first edit that changed it has noted it."""
+        for each in (*reversed(self._undone), self._merged.set_aside):
+            if space in each.ranks:
+                keys = yield from self.followed_keys(space, each.schema, each.ranks[space], file)
+                return list(keys.values())
+        return []
 
     def keep_arguments_of(self, held: SetAside) -> Steps[None]:
         """Set aside the parts of rows that only a held version has, in case that version is restored."""
-        own, kept = self._merged.set_aside, SetAside(held.schema, {})
+        own, kept = self._merged.set_aside, SetAside(held.schema, {}, were_filled=held.were_filled)
         for space in held.writes.keys() & set(spaces_of(self._schema)):
             trimming = Trimming(held.schema, self._schema, space)
             for key, row in held.writes[space].items() if trimming else ():
                 if self._step.is_full_after(row.body if row else None):
                     yield
-                if row and trimming.trims(row):
+                if row and trimming.trims(row, filled_in(held.were_filled.get(space, {}), key, row.body)):
                     kept.writes.setdefault(space, {})[key] = row
                     kept.trimmed.setdefault(space, {})[key] = True
                     own.writes.setdefault(space, {})
                     own.of_held = kept
 
-    def trimmed_rows(self, space: Space) -> Steps[list[tuple[Schema, Differences]]]:
+    def trimmed_rows(self, space: Space) -> Steps[list[EarlierRows]]:
         """Return the rows as they were before they were trimmed, unless they have been whole again since."""
-        found, returned = list[tuple[Schema, Differences]](), set[bytes]()
+        found, returned = list[EarlierRows](), set[bytes]()
         if not any(space in each.trimmed for each in self._undone):
             return found
         for set_aside in self._undone:
@@ -105,7 +126,7 @@ class Undoing:
                 space, set_aside.schema, set_aside.trimmed.get(space, ()), {}
             )
             rows = {key: set_aside.writes[space][key] for key in keys if keys[key] not in returned}
-            found.append((set_aside.schema, rows))
+            found.append(set_aside.rows_of(space)._replace(writes=rows))
             returned |= yield from self._keys_returned(space, set_aside, {})
         return found
 
@@ -114,19 +135,20 @@ class Undoing:
     ) -> Steps[None]:
         """Reapply the writes that fit. A row that is `written`, or is back already, gets only rates."""
         capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
-        met, returned = set[bytes](), set[bytes]()
-        for set_aside in self._undone:
+        met, own, parameters = set[bytes](), self._merged.set_aside, parameters_of(self._schema, space)
+        is_ranked = has_ranks(self._schema, space)
+        for set_aside, writes in (yield from self._owed(space, file)):
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
-            writes, trimmed = set_aside.writes.get(space, {}), set_aside.trimmed.get(space, {})
+            trimmed, were_filled = set_aside.trimmed.get(space, {}), set_aside.were_filled.get(space, {})
             trimming = Trimming(set_aside.schema, self._schema, space) if trimmed else None
+            added = parameters - parameters_of(set_aside.schema, space)
             for key, row in sorted(writes.items(), key=lambda write: write[1].order if write[1] else -1):
                 if self._step.is_full_after(row.body if row else None):
                     yield
                 with contextlib.suppress(CannotFollowError):
-                    new_key, new_row = convert(follower, space, key, row, file)
-                    if new_key in returned:
-                        continue
-                    if not (row and trimming and key in trimmed and trimming.trims(row)):
+                    filled = filled_in(were_filled, key, row.body) if row else set()
+                    new_key, new_row = convert(follower, space, key, row, file, filled)
+                    if not (row and trimming and key in trimmed and trimming.trims(row, filled)):
                         met.add(new_key)
                     if new_key in written or trimmed.get(key):
                         if key in trimmed and new_row and _lacks_only_rates_of(new_row, rows.get(new_key)):
@@ -134,8 +156,38 @@ class Undoing:
                     elif not (new_row and new_key not in rows and len(rows) >= capacity):
                         written.add(new_key)
                         self._put(rows, new_key, new_row)
-            returned |= yield from self._keys_returned(space, set_aside, file)
+                        if differs_from_file(new_row, file.get(new_key), is_ranked=is_ranked):
+                            note_row(own.revived, space, new_key, new_row)
+                            note_row(own.spared, space, new_key, new_row)
+                        if new_row and (names := added | (filled & parameters)):
+                            note_filled(own.filled.setdefault(space, {}), names, new_key, new_row.body)
         yield from self.note_returned(space, met, rows, file)
+
+    def _owed(self, space: Space, file: Rows) -> Steps[list[tuple[SetAside, Differences]]]:
+        """Return what each edit has set aside, less the rows that an undo has brought back since.
+
+        A withdrawal cancels the return before it. If that return is not undone, the withdrawn row is owed.
+        """
+        owed, returned = list[tuple[SetAside, Differences]](), set[bytes]()
+        withdrawn: dict[bytes, tuple[SetAside, bytes]] = {}
+        own = self._merged.set_aside
+        edits = [SetAside(own.schema, {}, withdrawn=own.withdrawn), *self._undone]
+        for each in edits:
+            returns = yield from self._keys_returned(space, each, file)
+            standing = {key for key in returns if withdrawn.pop(key, None) is None}
+            keys = yield from self.followed_keys(space, each.schema, each.writes.get(space, ()), file)
+            due = (
+                key for key, new_key in keys.items() if new_key not in returned and new_key not in withdrawn
+            )
+            owed.append((each, {key: each.writes[space][key] for key in due}))
+            returned |= standing
+            keys = yield from self.followed_keys(space, each.schema, each.withdrawn.get(space, ()), file)
+            withdrawn |= {new_key: (each, key) for key, new_key in keys.items() if new_key not in returned}
+        for each in edits:
+            yield
+            rows = {key: each.withdrawn[space][key] for edit, key in withdrawn.values() if edit is each}
+            owed.append((SetAside(each.schema, {}), rows))
+        return [each for each in owed if each[1]]
 
     def _put(self, rows: Rows, key: bytes, row: Row | None) -> None:
         self._merged.restored_rows += not are_alike(row, rows.get(key))

@@ -38,9 +38,12 @@ from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
 from tasuki.entries import Catalog, Schema, Space, View
-from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
+from tasuki.entries.comparing import Differences
+from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
+from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
 from tasuki.entries.merging import writes_in
+from tasuki.entries.reviving import still_revived
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, reconciler, version_key
@@ -158,6 +161,7 @@ class _Edit:
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
         is_plain &= not (self._stranded_in or self.heritage.restored_files)
         reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
+        reads_held_writes |= bool((held := await self._left_by_the_held_version()) and held.revived)
         moved = await self._moved_members()
         if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes or moved):
             entries.release_writes(self.known)
@@ -175,8 +179,7 @@ class _Edit:
             merged, kept = merging
             if merged.misfits:
                 return Submitted(Refusal(tuple(map(_reason, merged.misfits))))
-            is_needed = merged.set_aside.writes or merged.set_aside.filled
-            blob = encode(merged.set_aside) if is_needed and not self.dry else b""
+            blob = encode(merged.set_aside) if not merged.set_aside.is_empty and not self.dry else b""
             change = EntriesChange(file, digest(blob) if blob else "", restored_rows=merged.restored_rows)
             change = replace(change, kept_files=self._kept_files(merged, file))
             if mode is not Mode.REPLACE:
@@ -402,17 +405,37 @@ class _Edit:
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
         edit = Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())
-        if self._stranded_in and latest.set_aside:
+        if self._stranded_in and latest.set_aside and not self.heritage.is_held:
             with contextlib.suppress(NotFoundError):  # The blob is damaged: all arguments count as written.
                 edit = replace(edit, filled=SetAside.decode(await blobs.get(latest.set_aside)).filled)
+        held = await self._left_by_the_held_version()
+        revived = await self._revived(held.revived) if held else {}
+        if held and self._origin == self.known.version:
+            edit = replace(edit, revived=revived, spared=held.spared, filled=held.filled)
         return replace(
             edit,
-            held=await self._held_differences(),
+            held=await self._held_differences(revived, held.filled if held else {}),
             kept={space: files[each] for space, each in _by_space(kept).items()},
             last_kept={space: files[each] for space, each in _by_space(last_kept).items()},
         )
 
-    async def _held_differences(self) -> list[SetAside]:
+    async def _left_by_the_held_version(self) -> SetAside | None:
+        with contextlib.suppress(NotFoundError):  # The blob is damaged: all rows count as written.
+            if self.heritage.is_held and (blob := self._version(self.known.version).set_aside):
+                return SetAside.decode(await self.leader.blobs.get(blob))
+        return None
+
+    async def _revived(self, noted: Noted) -> dict[Space, Differences]:
+        """Return the latest version's rows that only a held undo has given it."""
+        if not (noted and (release := self._serving_release)):
+            return {}
+        serving = await self._entries_of(release.version)
+        held = await self.leader.entries.as_serving(self.known, self.known.version, serving.file)
+        return await in_steps(still_revived(noted, held, serving))
+
+    async def _held_differences(
+        self, revived: dict[Space, Differences], filled: dict[Space, Filled]
+    ) -> list[SetAside]:
         """For an undo, return what the versions that it passes over have differed by from their files."""
         if self._mode is not Mode.UNDO or self._origin == self.known.version:
             return []
@@ -423,12 +446,14 @@ class _Edit:
         kept = {space: files[each] for space, each in _by_space(latest.kept_files).items()}
         copy = await self.leader.entries.as_serving(self.known, latest.number, files[latest.file])
         present = await in_steps(writes_in(copy.contents, copy.catalog.schema, copy.file, kept))
+        present.withdrawn, present.were_filled = revived, filled
         earlier = self._set_aside_after(self._origin, through=latest.number)
         return [present, *[SetAside.decode(await self.leader.blobs.get(each)) for each in earlier]]
 
     async def _serving(self) -> Serving | None:
-        if (number := self._stranded_in) is None:
-            return None
+        return await self._entries_of(self._stranded_in) if self._stranded_in else None
+
+    async def _entries_of(self, number: int) -> Serving:
         file = await self._earlier_file(self._version(number).file, number)
         return await self.leader.entries.as_serving(self.known, number, file)
 

@@ -360,6 +360,7 @@ class Entries:
             clones = _clones_to_keep(writes, origin, schema)
             if origin < (saved := writes.latest.version):
                 since_the_save = await in_steps(writes.writes_to(saved, writes.catalog_of(saved)))
+                since_the_save.were_filled = edit.held[0].were_filled if edit.held else {}
                 edit = replace(edit, saved=(since_the_save, *edit.saved))
             merging = writes.merge(origin, edit, on_a_copy=dry)
             if dry:

@@ -43,6 +43,8 @@ class Heritage:
     """The version that serves, if it may have writes that version `entries_of` has no place for."""
     amends: bool = False
     """Whether it only adds settings to the latest version, whose presets are then the `restored_presets`."""
+    is_held: bool = False
+    """Whether a pause holds the latest version back."""
     kept_files: KeptFiles = field(default_factory=dict)
     """Those of version `entries_of`, if a pause holds it back."""
     restored_files: KeptFiles = field(default_factory=dict)
@@ -99,7 +101,8 @@ def heritage_of_next(
             heritage = replace(heritage, stranded_in=serving.version, kept_files=waiting.kept_files)
         elif waiting.strands_writes and waiting.carries_writes:
             heritage = replace(heritage, stranded_in=serving.version)
-    heritage = replace(heritage, entries_of=entries_of)
+    is_held = bool(deployment.paused and serving and serving.version != latest.version)
+    heritage = replace(heritage, entries_of=entries_of, is_held=is_held)
     if restored and restored.number not in _settled_versions(state, deployment, heritage):
         heritage = replace(heritage, restored_files=restored.kept_files)
     restored_presets = restored.given_presets if restored else None

@@ -1,0 +1,78 @@
+"""An undo that a pause holds back, and that never serves, leaves no trace in the rows."""
+
+import pytest
+
+from tests.p4runtime.test_keeping import NO_RULES, PLAIN, submit, write
+from tests.support.programs.lab import rule
+
+
+def rows_of(switch) -> list[dict]:
+    return switch.rig.client.entries(switch.name).table_entries
+
+
+def undo(switch, version: int) -> list[dict]:
+    switch.rig.client.restore(switch.name, version)
+    return rows_of(switch)
+
+
+def resume(switch) -> None:
+    client = switch.rig.client
+    client.resume(switch.name)
+    client.wait_until_live(switch.name, client.deployment(switch.name).version)
+
+
+@pytest.fixture
+def switch(new_switch):
+    """Version 2 serves and has discarded a rule. Version 3 is held, and has brought it back."""
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[rule(1, 11)])
+    switch.deploy(**PLAIN.keys(), keep_entries=False)
+    switch.rig.client.pause(switch.name)
+    assert undo(switch, 1) == [rule(1, 11)]
+    return switch
+
+
+@pytest.mark.parametrize(
+    "between", [None, PLAIN.keys(keep_entries=True), PLAIN.keys(keep_entries=False), NO_RULES.keys()]
+)
+def test_an_edit_puts_a_held_undos_rows_back_where_they_were_set_aside(switch, between):
+    if between:
+        submit(switch, **between)
+    assert submit(switch, **PLAIN.keys(max_hops=20)).discarded_rows == 0
+    resume(switch)
+    assert rows_of(switch) == undo(switch, 2) == []
+    assert undo(switch, 1) == [rule(1, 11)]
+
+
+def test_an_undo_to_a_held_version_has_the_rows_that_it_had(switch):
+    submit(switch, **PLAIN.keys(max_hops=20))
+    for version, rows in ((3, [rule(1, 11)]), (3, [rule(1, 11)]), (4, []), (5, [rule(1, 11)])):
+        assert undo(switch, version) == rows
+
+
+@pytest.mark.parametrize("value", [11, 12])
+def test_a_row_that_is_written_again_behind_the_undo_stays(switch, value):
+    write(switch, modify=[rule(1, value)])
+    submit(switch, **PLAIN.keys(max_hops=20))
+    assert rows_of(switch) == [rule(1, value)]
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_the_rows_are_written_ones_once_they_have_served(switch, is_kept):
+    if is_kept:
+        submit(switch, **PLAIN.keys(keep_entries=True))
+    resume(switch)
+    switch.rig.client.pause(switch.name)
+    for max_hops in (20, 21):
+        submit(switch, **PLAIN.keys(max_hops=max_hops))
+    assert rows_of(switch) == [rule(1, 11)]
+
+
+def test_a_held_undo_saves_no_write_from_a_file_that_removes_its_row(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**PLAIN.keys(rule(1, 11)))
+    write(switch, modify=[rule(1, 12)])
+    switch.rig.client.pause(switch.name)
+    assert undo(switch, 1) == [rule(1, 12)]
+    assert submit(switch, **PLAIN.keys(max_hops=20)).discarded_rows == 1
+    assert rows_of(switch) == []
