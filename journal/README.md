@@ -278,5 +278,7 @@ One that is *superseded in part* says at its top by what.
 - [A raised quota of etcd is not noticed](bugs/stop-and-restore/a-raised-quota-is-not-noticed.md)
 - [A restore reports a register's loss that is none](bugs/stop-and-restore/a-restore-reports-a-loss-that-is-none.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
+- [The crash of a cluster's only machine empties its registers](bugs/registers/the-only-machines-crash-empties-registers.md)
+- [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
 - [Nine that have no test](bugs/seen-once.md)

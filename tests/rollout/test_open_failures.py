@@ -172,6 +172,19 @@ def test_flows_go_on_if_the_arbiter_is_dead_and_only_the_leader_reaches_the_stan
     expect_once_mended(all_arrive(with_a_dead_arbiter_and_the_standby_cut_off()))
 
 
+@known_issue("Only the leader reaches the second member that could conclude the old routes.")
+def test_flows_go_on_if_only_the_leader_reaches_the_standby_and_the_owner_then_falls_silent():
+    cluster = Scenario(small_clos(pods=3, spines=4))
+    on_spines(cluster, "X")
+    cluster.settle()
+    owner, standby = holders(cluster)
+    cut_links(cluster, standby, cluster.fabric.neighbours[standby])
+    cluster.wait(0.5)
+    cluster.fail_node(owner, "pause", 1000)
+    cluster.wait(25)
+    expect_once_mended(all_arrive(cluster))
+
+
 def test_an_edit_that_waited_for_a_registers_only_holder_goes_live_with_every_write():
     cluster = with_the_only_holder_cut_off_and_an_edit()
     cluster.wiring.cut.clear()

@@ -12,6 +12,6 @@
 that the standby has not gone on, and nodes take no such word from it. If packets wait at that owner on the old routes, an edit waits too.
 Seed 9620015 fails with the same verdict. Its standby loses every link, and its owner is then paused for good.
 
-**Test.** `tests/rollout/test_open_failures.py`, where the two open cases are expected to fail.
+**Test.** `tests/rollout/test_open_failures.py`, where the three open cases are expected to fail.
 
 **Cost.** None.
