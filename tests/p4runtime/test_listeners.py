@@ -22,6 +22,7 @@ from tests.p4runtime.test_packets import TO_CONTROLLER
 from tests.p4runtime.test_side_by_side import bid_for_role
 from tests.support import externs
 from tests.support.cluster import RACKS, running_rig
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import datagram
 from tests.support.p4runtime import DELETE, INSERT, Controller, connected, entity, frame
 from tests.support.store import stored_state
@@ -400,3 +401,17 @@ def test_megabytes_of_packet_ins_for_an_absent_role_outlast_their_rack(own_clust
     assert marks_heard(switch.primary(), len(marks)) == list(marks)
     eventually(lambda: not status_of(switch).queued_packet_ins)
     assert not status_of(switch).drops
+
+
+@known_issue("A dead node's queue is counted as lost after 4 s, and is not taken back after that.")
+def test_digests_outlast_a_switch_that_restarts_late(own_cluster):
+    switch = own_cluster(entries=STRANGERS, **externs.KEYS)
+    findings(switch, *map(externs.frame, (5, 6, 7)))
+    eventually(lambda: status_of(switch).queued_digests == 3)
+    for host in (hosts := status_of(switch).hosts):
+        switch.rig.cluster.stop(host)
+    eventually(lambda: status_of(switch).lost_digests)
+    for host in hosts:
+        switch.rig.cluster.start(host)
+    eventually(lambda: all(switch.rig.client.switch(host).state != "down" for host in hosts))
+    expect_once_mended(status_of(switch).queued_digests == 3)

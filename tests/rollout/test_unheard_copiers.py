@@ -13,6 +13,7 @@ from tests.rollout.scenario import small_clos
 from tests.simulator import tenants
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.world import Weather
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def run(world: CopyingWorld, seconds: float, *, is_idle: bool = False) -> None:
@@ -194,3 +195,18 @@ def test_counts_have_a_gap_and_are_fresh_again_once_a_silent_copier_is_given_up(
     run(world, 3)  # Idle racks have not reported since the clock was moved on.
     assert counts_age_s(world.leader.situation(world.now_s).counted, name, world.now_s) < 5
     assert totals(world, name).count_gaps == 1
+
+
+@known_issue("Nobody can tell a dead rack's unreported packets from a dead switch's unreported copies.")
+def test_each_packet_counts_as_entered_or_as_replicated_after_a_rack_and_a_copier_crash():
+    world, name, copier = world_with_a_copier(0)
+    state = world.leader.state
+    source, sink = state.target(state.deployments[name]).chain.service.ports[:2]
+    world.out_of_reach.update((source.endpoint, copier))
+    datagrams = world.wiring.processes[source.endpoint].datagrams
+    datagrams.extend(world.promises.datagram(name, source, sink.port) for _ in range(100))
+    run(world, 3, is_idle=True)
+    for node in (source.endpoint, copier):
+        world.fail_node(node, "kill", 1)
+    heal(world)
+    expect_once_mended(not packet_counts(world.leader.state)[name]["entered_or_replicated"])

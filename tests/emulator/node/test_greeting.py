@@ -8,6 +8,7 @@ import pytest
 
 from tasuki.wire.process_probe import ProcessState
 from tests.support.graphs import stateless
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.process_probes import process_probe_of
 from tests.support.waiting import until
 
@@ -61,3 +62,14 @@ async def test_a_neighbour_that_hangs_asleep_is_not_taken_for_busy(rig):
         rig.nodes["a"].probe(frozenset({"b"}))
         await until(lambda: link in links._greetings and links._greetings[link].has_reached_the_kernel)
         await until(lambda: link.session and not links._is_only_busy(link, ProcessState.UNKNOWN))
+
+
+@known_issue("A session that stalls is taken for a full network, and gets eight fence times.")
+async def test_packets_take_their_backup_in_the_usual_time_if_only_their_session_stalls(rig):
+    with b_seen_asleep(rig), rig.stopped("b"):
+        rig.nodes["a"].probe(frozenset({"b"}))
+        await rig.traffic(8)
+        arrival = asyncio.ensure_future(rig.all_delivered())
+        in_time, _ = await asyncio.wait([arrival], timeout=1.5 * FENCE_S)
+    await arrival
+    expect_once_mended(bool(in_time))
