@@ -212,6 +212,7 @@ One that is *superseded in part* says at its top by what.
 - [The main job with drafts, a backbone and a lighter leader](runs/the-main-job-with-drafts.md)
 - [A million rows](runs/a-million-rows.md)
 - [Where the documents allowed less than was promised](runs/where-the-documents-allowed-less.md)
+- [The documents, held against the product](runs/the-documents-against-the-product.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
@@ -280,5 +281,6 @@ One that is *superseded in part* says at its top by what.
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
 - [The crash of a cluster's only machine empties its registers](bugs/registers/the-only-machines-crash-empties-registers.md)
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
+- [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
 - [Nine that have no test](bugs/seen-once.md)
