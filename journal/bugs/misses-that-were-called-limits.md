@@ -21,3 +21,6 @@ Those with no test were only read or measured earlier, and none was written for 
 | An edit is refused beside a silent machine. | P35 | Seed 738774 of the promise check on 0.5.0. Not traced. | none |
 | A rack's address changes. | P47, P77 | The address is its machine's. | none |
 | A held-up rotation ends the old token early. | P81 | Chosen, so that a dead machine cannot keep a leaked token alive (P87). | none |
+| A stop with no leader loses packets. | P77, P128 | Only a leader closes routes. | none |
+| A controller sees a long change of leader. | P71 | The relay repeats calls for 30 s, and cannot resume a read. | none |
+| `cpu_unread` is too high. | P42 | P4Runtime has no acknowledgement of a packet-in. | none |

@@ -21,14 +21,14 @@ A model that wrote none of the code settled each before 0.6.0. *Shown by* names 
 | D16 | The README blamed only cuts | Corrected earlier. | read |
 | D17, L32 | Capacity for a domain's backups | Open, moved from the limits. | read |
 | D18 | A woken node with no leader | Open. | `rollout/test_returning.py` |
-| D19 | Other counts that are too high | A VNI's last user is open. `cpu_unread` can still include messages that arrived, as `controllers` says, against P42. | read |
+| D19 | Other counts that are too high | A VNI's last user is open. So is `cpu_unread`, newly listed. | read |
 | D20, W5, W12, L25 | Uncounted packets | Open. "Never too low" is back, and P126 calls the gap a miss. | `rollout/test_stops.py` |
 | D21, W9 | Counts in a cut | Open. The old words are back. | read |
 | D22 | No sweep out of reach | Such packets are counted late, as in D21. A slow step is open too. | `rollout/test_late_counts.py` |
 | D23, W3, W18 | Order | P49 has its words back. Upgrades are fixed. Repairs are open, and so are the 2 s and steered shards, newly listed. | `forwarding/test_order.py`, `rollout/test_order.py`; the last two: read |
 | D24 | A drain that never ends | Fixed: `blocked` as `overdue`. | `rollout/test_short_terms.py` |
 | D25 | An upgrade's packets | P80 is now as strong as P231. | read |
-| D26, W26 | A stop drops after 5 s | Packets outlasted a pause of 12 s in a simulated stop. With no leader a stop keeps registers, and still loses the packets inside, as `operating` says. | `rollout/test_stop_behind_a_queue.py`; no leader: read |
+| D26, W26 | A stop drops after 5 s | Packets outlasted a pause of 12 s in a simulated stop. With no leader a stop keeps registers, and loses the packets inside: open, newly listed. | `rollout/test_stop_behind_a_queue.py`; no leader: read |
 | D27 | A frame that grows | It gets ICMP. Open after a rack's crash. | `emulator/node/test_grown.py` |
 | D28, L16 | One copy is left | Design for a drain (P138, P179). Open after a failure. | read |
 | D29 | Headers with no room | Open. | `place/test_growth.py` |
@@ -38,7 +38,7 @@ A model that wrote none of the code settled each before 0.6.0. *Shown by* names 
 | D33, W24, L8 | Meters in a partition | Open, newly listed. | read |
 | D34 | Writes get 503 | Open. | `rollout/test_open_waits.py` |
 | D35 | One tenant stalls another | Open. The large file is moved from the limits. | read |
-| D36 | A controller's 30 s | Unchanged: `controllers` allows less than P71. | read |
+| D36 | A controller's 30 s | Open, newly listed. | read |
 | D37 | Queues | 16 MB is a limit (P72). Their loss after 4 s is open, moved from the limits. | one test of `p4runtime/test_listeners.py` |
 | D38 | Other users | `connect` is fixed. A stopped cluster's port is open. | read |
 | D39 | Stock `simple_switch` | It makes no copy or further pass, against P98. `compiler` now lists that. | read |
