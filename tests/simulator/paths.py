@@ -80,12 +80,17 @@ class ReturningWorld(World):
             self._check_silence_drops_nothing_young()
 
     def _check_silence_drops_nothing_young(self) -> None:
-        """Until a node is killed, a packet is dropped for lack of a path only once it is stale."""
+        """Until a node is killed, a packet is dropped for lack of a path only once it is stale.
+
+        A deletion drops its deployment's waiting packets at once, as it should.
+        """
         if self.promises.killed:
             return
         dropped = Counter[str]()
         for process in self.wiring.processes.values():
             dropped.update({name: each.get("no_path", 0) for name, each in process.machine.counts().items()})
+        for name in self.promises.deleted:
+            del dropped[name]
         if +dropped:
             due = (
                 each for each in self.promises.packets if each.sent_s < self.now_s - STALE_AFTER_S + TICK_S

@@ -105,6 +105,7 @@ class Promises:
         self._newest_arrivals: dict[tuple, int] = {}
         self.stored: dict[str, dict[int, Build]] = defaultdict(dict)
         self.acknowledged: dict[str, int] = {}
+        self.deleted: set[str] = set()
         self.live: dict[str, int] = {}
         self.reachable: dict[str, dict[int, int]] = defaultdict(dict)
         """By deployment and port, the latest `reachable_version` that was stored without naming that port."""

@@ -410,6 +410,7 @@ class World:
         deployment = intent.find(situation.state, name).id
         if leader is self.leader:
             self.promises.acknowledged.pop(deployment, None)
+            self.promises.deleted.add(deployment)
             leader.deleted.add(deployment)
         return intent.delete(situation, name, "tenant")
 
