@@ -13,6 +13,7 @@ from tasuki.p4runtime.data_types import DataTypes
 from tasuki.p4runtime.digests import names_of_unnamed
 from tasuki.p4runtime.p4info import read_p4info
 from tests.p4runtime.test_externs import SECOND_NS, findings, key_of, row, row_colours, turning_on
+from tests.p4runtime.test_keeping import submit
 from tests.p4runtime.test_specification import one_shot
 from tests.p4runtime.test_truthfulness import HOST
 from tests.support import externs
@@ -53,6 +54,19 @@ def test_a_write_with_no_index_sets_all_of_a_meters_cells(new_switch):
     assert controller.write((MODIFY, p4r.MeterEntry(**meter))) == ["OK"]
     assert colours() == [unlimited] * 4
     assert controller.write(*[(MODIFY, every)] * 25_001) == ["RESOURCE_EXHAUSTED"]
+
+
+def test_a_refused_write_to_all_of_a_meters_cells_sets_none(new_switch):
+    keys = externs.KEYS | {"entries": {"meter_entries": [{"meter": "ingress.cell_rates"}]}}
+    switch, grown = new_switch(**keys), json.loads(externs.PROGRAM)
+    for meter in grown["meter_arrays"]:
+        meter["size"] *= 1 if meter["is_direct"] else 2
+    switch.rig.client.pause(switch.name)
+    submit(switch, **keys | {"program": grown})
+    controller, meter = switch.primary(), {"meter_id": externs.IDS["cell_rates"], "config": bursts(1, 2)}
+    every, one = p4r.MeterEntry(**meter), p4r.MeterEntry(**meter, index={"index": 2})
+    assert controller.write((MODIFY, every), (MODIFY, one)) == ["FAILED_PRECONDITION", "OK"]
+    assert [each.index.index for each in controller.read(every) if each.HasField("config")] == [2]
 
 
 def test_a_read_of_colours_counts_is_unimplemented(new_switch):

@@ -567,20 +567,26 @@ class DeploymentWrites:
 def _apply_all(
     write: Write, transaction: JointTransaction, first_order: int
 ) -> Generator[None, None, dict[int, Rejection]]:
-    """Carry out a write's updates, and return the rejections. An atomic one stops at the first."""
-    rejections, index = {}, 0
+    """Carry out a write's updates, and return the rejections. An atomic one stops at the first.
+
+    Updates that share a place are parts of one, and those behind a rejected part are left out.
+    """
+    rejections, index = dict[int, Rejection](), 0
     for part in write.updates:
         if isinstance(part, Run) and transaction.apply_run(part, first_order + index):
             index += len(part.keys)
             yield
             continue
         for update in part.updates() if isinstance(part, Run) else [part]:
+            place = write.places[index] if write.places else index
             if isinstance(update, Rejection):
                 rejection: Rejection | None = update
             else:
-                rejection = yield from transaction.apply(update, first_order + index)
+                rejection = rejections.get(place) or (
+                    yield from transaction.apply(update, first_order + index)
+                )
             if rejection:
-                rejections[write.places[index] if write.places else index] = rejection
+                rejections[place] = rejection
                 if write.atomic:
                     return rejections
             index += 1

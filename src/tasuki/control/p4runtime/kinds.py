@@ -67,7 +67,7 @@ class Plan:
     """What one update is to do, in this order.
 
     `before` and `after` look at the entries on either side of the batch's write, and raise to reject it.
-    `alike` are further updates with the same outcome: to a second table that always has the same rows, or to
+    `alike` are made unless `update` is rejected: to a second table that always has the same rows, or to
     a meter's other cells. With `settings`, the program must first be given the settings, and the whole batch
     be planned again. Until then its `update` is only tried, and lacks the parts that need the settings.
     """
@@ -410,7 +410,8 @@ async def _read_replicas(
 def _plan_meter(pipeline: Pipeline, verb: Verb, message: p4r.MeterEntry) -> Plan:
     _require_modify(verb, "meter")
     meter = by_id(pipeline.meters, message.meter_id, "meter")
-    indexes = arrays.cells_to_read(meter.cells, message)
+    # The last cell goes first, since a version that still serves may have a smaller meter.
+    indexes = arrays.cells_to_read(meter.cells, message)[::-1]
     meters.refuse_colour_counts(message)
     config = meters.read_config(message.config) if message.HasField("config") else None
     if meter.rates_table is None:
