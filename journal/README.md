@@ -248,8 +248,7 @@ One that is *superseded in part* says at its top by what.
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
-- [Parting merged string types can give a row another string](bugs/controllers/merged-string-types-can-disagree.md)
-- [An undo can bring back the rows of a file that never served](bugs/controllers/an-undo-revives-a-held-files-rows.md)
+- [An undo can keep a file's row that equals a deleted one](bugs/entries-and-cells/an-undo-keeps-a-trimmed-rows-twin.md)
 - [An upgrade reorders the flows to a rack that is slow to restart](bugs/packet-order/a-slow-restart-reorders-an-upgrade.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)

@@ -13,4 +13,4 @@ Rows have numbers, and follow an edit by the names of their keys and parameters.
 The fields' types are stored by a controller's write. So if a type is renamed after an upgrade from 0.5.0 and before any such write, its rows are read in decimal until the
 first one. That write finds the old types in the kept versions.
 
-[Merges of types that disagree](../bugs/controllers/merged-string-types-can-disagree.md) stay open.
+[Merges of types that disagree](../bugs/controllers/merged-string-types-can-disagree.md) are refused.

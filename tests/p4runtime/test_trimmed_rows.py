@@ -239,3 +239,15 @@ def test_an_edit_may_do_without_the_arguments_that_a_held_undo_gave_back(new_swi
     assert client.entries(switch.name).table_entries == [offset_route(1, 10, 7)]
     submit(switch, **PLAIN.keys(max_hops=21))
     assert client.entries(switch.name).table_entries == [route(1, 10)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The file's row is taken for the trimmed one.")
+def test_an_undo_removes_a_files_row_that_equals_a_trimmed_and_deleted_one(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    undo(switch, 1)
+    write(switch, delete=[route(1)])
+    switch.deploy(**PLAIN.keys(route(1, 10)))
+    undo(switch, 1)
+    assert switch.rig.client.entries(switch.name).table_entries == []

@@ -4,6 +4,6 @@
 
 **Cause.** By reading: `keep_entries` makes the held file's rows a difference from the next file, so they count as writes, and the edit that removes the table sets them aside.
 
-**Fix.** None was tried.
+**Fix.** A held version [names the files that its kept rows came from](../entries-and-cells/held-versions-made-rows-written.md).
 
-**Test.** `test_an_undo_brings_back_no_row_of_a_file_that_never_served` in `tests/p4runtime/test_keeping.py` is expected to fail.
+**Test.** `test_an_undo_brings_back_no_row_of_a_file_that_never_served` in `tests/p4runtime/test_keeping.py`.

@@ -4,7 +4,7 @@
 
 **Cause.** Both types had given out the same number, and an edit does not renumber rows.
 
-**Fix.** Types of one width agree while the upper half of their range lasts. An edit that merges types which disagree is refused as `data_loss`. That is judged once, so a string that is first written during the edit can still slip past. Rewriting the rows was not tried.
+**Fix.** Types of one width agree while the upper half of their range lasts. An edit that merges types which disagree is refused as `data_loss`. Rewriting the rows was not tried.
 
 **Test.** `test_no_edit_gives_rows_other_strings_unasked` in `tests/p4runtime/test_strings.py`.
 
@@ -12,4 +12,4 @@
 
 **What failed.** The first guard compared with the stored numbers, which follow an edit only at the next write. So it held one merge against every later edit.
 
-**Still open.** An edit that parts two merged types brings back the strings that the merge set aside, even over a string that has been written since. That row is then read under the earlier string.
+An edit that parts two merged types, and a string that races a merge, were [fixed later](../entries-and-cells/parted-string-types-renamed-a-row.md).

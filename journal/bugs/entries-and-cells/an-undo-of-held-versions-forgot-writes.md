@@ -6,7 +6,7 @@
 
 **Fix.** Such an undo always starts from the serving rows. Every write reaches those, so a held version's difference is a write just if they agree with it (`entries/held_writes.py`). That replaces the exception for held undos.
 
-**Still open.** An edit, or an undo to another held version, starts from the latest rows, and keeps what a held undo brought back. An undo to a version with `keep_entries: true` ranks its file's rows ahead of the other kept ones. There was no time for either.
+An edit that follows a held undo got [a fix of its own](a-held-undo-left-its-rows-behind.md).
 
 **Test.** `tests/p4runtime/test_trimmed_rows.py`, and `held_versions.py`.
 
