@@ -1,5 +1,6 @@
 """Reads p4c's JSON into a `Program`. Any `Program` returned can be written and run without an error."""
 
+from collections import Counter
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
@@ -94,9 +95,21 @@ def load_segment(document: Document) -> Program:
 def _read_source(text: bytes, settings: Settings) -> tuple[_Read, Externs, list[schema.Array]]:
     """Also return the program's externs, and its counters as they are declared."""
     raw = decode(text, schema.Program)
+    _name_direct_counters_apart(raw.counter_arrays)
     externs = Externs.of(raw)
     externs.check(settings)
     return _read(raw, settings, externs), externs, raw.counter_arrays
+
+
+def _name_direct_counters_apart(counters: list[schema.Array]) -> None:
+    """Name a direct counter after its table if another counter has its name, since cells go by that name.
+
+    p4c calls every unnamed one `counter`.
+    """
+    uses = Counter(each.name for each in counters)
+    for each in counters:
+        if each.is_direct and uses[each.name] > 1:
+            each.name = f"{each.binding}.{each.name}"
 
 
 def _read(raw: schema.Program, settings: Settings, externs: Externs) -> _Read:

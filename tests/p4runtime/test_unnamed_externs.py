@@ -1,0 +1,48 @@
+"""Direct counters and action profiles that the source leaves unnamed belong to their tables."""
+
+import json
+
+import pytest
+
+from tasuki import p4
+from tests.p4runtime.test_rekeyed_counters import LOW, counts, keyed_by, row, send
+
+
+def with_unnamed_counters(*, has_twin: bool) -> dict:
+    """Call each direct counter `counter`, as p4c does. The twin of `hosts` runs first, with the same row."""
+    rows = (row({"low": 1}), row({"low": 1}, table="ingress.twin"))
+    keys = keyed_by(LOW, rows=rows[: 1 + has_twin])
+    ingress, counters = keys["program"]["pipelines"][0], keys["program"]["counter_arrays"]
+    (hosts,) = (each for each in ingress["tables"] if each["name"] == "ingress.hosts")
+    (counter,) = (each for each in counters if each.get("binding") == "ingress.hosts")
+    counter["name"] = "counter"
+    if has_twin:
+        first, ingress["init_table"] = ingress["init_table"], "ingress.twin"
+        exits = {"base_default_next": first, "next_tables": dict.fromkeys(hosts["next_tables"], first)}
+        ingress["tables"].append(hosts | exits | {"name": "ingress.twin", "id": 99, "direct_meters": None})
+        counters.append(counter | {"id": 99, "binding": "ingress.twin"})
+    return keys
+
+
+def test_two_tables_unnamed_direct_counters_count_apart(new_switch):
+    switch = new_switch(**with_unnamed_counters(has_twin=True))
+    send(switch, 1, 1, 1)
+    assert counts(switch.primary()) == {1: 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first counter is renamed.")
+def test_an_unnamed_direct_counter_keeps_its_counts_when_a_second_is_added(new_switch):
+    switch = new_switch(**with_unnamed_counters(has_twin=False))
+    send(switch, 1, 1, 1)
+    switch.deploy(**with_unnamed_counters(has_twin=True))
+    assert counts(switch.primary()) == {1: 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members are kept under p4c's number.")
+def test_an_unnamed_action_profile_is_the_same_profile_when_p4c_renumbers_it():
+    def profiles(name: str) -> tuple[p4.ActionProfile, ...]:
+        table = {"name": "ingress.hosts", "type": "indirect", "action_profile": name}
+        pipeline = {"tables": [table], "action_profiles": [{"name": name}]}
+        return p4.load_profiles(json.dumps({"pipelines": [pipeline]}).encode())
+
+    assert profiles("action_profile_0") == profiles("action_profile_1")
