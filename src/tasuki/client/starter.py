@@ -1,7 +1,10 @@
 """A first deployment file for a program, with ports that its author may use on this cluster."""
 
 import itertools
+import sys
 from collections.abc import Iterator
+
+import yaml
 
 from tasuki import api, p4
 from tasuki.client.client import Client
@@ -37,15 +40,15 @@ def _free_vnis(client: Client) -> Iterator[int]:
 def deployment_text(name: str, program_file: str, program: p4.Program, ports: list[api.Port]) -> str:
     """Write the deployment as YAML, with comments on what its author is likely to change next."""
     lines = [
-        f"name: {name}",
-        f"program: {program_file}",
+        f"name: {quoted(name)}",
+        f"program: {quoted(program_file)}",
         "",
         "# The program sees one switch with these ports. Send VXLAN with a port's VNI to its endpoint",
         "# (see `tasuki endpoints`). To receive what leaves by a port, give it `deliver_to: HOST:PORT`.",
         "ports:",
     ]
     for port in ports:
-        lines.append(f"  - {{port: {port.port}, endpoint: {port.endpoint}, vni: {port.vni}}}")
+        lines.append(f"  - {{port: {port.port}, endpoint: {quoted(port.endpoint)}, vni: {port.vni}}}")
     lines += ["", "# Capacity is reserved for this. Traffic beyond it is the first to be dropped.", "demand:"]
     for source, target in zip(ports, [*ports[1:], ports[0]], strict=True):
         lines.append(f"  - {{from: {source.port}, to: {target.port}, pps: {_DEMAND_PPS}, packet_bytes: 256}}")
@@ -59,6 +62,11 @@ def deployment_text(name: str, program_file: str, program: p4.Program, ports: li
         if table.keys and not table.const_entries:
             lines += _sample_row(table)
     return "\n".join(lines) + "\n"
+
+
+def quoted(value: str | list[str]) -> str:
+    """Write text as YAML on one line, so that no part is read as a number, a null or a comment."""
+    return yaml.safe_dump(value, default_style='"', default_flow_style=True, width=sys.maxsize).strip()
 
 
 def _sample_row(table: p4.Table) -> list[str]:

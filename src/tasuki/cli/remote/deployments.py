@@ -61,7 +61,6 @@ def init(
     Example:
       tasuki init router.p4 --ports 4
     """
-    import json
     import os
     import re
 
@@ -77,7 +76,7 @@ def init(
     text = starter.deployment_text(name, program.name, loaded, starter.free_ports(session.client, ports))
     folders = [os.path.relpath(folder.resolve(), out.parent.resolve()) for folder in include_dirs or ()]
     for key, values in (("defines", defines), ("include_dirs", folders)):
-        text += f"{key}: {json.dumps(values)}\n" if values else ""
+        text += f"{key}: {starter.quoted(values)}\n" if values else ""
     out.write_text(text)
     session.say({"file": out}, f"Wrote {out}. Deploy it with `tasuki apply {out} --wait`.")
 
