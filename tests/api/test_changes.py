@@ -135,3 +135,33 @@ def test_rows_that_follow_a_wider_key_are_no_change(kind, narrow, wide, other):
     assert of_entries(version(16, wide), version(8, narrow)) == []
     assert of_entries(version(8, narrow), version(16, wide, port=1)) == ["1 changed; 1 in all"]
     assert of_entries(version(8, narrow), version(16, other)) == ["1 added, 1 removed; 1 in all"]
+
+
+def test_an_action_profiles_name_and_size_are_changes():
+    def with_profile(name: str, size: int) -> dict:
+        document = with_program(RULES)
+        ingress = document["program"]["pipelines"][0]
+        ingress["action_profiles"] = [{"name": name, "id": 0, "max_size": size}]
+        ingress["tables"][0] |= {"type": "indirect", "action_profile": name}
+        return document
+
+    assert planned(with_profile("a", 8), with_profile("a", 9)) == ["action profile a"]
+    assert planned(with_profile("a", 8), with_profile("b", 8)) == ["action profile a", "action profile b"]
+
+
+def test_a_value_sets_size_and_a_cookie_are_changes():
+    old, new = with_program(RULES), with_program(RULES) | {"cookie": 7}
+    for document, size in ((old, 4), (new, 8)):
+        document["program"]["parse_vsets"] = [{"name": "ports", "max_size": size, "compressed_bitwidth": 8}]
+    assert planned(old, new) == ["value set ports", "cookie"]
+
+
+def test_a_row_that_is_made_const_is_a_change():
+    old, new = with_program(RULES), with_program(RULES)
+    for document, const in ((old, []), (new, [0])):
+        (table,) = document["program"]["pipelines"][0]["tables"]
+        match = [{"match_type": "ternary", "key": "0x01", "mask": "0x01"}]
+        call = {"action_id": table["action_ids"][0], "action_data": ["0x1"]}
+        table["entries"] = [{"match_key": match, "action_entry": call, "priority": 1}]
+        table["initial_entries"] = {"size": 8, "priorities": [1], "const": const}
+    assert planned(old, new) == ["table rules"]

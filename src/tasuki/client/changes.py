@@ -28,6 +28,7 @@ _TABLE_PARTS = {
     "const_default": "const default action",
     "max_size": "size",
     "const_entries": "const entries",
+    "const_rows": "const rows",
     "selector": "selector",
     "direct_counter": "counter",
     "direct_meter": "meter",
@@ -122,6 +123,8 @@ def changes(
     return [
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
         *_of_externs(*(p4.load_externs(msgspec.json.encode(each["program"])) for each in (old, new))),
+        *_of_profiles(*(p4.load_profiles(msgspec.json.encode(each["program"])) for each in (old, new))),
+        *([] if old.get("cookie") == new.get("cookie") else [Change("~", "cookie")]),
         *([] if old.get("p4info") == new.get("p4info") else [Change("~", "P4Info")]),
         *_of_entries(before, after, programs, has_all_rows=has_all_rows),
         *_of_settings(*settings),
@@ -184,13 +187,21 @@ def _of_programs(old: p4.Program, new: p4.Program) -> Iterator[Change]:
 
 
 def _of_externs(old: p4.Externs, new: p4.Externs) -> Iterator[Change]:
-    """Compare what a program that is loaded with no entries has lost: units, and what digests send."""
+    """Compare what a program that is loaded with no entries has lost: units, sizes and digests' fields."""
     for name in sorted(old.meters.keys() & new.meters.keys()):
         if found := _values_of("type")(old.meters[name], new.meters[name]):
             yield Change("~", f"meter {name}", ", ".join(found))
     for name in sorted(old.digests.keys() & new.digests.keys()):
         if old.digests[name].elements != new.digests[name].elements:
             yield Change("~", f"digest {name}", "other fields")
+    for name in sorted(old.value_sets.keys() & new.value_sets.keys()):
+        if found := _values_of("max_size")(old.value_sets[name], new.value_sets[name]):
+            yield Change("~", f"value set {name}", ", ".join(found))
+
+
+def _of_profiles(old: Iterable[p4.ActionProfile], new: Iterable[p4.ActionProfile]) -> Iterator[Change]:
+    before, after = ({profile.name: profile for profile in each} for each in (old, new))
+    return _compare(before, after, "action profile", _values_of("max_size", "tables"))
 
 
 def _named_tables(program: p4.Program) -> dict[str, p4.Table]:
