@@ -487,6 +487,8 @@ def test_the_cells_that_an_interrupted_stop_loses_are_reported():
 def test_the_cells_that_a_restore_loses_are_reported():
     cluster = counting_cluster()
     restore(cluster)
+    restart_all(cluster)
+    cluster.settle()
     assert losses(cluster) == 1
 
 
@@ -496,7 +498,10 @@ def test_a_restore_uses_and_reports_the_cells_that_were_stored_for_want_of_a_sta
     cluster.until(lambda: cluster.leader.state.saved_cells)
     stored = cluster.leader.state.saved_cells
     restore(cluster)
-    assert (cluster.leader.state.saved_cells, losses(cluster)) == (stored, 1)
+    assert (cluster.leader.state.saved_cells, losses(cluster)) == (stored, 0)
+    restart_all(cluster)
+    cluster.settle()
+    assert losses(cluster) == 1
 
 
 def test_a_backup_of_a_stopped_cluster_brings_its_cells_back():

@@ -130,7 +130,7 @@ def test_left_cells_that_lack_room_stop_only_their_deployment_until_there_is_roo
     cluster.has_room = True
     cluster.expect_counting_to_go_on()
     assert waiting_for(cluster.situation, cluster.deployment("a")) is None
-    assert cluster.losses == (meanwhile is restore)
+    assert cluster.losses == 0
 
 
 def test_left_cells_that_lack_room_go_with_their_deployment():
@@ -183,6 +183,17 @@ def test_members_that_are_terminated_while_a_leader_watches_keep_their_cells(cop
     assert cluster.losses == 0
 
 
+def test_a_terminated_standbys_cells_outlast_an_owner_that_only_seemed_to_live():
+    cluster = Counting()
+    owner, standby, _ = cluster.members
+    cluster.set_paused([owner], True)
+    cluster.wiring.terminate(standby)
+    cluster.wiring.start(standby)
+    cluster.until(lambda: cluster.wiring.processes[standby].revision)
+    cluster.fail_node(owner, "kill", 5)
+    cluster.expect_counting_to_go_on()
+
+
 @pytest.mark.parametrize("member", range(3))
 def test_no_flow_waits_for_one_terminated_member(member):
     cluster = Counting()
@@ -204,9 +215,8 @@ def test_a_restore_beside_cells_that_lack_room_stops_no_other_deployment():
     expect_once_mended(version_met(cluster, "b") == 1)
 
 
-@known_issue("A restore books each register that was in use during the backup, before it knows of a loss.")
 def test_a_restore_that_keeps_every_write_reports_no_loss():
     cluster = Counting()
     restore(cluster)
     cluster.expect_counting_to_go_on()
-    expect_once_mended(cluster.losses == 0)
+    assert cluster.losses == 0

@@ -8,7 +8,9 @@ import random
 import resource
 import subprocess
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack
+from contextlib import AsyncExitStack, ExitStack, contextmanager
+
+import pytest
 
 from tasuki.cluster import Role, StateFolder
 from tasuki.cluster.etcd import Member
@@ -73,19 +75,44 @@ async def test_etcd_acknowledges_only_what_it_has_room_for(tmp_path):
         await check_kept(cluster.store_url(), acknowledged)
 
 
-def test_an_etcd_that_has_reached_its_quota_takes_writes_again_once_it_has_room(tmp_path):
+@pytest.fixture
+def etcd_with_quota(tmp_path):
+    """Gives a context in which the same three members run with a quota. It yields the store's URL."""
     with members_file(tmp_path) as file:
         blueprint, state = Blueprint.read(file), StateFolder(tmp_path / "state")
         state.path.mkdir()
         blueprint.install(state, "here")
-        with ExitStack() as stack:
-            for name in MEMBERS:
-                member, settings_file = Member(name, blueprint, state), state.path / f"{name}.json"
-                settings = member.settings(founding=True) | {"quota-backend-bytes": ROOM_BYTES}
-                settings_file.write_text(json.dumps(settings))
-                process = stack.enter_context(subprocess.Popen(member.command, stderr=subprocess.DEVNULL))
-                stack.callback(process.kill)
-            asyncio.run(overfill_and_lead(blueprint.store_url(state)))
+
+        @contextmanager
+        def running(quota_bytes):
+            with ExitStack() as stack:
+                for name in MEMBERS:
+                    member, settings_file = Member(name, blueprint, state), state.path / f"{name}.json"
+                    settings = member.settings(founding=True) | {"quota-backend-bytes": quota_bytes}
+                    settings_file.write_text(json.dumps(settings))
+                    process = stack.enter_context(subprocess.Popen(member.command, stderr=subprocess.DEVNULL))
+                    stack.callback(process.kill)
+                yield blueprint.store_url(state)
+
+        yield running
+
+
+def test_an_etcd_that_has_reached_its_quota_takes_writes_again_once_it_has_room(etcd_with_quota):
+    with etcd_with_quota(ROOM_BYTES) as url:
+        asyncio.run(overfill_and_lead(url))
+
+
+async def test_a_raised_quota_is_noticed(etcd_with_quota):
+    async with AsyncExitStack() as stack:
+        with etcd_with_quota(ROOM_BYTES) as url:
+            store = await stack.enter_async_context(open_store(url))
+            assert (await once_available(store.usage)).capacity_bytes == ROOM_BYTES
+        with etcd_with_quota(2 * ROOM_BYTES):
+            for _ in range(150):
+                if (capacity_bytes := (await once_available(store.usage)).capacity_bytes) != ROOM_BYTES:
+                    break
+                await asyncio.sleep(0.2)
+    assert capacity_bytes == 2 * ROOM_BYTES
 
 
 async def overfill_and_lead(url):

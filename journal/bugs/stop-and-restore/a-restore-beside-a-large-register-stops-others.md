@@ -6,6 +6,7 @@
 
 **Cause.** Keepers are not loaded until the store takes their cells.
 
-**Fix.** None has been tried. Custody through a restore stays, since without it cells were lost.
+**Fix.** One was written and not merged, since it was too late for a new stored field. A switch's pipeline named the registers that it keeps through the loading, once it has
+dropped the routes that could write them. In the simulator both deployments then served, with every write. Custody through a restore stays, since without it cells were lost.
 
 **Test.** `test_a_restore_beside_cells_that_lack_room_stops_no_other_deployment`, which is expected to fail.

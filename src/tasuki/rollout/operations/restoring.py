@@ -315,11 +315,24 @@ def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
             state.saved_cells.update(
                 {each: latest.saved_cells[each] for each in lost & latest.saved_cells.keys()}
             )
+            lost = {each for each in lost if not _goes_on_whole(each, name, latest)}
         lost |= outdated if latest else doubtful
         if current:
             accounts.book_lost_registers(situation, current, lost)
         elif lost:
             accounts.report_lost_registers(situation, name, lost)
+
+
+def _goes_on_whole(register: str, deployment: str, latest: State) -> bool:
+    """Say whether a register's latest cells outlast the restore, or else custody will report their loss.
+
+    A recovery that is under way would be reported by a generation that the restore ends.
+    """
+    if register not in in_switches(latest, deployment):
+        return register in latest.saved_cells
+    return all(
+        len(each.members) >= 2 for each in as_stored(latest.current(deployment), register) if each.is_short
+    )
 
 
 def _has_same_versions(deployment: Deployment, saved: State, latest: State) -> bool:

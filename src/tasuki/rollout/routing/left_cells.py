@@ -9,7 +9,7 @@ keeps a listed copy on its disk, and the register gets no owner until the store 
 free to serve other deployments meanwhile.
 """
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 from tasuki.fabric import Reason
 from tasuki.forwarding.terms import Conclusion, LeftCopy, ReplicaSet, Stamp, concluded
@@ -43,6 +43,7 @@ def take_up(situation: Situation) -> Procedure[None]:
     for register, copies in (wanted := _wanted(situation)).items():
         if current := state.current(owner_of(register)):
             _take_into_custody(situation, current, register, copies)
+    yield from _store_spares(situation, besides=wanted)
     if not wanted:
         return
     if sources := {register: node for register, node in to_read(situation).items() if register in wanted}:
@@ -53,6 +54,22 @@ def take_up(situation: Situation) -> Procedure[None]:
         elif nodes := _listed(state).get(register):
             message = f"Flows wait for {_awaited(register, nodes)}."
             situation.record("stranded", message, deployment=owner_of(register))
+
+
+def _store_spares(situation: Situation, *, besides: Container[str]) -> Procedure[None]:
+    """Store the left copies that seem needless. The other members may have failed since they last reported.
+
+    No flow waits for the store to have room for these, and only a recovery uses them.
+    """
+    sources: dict[str, tuple[str, ...]] = {}
+    for register, copies in _of_members(situation).items():
+        stamp, node = max((left.stamp, node) for node, left in copies.items())
+        if register not in besides and custody.is_the_tenants(register) and stamp.generation:
+            sources[register] = (node,)
+    found: Mapping[str, CellsRead] = (yield ForJob(ReadCellsJob(sources, are_left=True))) if sources else {}
+    for register, read in found.items():
+        if read.answered:
+            custody.save_unless_older(situation.state, register, read)
 
 
 def _take_into_custody(situation: Situation, current: Generation, register: str, copies: _ByNode) -> None:
@@ -143,20 +160,30 @@ def _awaited(register: str, nodes: Mapping[str, Stamp]) -> str:
 
 def _wanted(situation: Situation) -> dict[str, _ByNode]:
     """Find the left copies of the registers of which some generation lacks two members that answer."""
+    wanted = {}
+    for register, copies in _of_members(situation).items():
+        sets = custody.replica_sets(situation, situation.state.current(owner_of(register)), register)
+        if any(_count_living(situation, register, each) < 2 for each in sets):
+            wanted[register] = copies
+    return wanted
+
+
+def _of_members(situation: Situation) -> dict[str, _ByNode]:
+    """Find the left copies of newly offered registers that belong to a generation in custody."""
     offered: dict[str, _ByNode] = {register: {} for register in sorted(newly_offered(situation))}
     for node, report in situation.observed.reports.items() if offered else ():
         for register, holding in report.registers.items():
             if holding.left and register in offered:
                 offered[register][node] = holding.left
-    wanted = {}
+    found = {}
     for register, copies in offered.items():
         current = situation.state.current(owner_of(register))
         sets = custody.replica_sets(situation, current, register)
         numbers = {each.generation for each in sets}
         of_members = {node: left for node, left in copies.items() if not numbers.isdisjoint(left.standings)}
-        if of_members and any(_count_living(situation, register, each) < 2 for each in sets):
-            wanted[register] = of_members
-    return wanted
+        if of_members:
+            found[register] = of_members
+    return found
 
 
 def _count_living(situation: Situation, register: str, replicas: ReplicaSet) -> int:

@@ -16,6 +16,7 @@ cleared. The client that meets the alarm compacts the history, defragments each 
 """
 
 import asyncio
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -35,6 +36,8 @@ _PAGE_KEYS = 256
 _FEWEST_TO_OUTVOTE_ONE = 3
 _PAGE_ALLOWANCE_S = 1.0
 _DEFAULT_QUOTA_BYTES = 2 << 30
+_QUOTA_LASTS_S = 5.0
+"""The operator may restart etcd with another quota. Reading it costs a page of metrics."""
 _NO_SPACE = "database space exceeded"
 _SHRINKING_TAKES_S = 600.0
 _SHRINK_AGAIN_AFTER_S = 5.0
@@ -67,6 +70,7 @@ class EtcdStore:
         self._revision_to_compact = 0
         self._scans_under_way = 0
         self._quota_bytes: int | None = None
+        self._quota_asked_s = 0.0
         self._recovery: asyncio.Task[None] | None = None
 
     async def get(self, key: str) -> bytes | None:
@@ -121,7 +125,8 @@ class EtcdStore:
 
     async def usage(self) -> Usage:
         status = await self._call("Maintenance/Status", messages.StatusRequest())
-        if self._quota_bytes is None:
+        if self._quota_bytes is None or time.monotonic() > self._quota_asked_s + _QUOTA_LASTS_S:
+            self._quota_asked_s = time.monotonic()
             quota_bytes = await self._by_preference[0].quota_bytes(timeout_s=_LONGEST_DEADLINE_S)
             self._quota_bytes = quota_bytes or _DEFAULT_QUOTA_BYTES
         return Usage(status.dbSizeInUse, self._quota_bytes)
