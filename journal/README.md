@@ -276,6 +276,7 @@ One that is *superseded in part* says at its top by what.
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [A cut-off machine waits for a standby on another](bugs/registers/a-cut-off-machine-waits-for-its-standby.md)
 - [A restore beside a large register stops other deployments](bugs/stop-and-restore/a-restore-beside-a-large-register-stops-others.md)
+- [A terminated standby's cells are dropped if the store is full](bugs/stop-and-restore/a-terminated-standbys-cells-were-thrown-away.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
 - [The crash of a cluster's only machine empties its registers](bugs/registers/the-only-machines-crash-empties-registers.md)
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)

@@ -183,15 +183,27 @@ def test_members_that_are_terminated_while_a_leader_watches_keep_their_cells(cop
     assert cluster.losses == 0
 
 
-def test_a_terminated_standbys_cells_outlast_an_owner_that_only_seemed_to_live():
-    cluster = Counting()
+def terminate_the_standby_of_a_hanging_owner(cluster: Counting) -> None:
     owner, standby, _ = cluster.members
     cluster.set_paused([owner], True)
     cluster.wiring.terminate(standby)
     cluster.wiring.start(standby)
     cluster.until(lambda: cluster.wiring.processes[standby].revision)
-    cluster.fail_node(owner, "kill", 5)
+
+
+def test_a_terminated_standbys_cells_outlast_an_owner_that_only_seemed_to_live():
+    cluster = Counting()
+    terminate_the_standby_of_a_hanging_owner(cluster)
+    cluster.fail_node(cluster.members[0], "kill", 5)
     cluster.expect_counting_to_go_on()
+
+
+@known_issue("A left copy that seems needless is not listed, so its node removes it.")
+def test_a_terminated_standby_keeps_cells_that_lack_room_while_its_owner_hangs():
+    cluster = Counting()
+    cluster.has_room = False
+    terminate_the_standby_of_a_hanging_owner(cluster)
+    expect_once_mended(REGISTER in cluster.wiring.disks[cluster.members[1]])
 
 
 @pytest.mark.parametrize("member", range(3))

@@ -12,4 +12,5 @@
 
 **Cost.** The step that admits the restarted node waits for the reading, and the copy takes room in the store.
 
-**Limits.** If the store has no room for that copy, or the reading fails, it is still dropped. `register_losses` can rise although the copy had every write.
+**Still open.** If the store has no room for that copy, or the reading fails, it is still dropped. Nothing was tried for that, and
+`test_a_terminated_standby_keeps_cells_that_lack_room…` is expected to fail. `register_losses` can rise although the copy had every write.
