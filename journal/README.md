@@ -282,4 +282,6 @@ One that is *superseded in part* says at its top by what.
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
-- [Nine that have no test](bugs/seen-once.md)
+- [A restore can set an unchanged deployment's registers back](bugs/stop-and-restore/a-restore-sets-unchanged-registers-back.md)
+- [Five faults of streams and repeats, whose fixes are not merged](bugs/controllers/five-fixes-that-are-not-merged.md)
+- [Others that have no test](bugs/seen-once.md)

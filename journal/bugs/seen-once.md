@@ -1,4 +1,4 @@
-# Open: nine that have no test
+# Open: those that have no test
 
 Each was seen once, or only on a large or starved cluster. The seeds of the first two were not recorded.
 
@@ -13,3 +13,6 @@ Each was seen once, or only on a large or starved cluster. The seeds of the firs
 | A version took 72 s to go live on [a full WAN with five cores](planner/too-few-cores-for-a-full-fabric.md). | Nothing. |
 | A drain of 20 of 304 switches ended `blocked` on a fabric that was 80% full. | Nothing. |
 | [A crashed state folder of 0.3.0](../runs/opening-the-state-of-earlier-releases.md) showed 8 to 12 packets as `switch_failure` that had been delivered. | Nothing. |
+| Two of three upgrades lost three packet-outs, and deliveries and drops ended two above `entered`. | Nothing. |
+| `tests.p4runtime.one_switch --seed 21` fails on `discarded_rows` at 7c2b42ea. | Nothing. It is not known whether it failed before. |
+| Of 8,600 fresh seeds at 1bb379ac and 7c2b42ea, these were stuck or late: `--registers` 41000819, 42002184, 42002374, 42003614 and 42004584, `--refits` 41002233, `--moves` 42000159, `--departures` 42000892. These counted a drop wrongly: `--stops` 41000034, `--registers` 42004429. | Only the first was looked into. Its packets all arrive, late. |
