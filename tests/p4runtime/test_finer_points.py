@@ -161,7 +161,8 @@ def test_a_digest_with_no_named_type_is_found_whatever_its_members(spec, name, w
         "learn_lists": [{"id": 1, "name": name, "elements": elements}],
     }
     declared = p4.load_externs(json.dumps(program).encode())
-    assert names_of_unnamed(info, DataTypes(info.type_info), declared) == {
+    assert names_of_unnamed(info, DataTypes(info.type_info), declared, {name}) == {"digest_0": name}
+    assert names_of_unnamed(info, DataTypes(info.type_info), declared, ()) == {
         "digest_0": declared.unnamed_digests[1]
     }
 

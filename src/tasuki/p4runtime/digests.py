@@ -115,17 +115,25 @@ class Digest:
         return self.type.write([int.from_bytes(words[place], "little") for place in _places(widths)])
 
 
-def names_of_unnamed(info: p4i.P4Info, types: DataTypes, externs: p4.Externs) -> dict[str, str]:
+def names_of_unnamed(
+    info: p4i.P4Info, types: DataTypes, externs: p4.Externs, named: Container[str]
+) -> dict[str, str]:
     """p4c calls a digest with no named type `digest_N` in the P4Info, and something else in the program.
 
     Return by that name the program's, for each that its members' widths tell from all the others.
+    That is p4c's own name if the settings have `named` it so, as an entries file may.
     """
     described: defaultdict[str, list[str]] = defaultdict(list)
     for each in info.digests:
         if each.preamble.name not in externs.digests:
             described[p4.unnamed_digest(types.of(each.type_spec).widths())].append(each.preamble.name)
     sent = externs.digest_names
-    return {names[0]: own for own, names in described.items() if len(names) == 1 and own in sent}
+    given = {
+        externs.unnamed_digests.get(each.id): name for name, each in externs.digests.items() if name in named
+    }
+    return {
+        names[0]: given.get(own, own) for own, names in described.items() if len(names) == 1 and own in sent
+    }
 
 
 def read_config(message: p4r.DigestEntry) -> p4.DigestConfig:

@@ -219,7 +219,7 @@ def _bind(
     headers = {header.preamble.name: header for header in info.controller_packet_metadata}
     widths = {name: header_widths(header, info.type_info, program) for name, header in headers.items()}
     types, strings = DataTypes(info.type_info), string_fields(info, schema, widths)
-    unnamed = names_of_unnamed(info, types, externs)
+    unnamed = names_of_unnamed(info, types, externs, settings.digests)
     return Pipeline(
         p4info=as_given,
         tables=tables,
