@@ -1,6 +1,6 @@
 # The journal
 
-Why Tasuki is as it is. [docs/](../docs) says what is true now, and [docs/results.md](../docs/results.md) has the latest figures.
+Why Tasuki is as it is. [docs/](../docs) says what is true now, and [docs/results.md](../docs/reference/results.md) has the latest figures.
 
 | folder | one file for |
 |---|---|
@@ -243,7 +243,7 @@ One that is *superseded in part* says at its top by what.
 
 ### Open bugs
 
-[docs/known-issues.md](../docs/known-issues.md) says what each means for a user.
+[docs/known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
 - [An edit can rename another table's unnamed counter or action profile](bugs/entries-and-cells/unnamed-externs-are-renamed-by-edits.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)

@@ -1,4 +1,6 @@
-"""Measures what each of the compiler's passes saves and costs. It makes the tables in docs/compiler.md.
+"""Measures what each of the compiler's passes saves and costs.
+
+It makes the tables in docs/design/compiler.md.
 
     python -m benchmarks.compiler.passes WORKLOAD [--model-of OTHER_WORKLOAD] [--seconds S] [--each-program]
 

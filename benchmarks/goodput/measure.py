@@ -1,7 +1,7 @@
 """Goodput and completion time of RPCs over Linux's TCP, against the bytes that the fabric adds to a packet.
 
     unshare -rn python -m benchmarks.goodput.measure RECORD.jsonl [--repeats 5] [--mbps 1]
-    python -m benchmarks.goodput.report RECORD.jsonl docs/goodput.png
+    python -m benchmarks.goodput.report RECORD.jsonl docs/design/goodput.png
 
 Each number of bytes has a lane of one cluster: two hosts, and a program that is split over two switches.
 All lanes get the same calls at the same time, so whatever else the machine does falls on all alike.

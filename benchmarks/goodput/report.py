@@ -1,4 +1,4 @@
-"""Turns a record of `goodput` into the tables and the plot of docs/goodput.md.
+"""Turns a record of `goodput` into the tables and the plot of docs/design/goodput.md.
 
 python -m benchmarks.goodput.report RECORD.jsonl PLOT.png
 """

@@ -1,4 +1,7 @@
-"""Where simple_switch_grpc departs from the P4Runtime specification. docs/controllers.md lists the same."""
+"""Where simple_switch_grpc departs from the P4Runtime specification.
+
+docs/reference/controllers.md lists the same.
+"""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass

@@ -169,4 +169,4 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A certificate of {{ $labels.instance }} ends within 30 days. Its peers will then refuse it.
-          action: Rotate the certificates, as docs/operating.md describes.
+          action: Rotate the certificates, as docs/operating/access.md describes.

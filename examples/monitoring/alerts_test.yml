@@ -59,7 +59,7 @@ tests:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations:
               summary: A certificate of a ends within 30 days. Its peers will then refuse it.
-              action: Rotate the certificates, as docs/operating.md describes.
+              action: Rotate the certificates, as docs/operating/access.md describes.
 
   - name: one alert stands for a silent machine, its parts and its racks' flows
     interval: 1m

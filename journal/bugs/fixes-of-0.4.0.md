@@ -431,7 +431,7 @@ Formats: `blueprint.json` has a `store_authority`. Feeds to switches go in piece
 
 ## The promise check
 
-- [docs/promise-list.md](../../docs/promise-list.md) lists every promise, with the check that records it.
+- [docs/promise-list.md](../../benchmarks/promises/promise-list.md) lists every promise, with the check that records it.
 - `benchmarks.promises` now records undos, P4Runtime, reads of registers and counters, full frames, planned stops, a restore, a loss of power and faults
   that last. With `--machines` it makes real cuts between network namespaces. It no longer excuses an upgrade's losses, and cannot judge older records.
 - It checks the order of every flow, pauses, drops' reasons and the form of errors, and records meters, passes, packet-ins, digests, and a

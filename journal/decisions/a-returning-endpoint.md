@@ -81,4 +81,4 @@ Those marked * came before the simulator's later findings were mended.
 In the last two, the slow drains had no leader for 18 to 40 s of their time.
 
 **Still open.** About one seed of `--paths` in 400 still fails, where a buffered packet's version or port had gone, or its switch had no way on.
-What is buffered also dies with its switch, and 128 MB do not last long at line rate. [promises.md](../../docs/promises.md) has the list.
+What is buffered also dies with its switch, and 128 MB do not last long at line rate. [promises.md](../../docs/reference/promises.md) has the list.

@@ -6,7 +6,7 @@ in its own bits only if the compiler saw an `isValid()` around every reader. Oth
 beside the frame, in every packet, although a packet with the header had room for it and one without had no use for it.
 
 Figures are carried bytes without the tag, from single runs on a machine at two to five times its cores in load.
-They rank options. [docs/compiler.md](../../docs/compiler.md) has the present ones.
+They rank options. [docs/compiler.md](../../docs/design/compiler.md) has the present ones.
 
 ## Three designs
 

@@ -1,7 +1,7 @@
 # Carrying less than whole fields
 
 **The problem.** The best known splits with whole fields carry 966 bytes over `kestrel`'s 60 programs, 36 at worst, and about 110
-for switch.p4. The aim was 700, 28, and 46. [docs/compiler.md](../../docs/compiler.md) has every pass alone and left out. All
+for switch.p4. The aim was 700, 28, and 46. [docs/compiler.md](../../docs/design/compiler.md) has every pass alone and left out. All
 figures are single runs on a shared machine.
 
 | `kestrel`, 1 CPU second a program | bytes | worst | segments | memory blocks |

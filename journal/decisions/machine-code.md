@@ -73,7 +73,7 @@ random masks take 8 to 11 µs a lookup, where they took 7.
 
 I first kept each new flow as the bits in which it differs from one of the workload's own, because the generator's work for each tick
 grew with its flows. It ran, with 230,400 flows checked. The generator then came to need a rewrite anyway, after which ordinary
-vectors were simpler. What remains is in [docs/traffic.md](../../docs/traffic.md#more-flows-and-full-tables). Its weakness is that drawn rows
+vectors were simpler. What remains is in [docs/traffic.md](../../docs/reference/traffic.md#more-flows-and-full-tables). Its weakness is that drawn rows
 are seldom hit in wide exact tables, and a miss there reads one cache line where a hit reads two.
 
 Full tables showed something else: an edit resubmits all its entries, and took 7 to 27 s, most of it before the acknowledgement.

@@ -83,7 +83,7 @@ times are therefore far too long, and the leader's processor time is the better 
 
 Random operations found three mistakes of ours. p4c adds `NoAction` to a table with a profile as default-only, and we had
 refused it as a member. A missing entry at priority 0 was `NOT_FOUND`, and a default entry's count could not be set to 0. They also found
-[twenty-odd places](../../docs/controllers.md#where-simple_switch_grpc-differs) where `simple_switch_grpc` departs from the
+[twenty-odd places](../../docs/reference/controllers.md#where-simple_switch_grpc-differs) where `simple_switch_grpc` departs from the
 specification. The worst gives the right status and leaves half a group behind, so the check compares whole states after
 each failed write to a group. It first emptied both switches whenever they had parted, and then no table ever filled. Now it
 repairs the stock one.

@@ -22,7 +22,7 @@ These were weighed on paper, before there was code to measure. Only the last was
 3. **Proof by counters**: poll until what entered equals what left. After a crash the sums never meet, and
    the hand-over of registers would wait on the orchestrator, which may be dead.
 4. **Tags that name an entry on the next node, and markers that follow the last packet.** Every change is a
-   new *generation*, a whole acyclic graph with its backups. See [docs/forwarding.md](../../docs/forwarding.md).
+   new *generation*, a whole acyclic graph with its backups. See [docs/forwarding.md](../../docs/design/forwarding.md).
 
 ## What the last one bought
 

@@ -1,6 +1,6 @@
 # Keeping a flow in order across a flip
 
-> **Superseded in part.** A flip still holds packets behind `close` markers, but a port's hold no longer gives up after 150 ms. After a failure, order at a register rests on [marks](../../docs/forwarding.md#order-at-a-register).
+> **Superseded in part.** A flip still holds packets behind `close` markers, but a port's hold no longer gives up after 150 ms. After a failure, order at a register rests on [marks](../../docs/design/forwarding.md#order-at-a-register).
 
 **Problem.** A packet must see every register write by the earlier packets of its flow. The protocol as first
 written held packets only for a hand-over. But where the owner stays and the route to it changes, the first

@@ -1,6 +1,6 @@
 # Parking packets at a dead end
 
-> **Superseded in part.** Buffering and `Resume` stand. Resumed packets are now put in order at a register by [marks](../../docs/forwarding.md#order-at-a-register).
+> **Superseded in part.** Buffering and `Resume` stand. Resumed packets are now put in order at a register by [marks](../../docs/design/forwarding.md#order-at-a-register).
 
 **The problem.** A failure may cost one second of packets, and after that only those with no path.
 A hop has one backup, so two failures on one lane leave a *dead end*, where packets were dropped until the leader

@@ -64,7 +64,7 @@ the shorter records. I cannot say which of them it met.
 | A new leader answered after 5 s, whether or not it had heard the nodes. | The same wait, of 15 s at most. |
 | The store, or the leader, stalls for seconds, and the first answers have the counts from before. | The same wait. A slow repair under a running leader holds no request. |
 | A frozen switch is fenced by those that send to it, given up by its controller, and then fenced by its idle neighbours. | Nothing: it took 3.1 s on an idle machine, and up to 4.1 s at a load of 130 to 200. |
-| A repair waits rather than strand a node that only the control plane cannot reach. | Nothing. [promises.md](../../docs/promises.md) says so. |
+| A repair waits rather than strand a node that only the control plane cannot reach. | Nothing. [promises.md](../../docs/reference/promises.md) says so. |
 
 The check that found the fault then held at loads of 114 to 206. Its worst lag was 5.1 s from the packet's sending,
 where it allows 6 s for that. With the soak's mix of control and node faults, for 3.4 minutes at loads of 22 to 43, it

@@ -5,7 +5,7 @@ the 60 programs pass the budget. The best splits known when we began carried 966
 annealing for each program and then CP-SAT. We have about ten core-seconds offline, and three in a live cluster.
 
 All figures are CPU time on a machine that was shared, often at a load of two or three times its cores, and
-one run each. Unless it says otherwise, a figure is in the whole-field model of [docs/solvers.md](../../docs/solvers.md).
+one run each. Unless it says otherwise, a figure is in the whole-field model of [docs/solvers.md](../../docs/design/solvers.md).
 
 ## Five designs
 

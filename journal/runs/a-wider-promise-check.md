@@ -1,7 +1,7 @@
 # A wider promise check
 
-Reviews of 6951e5d found about 150 bugs, and the [recorded check](../../docs/promise-check.md) had seen few of them. It never stopped the cluster,
-undid an edit, read a register, sent a full frame, spoke P4Runtime, or let a fault last. It now does, and [the list of promises](../../docs/promise-list.md)
+Reviews of 6951e5d found about 150 bugs, and the [recorded check](../../benchmarks/promises/README.md) had seen few of them. It never stopped the cluster,
+undid an edit, read a register, sent a full frame, spoke P4Runtime, or let a fault last. It now does, and [the list of promises](../../benchmarks/promises/promise-list.md)
 says what it still lacks. It was extended and run independently of the system's code.
 
 ## Excuses that went, and those that came

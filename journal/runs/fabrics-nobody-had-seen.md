@@ -87,7 +87,7 @@ the result if it avoids that switch. It mended a small made-up case, and **none 
 - A deployment on a detour keeps its primary paths reserved. On one of the full links that was 143 Mbit/s which nothing used.
 
 A real remedy would treat the detour as a claim on links, and move whoever holds them, as [making room](../decisions/making-room.md) does for
-an edit. For now the reason names the deployment whose detour does not fit, and [promises](../../docs/promises.md) states the limit.
+an edit. For now the reason names the deployment whose detour does not fit, and [promises](../../docs/reference/promises.md) states the limit.
 
 ## What it does not show
 

@@ -2,7 +2,7 @@
 
 **Problem.** The project rests on two claims about hosts: that added bytes slow RPCs, and that a change of
 program goes unnoticed. Counting our own UDP packets shows neither. So Linux's TCP was put on both ends
-([goodput](../../docs/goodput.md), [real hosts](../../docs/real-hosts.md)). The machine was shared throughout, with load
+([goodput](../../docs/design/goodput.md), [real hosts](../../docs/tutorials/real-hosts.md)). The machine was shared throughout, with load
 averages from 40 to over 300 on 32 cores.
 
 ## The first run measured the emulator

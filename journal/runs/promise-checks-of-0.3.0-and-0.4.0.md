@@ -1,6 +1,6 @@
 # The promise check on 0.3.0 and 0.4.0
 
-[docs/promise-check.md](../../docs/promise-check.md) describes the check.
+[docs/promise-check.md](../../benchmarks/promises/README.md) describes the check.
 
 ## Results of 0.4.0
 
@@ -36,7 +36,7 @@ In none was an acknowledgement or an answered write of entries lost, a register 
 
 In all but A, an orchestrator, a switch or an endpoint logged [a traceback](../bugs/controllers/a-stream-that-ends-twice-logs-a-traceback.md), "Failed to handle cancellation", and went on.
 
-**What has no record:** a soak (the last, of b8feb91b, missed P109) and `benchmarks.writes.faults`, which were not run on this code, and all that is [not checked here](../../docs/promise-check.md#what-is-not-checked-here).
+**What has no record:** a soak (the last, of b8feb91b, missed P109) and `benchmarks.writes.faults`, which were not run on this code, and all that is [not checked here](../../benchmarks/promises/README.md#what-is-not-checked-here).
 
 **Where the check is still looser than a promise:**
 
@@ -70,7 +70,7 @@ These are all the runs of that code, but for one later fix to the routes of reci
 - **At 3 Mpps, the largest tenants lose packets that have a path.** With edits, drains and control faults, and no node failed, three tenants lost 2.5 million
   of 254 million, all counted as `link_overload`. The machine was short of cores, and the cause has not been traced further.
 - **A flow's order returns late.** If all of a rack's switches wake with no leader, what was buffered is overtaken once a leader has laid routes: up to 15 s after they woke,
-  where the check allows 10. [promises.md](../../docs/promises.md) allows it. Where this was traced, no count repeated.
+  where the check allows 10. [promises.md](../../docs/reference/promises.md) allows it. Where this was traced, no count repeated.
 - **A rack that is cut off from the leader buffers until it is joined again.** The late packets were all sent to such racks, in a partition of 30 s. The check allows 25.
 - **On links that are half full, the leader can still be overrun.** One version took 364 s to go live, 156 s of them with no fault. Changes of hardware there may be blocked.
 

@@ -1,6 +1,6 @@
 # Results of 0.1.0 to 0.4.0
 
-This is as it stood at 0.4.0, which it calls "the fixes" and "the present code". [docs/results.md](../../docs/results.md) has the latest figures.
+This is as it stood at 0.4.0, which it calls "the fixes" and "the present code". [docs/results.md](../../docs/reference/results.md) has the latest figures.
 
 `kestrel` is 1,200 switches, 60 programs and 15,000 tables, from the outside checks' generator. With `--tangled` its programs
 rewrite metadata and headers in place. `check_live.py` and `check_plan.py` are those checks, which share no code with Tasuki and
@@ -107,8 +107,8 @@ then has 8 cores, shared with 22 controllers. Edits took up to **5.8 s** before 
 ## Splitting and placing
 
 `tasuki place WORKLOAD`, on 32 cores that had eight to fourteen times as much work as they could do. Carried bytes leave out the two of the tag.
-`check_plan.py` was run on one of these plans, and found no fault. [compiler.md](../../docs/compiler.md#results) has other shapes of program, and
-[solvers.md](../../docs/solvers.md#edits) has edits.
+`check_plan.py` was run on one of these plans, and found no fault. [compiler.md](../../docs/design/compiler.md#results) has other shapes of program, and
+[solvers.md](../../docs/design/solvers.md#edits) has edits.
 
 | | time | carried bytes, sum and worst | refused | target |
 |---|---|---|---|---|
@@ -197,8 +197,8 @@ The runs marked * began while an earlier cluster was still running. Version 0.2.
 | an idle switch | `benchmarks/control/startup.py` | 9.4 MB | 15 MB |
 | 2, 4, 8 and 24 machines of 8 cores | [journal](line-rate.md), 15 s each, no edits, and before the native datapath | 0.25, 0.73, 1 and **2 Mpps** | 3 Mpps |
 | a hop at light load, median | `benchmarks/packets/links.py --pods 2 --routes 1 --pps 100` | 0.18 ms | 0.5 ms |
-| TCP through edits and a drain | [real-hosts.md](../../docs/real-hosts.md) | no drop, reordering or reset; a few tail loss probes | no retransmission |
-| what 48 bytes cost an RPC | [goodput.md](../../docs/goodput.md) | 18% longer at half load, 33% at 80%; our 6 bytes, 2 to 3% | about 25%, by the operator's estimate |
+| TCP through edits and a drain | [real-hosts.md](../../docs/tutorials/real-hosts.md) | no drop, reordering or reset; a few tail loss probes | no retransmission |
+| what 48 bytes cost an RPC | [goodput.md](../../docs/design/goodput.md) | 18% longer at half load, 33% at 80%; our 6 bytes, 2 to 3% | about 25%, by the operator's estimate |
 
 ## Missed, and still open
 
@@ -211,7 +211,7 @@ The runs marked * began while an earlier cluster was still running. Version 0.2.
 - **The fifth promise is not kept everywhere.** At 3 Mpps with drains and faults of the control plane, the largest tenants lost 1% of all packets to overload, all counted.
   Of 600 seeds of `python -m tests.simulator --paths`, 830455 and 830472 lose packets that had a path. Of 2,400 of `--copies`, 840631 counts 7 of its 9 losses.
 - **It also has limits by design**: after several failures packets wait for a leader, in 128 MB a node, and `switch_failure` is far too high when a rack dies
-  whole. [promises.md](../../docs/promises.md) lists them all.
+  whole. [promises.md](../../docs/reference/promises.md) lists them all.
 - **3 Mpps.** No run on several machines was free of loss through edits and a drain. Overloaded ones also fenced live
   switches and left packets unexplained. That is [mended](line-rate.md#far-too-much-traffic), but checked
   only on loopback.

@@ -1,6 +1,6 @@
 # Results of 0.5.0
 
-The last runs for [docs/results.md](../../docs/results.md), the worse ones too. All ran with etcd on a virtual EPYC of 32 cores and 128 GB that ran nothing else.
+The last runs for [docs/results.md](../../docs/reference/results.md), the worse ones too. All ran with etcd on a virtual EPYC of 32 cores and 128 GB that ran nothing else.
 "Stolen" is how long its cores together waited for their host in a whole run. Workloads are the outside generator's unless a section says otherwise, at seeds on which nothing was tuned.
 Times are in seconds unless marked. With fewer than 300 edits, the slowest stands in for the p99.
 

@@ -2,7 +2,7 @@
 
 A reading of 0.5.0 (25fefe84) found 46 disagreements between documents (D), 27 promises that had become weaker (W), and 33 places that allow less than the operator asked (L).
 A model that wrote none of the code settled each before 0.6.0. *Shown by* names a file of `tests/` that was run whole, and passed or failed as expected. **Read** means that only documents or code were read.
-*Open* means that the promise stands, and [known-issues.md](../../docs/known-issues.md) names the miss. No cluster was driven by hand, and nothing was measured again.
+*Open* means that the promise stands, and [known-issues.md](../../docs/reference/known-issues.md) names the miss. No cluster was driven by hand, and nothing was measured again.
 
 | id | about | outcome | shown by |
 |---|---|---|---|

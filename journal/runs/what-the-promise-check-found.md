@@ -1,6 +1,6 @@
 # What the promise check found
 
-[The check](../../docs/promise-check.md) has been run on three bodies of code: the first, with a packet path in Python, the second, and the present one.
+[The check](../../benchmarks/promises/README.md) has been run on three bodies of code: the first, with a packet path in Python, the second, and the present one.
 In no run was an acknowledgement lost, a packet mixed or duplicated, or a limit or the budget passed. Every
 finding was about the fifth promise, about order, or about time.
 

@@ -36,7 +36,7 @@ be sound all along, so a path was left, and the drops begin while it is still ou
 120 seeds with node faults, to 2 to 14 packets. So the planner was fixed: it no longer replaces routes
 with worse ones unless the nodes themselves report that packets have nowhere to go. In every seed, nodes now go
 unheard for up to 4 s, and that alone must lose nothing. The excuse remains for a real failure on top of it, which
-[promises.md](../../docs/promises.md) lists as a shortfall.
+[promises.md](../../docs/reference/promises.md) lists as a shortfall.
 
 A third reading narrowed two excuses, and 1,000 seeds passed as before. `unknown_vni` had covered packets sent
 at any time to an endpoint that was ever silent, even those already excused for dying with it. It now covers only

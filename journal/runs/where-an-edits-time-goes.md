@@ -18,7 +18,7 @@ of 32 cores. All six runs had 0 faults. Medians, with ranges:
 | draining 80 switches | 21.6 s (19.5 to 21.6) | 7.7 s (7.6 to 7.8) | 0.36 |
 | worst bytes added | 8 | 6 | |
 
-The same comparison for the final code is in [results.md](../../docs/results.md). Its burst is about as fast, and its
+The same comparison for the final code is in [results.md](../../docs/reference/results.md). Its burst is about as fast, and its
 drain and slowest edit are slower. The work between was on failures and on what creeps: see the last section.
 
 ## The parts of one edit

@@ -1,6 +1,6 @@
 # Where the documents allowed less than was promised
 
-A review of 6951e5d held the documents against [the list of promises](../../docs/promise-list.md). These are the places where they allowed less, with
+A review of 6951e5d held the documents against [the list of promises](../../benchmarks/promises/promise-list.md). These are the places where they allowed less, with
 the commits that brought each in. *After* says whether the words came in answer to a failing run. None of them changes what is promised.
 This is how things stood then: each bug's own file says what became of it.
 

@@ -1,4 +1,4 @@
-"""The commands as a person or a script runs them. docs/tutorial.md runs the rest."""
+"""The commands as a person or a script runs them. docs/tutorials/tutorial.md runs the rest."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""The README's and the guides' commands run as written, and the examples in docs/api.md are valid."""
+"""The README's and the guides' commands run as written, and the API page's examples are valid."""
 
 import os
 import re
@@ -49,17 +49,19 @@ def run_steps(steps, folder, **variables):
 
 def test_the_tutorial_runs_as_written(tmp_path):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
-    (up, _), *steps = steps_of("tutorial.md")
+    (up, _), *steps = steps_of("tutorials/tutorial.md")
     _, _, fabric, _, state = shlex.split(up)
     with running_cluster(tmp_path / fabric, tmp_path / state):
         run_steps(steps, tmp_path)
-        subprocess.run([sys.executable, "-c", *blocks("api.md", "python")], cwd=tmp_path, check=True)
+        subprocess.run(
+            [sys.executable, "-c", *blocks("reference/api.md", "python")], cwd=tmp_path, check=True
+        )
 
 
 def test_the_guide_to_ones_own_program_runs_as_written(tmp_path):
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     with running_cluster(tmp_path / "examples/fabric.json", tmp_path / "run"):
-        run_steps(list(steps_of("your-program.md")), tmp_path, TASUKI_STATE="run")
+        run_steps(list(steps_of("tutorials/your-program.md")), tmp_path, TASUKI_STATE="run")
 
 
 def test_the_readmes_commands_run_as_written(tmp_path):
@@ -73,15 +75,15 @@ def test_the_readmes_commands_run_as_written(tmp_path):
 
 def test_the_guide_to_changing_the_fabric_runs_as_written(tmp_path):
     with running_cluster(ROOT / "examples/fabric.json", tmp_path / "run"):
-        run_steps(list(steps_of("changing-the-fabric.md")), tmp_path, TASUKI_STATE="run")
+        run_steps(list(steps_of("operating/changing-the-fabric.md")), tmp_path, TASUKI_STATE="run")
 
 
 def test_the_formats_that_are_shown_can_be_read():
-    fabric, deployment = map(yaml.safe_load, blocks("api.md", "yaml"))
+    fabric, deployment = map(yaml.safe_load, blocks("reference/api.md", "yaml"))
     assert load_service(deployment, load_fabric(fabric)).ports
 
 
 def test_the_tests_that_are_shown_pass_on_the_firewall(tmp_path):
-    (tests := tmp_path / "tests.yaml").write_text(*blocks("trying-an-edit.md", "yaml"))
+    (tests := tmp_path / "tests.yaml").write_text(*blocks("tutorials/trying-an-edit.md", "yaml"))
     report = run_tests_of(ROOT / "examples/deployments/firewall.json", tests)
     assert (report.passed, report.failed) == (4, 0)

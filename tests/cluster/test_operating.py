@@ -1,4 +1,4 @@
-"""The procedures of docs/operating.md, judged by whether a tenant's packets get through."""
+"""The procedures of docs/operating, judged by whether a tenant's packets get through."""
 
 import json
 import os

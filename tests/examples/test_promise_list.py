@@ -6,12 +6,12 @@ from pathlib import Path
 from benchmarks.promises.lies import LIES
 from benchmarks.promises.verdicts import PROMISES, TARGETS
 
-DOCS = Path(__file__).parents[2] / "docs"
+CHECKER = Path(__file__).parents[2] / "benchmarks/promises"
 CHECKS = {check.__name__ for check in PROMISES + TARGETS}
 
 
 def rows():
-    return re.findall(r"^\| P(\d+) \|.*\| (.*) \|$", (DOCS / "promise-list.md").read_text(), re.MULTILINE)
+    return re.findall(r"^\| P(\d+) \|.*\| (.*) \|$", (CHECKER / "promise-list.md").read_text(), re.MULTILINE)
 
 
 def test_no_promise_has_left_the_list():
@@ -29,4 +29,4 @@ def test_every_check_has_a_planted_fault_that_it_must_find():
 
 
 def test_every_check_is_described():
-    assert set(re.findall(r"`(\w+)`", (DOCS / "promise-check.md").read_text())) >= CHECKS
+    assert set(re.findall(r"`(\w+)`", (CHECKER / "README.md").read_text())) >= CHECKS

@@ -36,12 +36,12 @@ def test_tcp_finds_the_path_mtu_and_loses_nothing_to_edits_and_a_drain():
 
 
 def test_the_guide_runs_as_written():
-    (isolate,) = [block for block in blocks("real-hosts.md", "") if block.startswith("unshare")]
+    (isolate,) = [block for block in blocks("tutorials/real-hosts.md", "") if block.startswith("unshare")]
     shell = shlex.split(isolate)
     if not (shutil.which("jq") and shutil.which("curl")) or subprocess.run([*shell, "-c", ":"]).returncode:
         pytest.skip("needs jq, curl, and mount and pid namespaces")
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"}
-    script = "".join(blocks("real-hosts.md", "sh"))
+    script = "".join(blocks("tutorials/real-hosts.md", "sh"))
     printed = subprocess.check_output([*shell, "-ec", script], cwd=ROOT, env=environment, text=True)
     assert {"refused", "balanced", "intact"} <= set(printed.splitlines())
     assert "Frag needed" in printed

@@ -1,4 +1,6 @@
-"""Models of the protocols for registers, small enough to be searched. docs/forwarding.md gives the rules.
+"""Models of the protocols for registers, small enough to be searched.
+
+docs/design/forwarding.md gives the rules.
 
 | file | job |
 |---|---|

@@ -1,4 +1,4 @@
-"""What writes, edits and undos do to the entries of `lab.Shape`, as docs/entries.md has it."""
+"""What writes, edits and undos do to the entries of `lab.Shape`, as docs/reference/entries.md has it."""
 
 import copy
 from collections.abc import Iterator

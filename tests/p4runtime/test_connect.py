@@ -1,4 +1,4 @@
-"""`tasuki connect`: through changes of leader, over TLS, and as docs/controllers.md shows it."""
+"""`tasuki connect`: through changes of leader, over TLS, and as docs/reference/controllers.md shows it."""
 
 import re
 import shlex
@@ -38,7 +38,7 @@ from tests.support.p4runtime import (
 from tests.support.waiting import PATIENCE_S, eventually
 
 ROOT = Path(__file__).parents[2]
-PAGE = (ROOT / "docs" / "controllers.md").read_text()
+PAGE = (ROOT / "docs/reference/controllers.md").read_text()
 ENTRY = exact("hosts", 1, action("forward", 2))
 
 
@@ -48,7 +48,7 @@ ENTRY = exact("hosts", 1, action("forward", 2))
 def test_a_controller_sees_only_a_delay_when_the_leader_changes(tmp_path, fault, store):
     """A write that took effect twice, or not at all, would end as ALREADY_EXISTS or NOT_FOUND.
 
-    A leader that is paused while it holds SQLite's lock cannot be replaced, as docs/operating.md says.
+    A leader that is paused while it holds SQLite's lock cannot be replaced, as docs/operating/store.md says.
     """
     if store == "etcd" and find_etcd() is None:
         pytest.skip("etcd is not installed: run `make etcd`")

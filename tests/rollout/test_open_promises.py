@@ -1,4 +1,7 @@
-"""Promises of docs/promise-list.md that the design does not keep. Each is in docs/known-issues.md."""
+"""Promises of benchmarks/promises/promise-list.md that the design does not keep.
+
+Each is in docs/reference/known-issues.md.
+"""
 
 from itertools import pairwise
 

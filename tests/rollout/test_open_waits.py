@@ -1,4 +1,7 @@
-"""Where flows, edits or counts still wait for longer than they should. Each is in docs/known-issues.md."""
+"""Where flows, edits or counts still wait for longer than they should.
+
+Each is in docs/reference/known-issues.md.
+"""
 
 from collections.abc import Collection
 from dataclasses import replace

@@ -1,4 +1,4 @@
-"""Known issues where links are short of room. Each is in docs/known-issues.md."""
+"""Known issues where links are short of room. Each is in docs/reference/known-issues.md."""
 
 import math
 

@@ -1,4 +1,4 @@
-"""Real Linux hosts: network namespaces whose vxlan devices talk to endpoints, as in docs/real-hosts.md.
+"""Linux hosts: network namespaces whose vxlan devices talk to endpoints. See docs/tutorials/real-hosts.md.
 
 All of this changes interfaces, so it belongs in a network namespace of its own. See `ISOLATED`.
 """

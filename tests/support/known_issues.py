@@ -1,4 +1,4 @@
-"""Marks a test of a row of docs/known-issues.md, so that only the issue itself is an expected failure."""
+"""Marks a test of a row of docs/reference/known-issues.md, so that only that issue is expected to fail."""
 
 import pytest
 

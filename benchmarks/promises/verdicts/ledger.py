@@ -1,6 +1,6 @@
 """Holds the ledger's steps against a model of what versions, undos and writes do to entries.
 
-The model is docs/entries.md. It follows a wrong reading, so that one breach is told once.
+The model is docs/reference/entries.md. It follows a wrong reading, so that one breach is told once.
 """
 
 import math

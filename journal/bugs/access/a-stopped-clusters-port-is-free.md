@@ -18,7 +18,7 @@ the token must be worthless.
 - A token that dies with each stop breaks the promise that a folder resumes with the same one, and every tenant's too.
 - The page could challenge the server first. But a stranger who has the port has the origin, and serves the next page itself.
 
-**What does work.** A cluster file with one machine gives the API TLS, and [operating.md](../../../docs/operating.md#one-machine) now says so. It is not the
+**What does work.** A cluster file with one machine gives the API TLS, and [operating.md](../../../docs/operating/running.md#one-machine) now says so. It is not the
 default, since clients of `tasuki up FABRIC` are promised plain `http://` addresses.
 
 **Test.** `tests/cluster/test_impostors.py` has one that is expected to fail for plain HTTP, and one that passes with TLS.

@@ -1,7 +1,7 @@
 # Open: failures that still cost packets or an edit
 
 A review of the fixes for failures found these. The first two follow from choices of design, so they are known issues, and their tests in
-`tests/rollout/test_open_failures.py` are expected to fail. The packets are counted. Only the third is shown to have no fix, and is [a limit](../../../docs/promises.md).
+`tests/rollout/test_open_failures.py` are expected to fail. The packets are counted. Only the third is shown to have no fix, and is [a limit](../../../docs/reference/promises.md).
 
 **The first packets to reach a switch with no way on are lost.** A leaf loses all its uplinks. It can learn of that only by a silence, which takes 0.9 s
 from its first packet or probe, and the rack sends to it meanwhile. Those packets can leave it only through the rack, and a rack never carries transit

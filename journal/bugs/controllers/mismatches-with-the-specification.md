@@ -17,7 +17,7 @@
 | An acknowledgement of an unknown digest got silence. | Its id was not checked. | It gets a stream error. |
 | A file's clone session 0 could be read and not deleted. | Id 0 was always refused. | It is refused only if no such session exists. |
 
-**Kept.** Forgotten election ids, missing packet-out metadata and `ReadRequest.role`: [the manual](../../../docs/controllers.md#where-tasuki-follows-simple_switch_grpc) has the evidence from PI and from clients, which was read in their sources.
+**Kept.** Forgotten election ids, missing packet-out metadata and `ReadRequest.role`: [the manual](../../../docs/reference/controllers.md#where-tasuki-follows-simple_switch_grpc) has the evidence from PI and from clients, which was read in their sources.
 A pipeline that does not fit stays `RESOURCE_EXHAUSTED`, since 0.5.0 promises that. Rates for an action that does not read the meter are no mismatch: `v1model.p4` says that every hit runs it.
 
 **Open, and not tried.** A default entry's direct counter and meter need cells for misses in the interpreter, the engine and the shards. Members of a value set with masks need a new form in entries files.

@@ -5,7 +5,7 @@ before the row's first packet. None of 80 packets was green, where 50 are with n
 
 **Cause.** By reading, the deleted row's cell keeps its mark, and is the only one that has it.
 
-**Fix.** None, since no promise is broken. [meters.md](../../../docs/meters.md#limits) has said since 0.3.0 that what was spent may stay spent "for a row that
+**Fix.** None, since no promise is broken. [meters.md](../../../docs/reference/meters.md#limits) has said since 0.3.0 that what was spent may stay spent "for a row that
 is deleted and inserted again". That also happens with no edit, whenever the row gets its old cell.
 
 **Test.** One was expected to fail for a while. It asked for full buckets, and was removed.

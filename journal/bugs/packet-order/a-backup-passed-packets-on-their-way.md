@@ -6,7 +6,7 @@ So could one that a killed switch had passed to a slow neighbour, and one that w
 **Cause.** A backup was taken at once. `Overtaken` drops what is stuck, but it travels *behind* the packets that are on their way, and starts only when the far end notices.
 
 **Fix.** The backup waits until the old way is empty or sealed. The routes name the hops beyond each hop that has a backup, and a flooded `Bypass` asks for a `Flush` through each of them.
-See [forwarding.md](../../../docs/forwarding.md#order-at-a-register). Nobody waits for the failed node itself: its neighbours fence it, and an ended session gives no more packets.
+See [forwarding.md](../../../docs/design/forwarding.md#order-at-a-register). Nobody waits for the failed node itself: its neighbours fence it, and an ended session gives no more packets.
 
 These lost:
 - To judge at the owner. Packets of the old way and of the new come with the same tag, often on the same link, and mixed with those of other sources.

@@ -11,7 +11,7 @@ Three smaller causes came out of the same runs:
 - An owner's `Run` entries whose waits had all run out went in the order of their tags, not of their ranks.
 - A node ignored all word of a generation's stuck packets once it had removed that generation, even from a switch that was only now back from a cut.
 
-**Fix.** See [forwarding.md](../../../docs/forwarding.md#order-at-a-register). A hop that returns waits for a `flush` of the old way. Packets that a backup may have passed are dropped, and counted.
+**Fix.** See [forwarding.md](../../../docs/design/forwarding.md#order-at-a-register). A hop that returns waits for a `flush` of the old way. Packets that a backup may have passed are dropped, and counted.
 
 These lost:
 - A backup that waits for the stuck packets. It would wait for a node that may never answer, at each failure.

@@ -1,6 +1,6 @@
 # Packets that wait on a switch can meet a register after later ones
 
-> **Mended in 0.5.0** by [marks](../../../docs/forwarding.md#order-at-a-register), which replaced all the waits below. A late packet is dropped, and counted.
+> **Mended in 0.5.0** by [marks](../../../docs/design/forwarding.md#order-at-a-register), which replaced all the waits below. A late packet is dropped, and counted.
 
 A review of [the fix for their order](a-fence-in-a-flip-reorders-a-flow.md) found these gaps. In each, nothing is lost and `register_losses` does not rise.
 

@@ -26,7 +26,7 @@ class SolverName(enum.StrEnum):
     DEFAULT = "default"
     # Gains a proven optimum on small programs: 4.4 bytes against 4.5 up to 125 tables, in the whole-field
     # model. It is off because it took 27 s against 3 s beyond 300 tables, and did worse there. Choose it to
-    # check the search. See journal/decisions/searching-for-splits.md, and docs/solvers.md for the figures.
+    # check the search. See journal/decisions/searching-for-splits.md, and docs/design/solvers.md.
     EXACT = "exact"
     HERMES = "hermes"
     PLAIN = "plain"

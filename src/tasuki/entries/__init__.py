@@ -1,4 +1,4 @@
-"""A deployment's entries, as one switch would hold them, and writes to them. No I/O. See docs/entries.md.
+"""A deployment's entries, as one switch holds them, and their writes. No I/O. See docs/reference/entries.md.
 
 ```
 updates      what a controller writes, and why that may be rejected

@@ -1,4 +1,4 @@
-"""The forwarding protocol that planners write and nodes follow. See docs/forwarding.md."""
+"""The forwarding protocol that planners write and nodes follow. See docs/design/forwarding.md."""
 
 from tasuki.forwarding.entries import (
     TO_STANDBY,

@@ -1,4 +1,4 @@
-"""Cuts the tables and arrays that no switch can hold into shards. No I/O. See docs/shards.md.
+"""Cuts the tables and arrays that no switch can hold into shards. No I/O. See docs/reference/shards.md.
 
 ```
 sharding     what is cut, and into how many shards of which size

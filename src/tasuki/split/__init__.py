@@ -1,7 +1,7 @@
 """Splits one BMv2 program into a chain of them, with the fewest bytes carried between.
 
 `dataflow` finds what really depends on what, `carry` what would cross a cut, `search` where to cut, and
-`emit` writes the segments. `plain` is the simple method that they must beat. docs/compiler.md has the
+`emit` writes the segments. `plain` is the simple method that they must beat. docs/design/compiler.md has the
 details.
 """
 

@@ -1,4 +1,4 @@
-"""Takes a write from its decision to the store and to the switches. No I/O. See docs/entries.md.
+"""Takes a write from its decision to the store and to the switches. No I/O. See docs/reference/entries.md.
 
 ```
 writer        the state machine: saves, feeds, answers and compaction, for all deployments

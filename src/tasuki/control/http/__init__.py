@@ -1,4 +1,4 @@
-"""The HTTP API, which docs/api.md describes.
+"""The HTTP API, which docs/reference/api.md describes.
 
 A request passes `connections` (limits on every client), then `access` (authentication, and whether this
 orchestrator leads), then one of `routes`. `problems` turns errors into responses. `short_cuts` serves the

@@ -1,4 +1,6 @@
-"""Serves each deployment to its tenant's controllers as one P4Runtime switch. See docs/controllers.md.
+"""Serves each deployment to its tenant's controllers as one P4Runtime switch.
+
+See docs/reference/controllers.md.
 
 ```
 server     who may call, and which orchestrator answers

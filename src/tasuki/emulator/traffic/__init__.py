@@ -1,4 +1,7 @@
-"""Offers each deployment its demand, and accounts for every packet. docs/traffic.md shows how to use it."""
+"""Offers each deployment its demand, and accounts for every packet.
+
+docs/reference/traffic.md shows how to use it.
+"""
 
 from tasuki.emulator.traffic.enlarging import enlarge_workload
 from tasuki.emulator.traffic.generator import Traffic, processes_for, with_sinks

@@ -1,4 +1,4 @@
-"""Binding and committing generations. docs/forwarding.md gives the rules.
+"""Binding and committing generations. docs/design/forwarding.md gives the rules.
 
 The caller feeds a machine events, calls `advance`, and moves what is `waiting` to the neighbours with `take`,
 until it is `settled`. What waits for a neighbour with no session belongs to the next session: dial the

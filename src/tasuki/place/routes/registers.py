@@ -1,4 +1,4 @@
-"""Which copy owns each register, and the routes of its writes. See docs/forwarding.md."""
+"""Which copy owns each register, and the routes of its writes. See docs/design/forwarding.md."""
 
 import math
 from collections import defaultdict

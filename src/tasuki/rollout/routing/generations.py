@@ -2,7 +2,7 @@
 
 A packet is never mixed, because a generation is committed only when all its switches hold it, and its
 tags are freed only when it has closed on every node in reach. Its endpoints hold it too, or are *invited*:
-they send nothing into it before they have got it from a switch. See docs/forwarding.md for the rest.
+they send nothing into it before they have got it from a switch. See docs/design/forwarding.md for the rest.
 """
 
 from collections.abc import Collection, Iterable, Iterator

@@ -1,7 +1,7 @@
 """Chooses the segment of each table, so that the worst cut carries the fewest bytes.
 
 Start at `solver.py`. By default `annealing` searches, and `recutting` improves each of its results by the
-minimum cuts of `flows`. docs/solvers.md compares the solvers.
+minimum cuts of `flows`. docs/design/solvers.md compares the solvers.
 """
 
 from tasuki.split.search.graph import Graph

@@ -1,1 +1,4 @@
-"""P4Runtime on the wire: to nodes (docs/southbound.md), and from tenants (docs/controllers.md)."""
+"""P4Runtime on the wire, to nodes and from tenants.
+
+See docs/design/southbound.md and docs/reference/controllers.md.
+"""

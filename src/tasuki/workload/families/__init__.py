@@ -2,7 +2,7 @@
 
 `modular` tests validity and gives each result a field of its own. `tangled` works in place and tests
 nothing. `chains` is real P4, of network functions as people write them. `planted` hides a known split at the
-edge of every limit. docs/workloads.md says more.
+edge of every limit. docs/reference/workloads.md says more.
 """
 
 from collections.abc import Mapping
