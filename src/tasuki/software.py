@@ -12,9 +12,9 @@ from dataclasses import dataclass
 from tasuki import __version__
 from tasuki.errors import IncompatibleError
 
-PROTOCOL = 4
-OLDEST_PROTOCOL = 4
-SCHEMA = 6
+PROTOCOL = 5
+OLDEST_PROTOCOL = 5
+SCHEMA = 7
 
 NO_COMMON_PROTOCOL = "Go by way of a version that speaks both."
 """How a refusal for the protocol ends. Earlier versions say just the same, so it must not change."""

@@ -47,6 +47,8 @@ _STEPS_TO_6: list[Step] = [
     old_strings.note_string_types,
 ]
 
+_STEPS_TO_7: list[Step] = []
+
 FAULT = "conversion_failed"
 """The kind of the event that says that a step has failed."""
 
@@ -58,7 +60,8 @@ async def changes_to_open(
 ) -> dict[str, bytes | None]:
     """Return the changes for one commit. The blobs that they name are stored by then."""
     changes = await asyncio.to_thread(schema.migration, stored)
-    if schema.version_of(stored) >= 6:
+    stored_schema = schema.version_of(stored)
+    if stored_schema == schema.VERSION:
         return changes
     migrated = schema.applied(stored, changes)
     state = before = await asyncio.to_thread(ledger.load_state, migrated)
@@ -66,7 +69,7 @@ async def changes_to_open(
     without_files = {version.deployment for version in before.versions.values() if not version.file}
     for name in before.deployments:
         written = logs.get(name, write_log.Stored())
-        for step in [*_STEPS_TO_5, *_STEPS_TO_6] if name in without_files else _STEPS_TO_6:
+        for step in _steps_from(stored_schema, lacks_files=name in without_files):
             conversion = Conversion(blobs, stored, state.draft(), state.deployments[name], written)
             try:
                 await step(conversion)
@@ -80,6 +83,12 @@ async def changes_to_open(
             changes |= conversion.changes
             await asyncio.sleep(0)  # The leader's heartbeat shares this thread.
     return changes | (ledger.changes(before, state) if before.deployments else {})
+
+
+def _steps_from(stored_schema: int, *, lacks_files: bool) -> list[Step]:
+    if stored_schema >= 6:
+        return _STEPS_TO_7
+    return [*(_STEPS_TO_5 if lacks_files else ()), *_STEPS_TO_6, *_STEPS_TO_7]
 
 
 def _hold_back(conversion: Conversion, fault: str, now_s: float) -> None:
