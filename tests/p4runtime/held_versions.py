@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 from tasuki import api
-from tasuki.rollout.wishes.intent import KEPT_VERSIONS
+from tasuki.rollout.model.history import KEPT_VERSIONS
 from tests.p4runtime.entries_model import ROUTES, Change, RefusedError, Version
 from tests.p4runtime.one_switch import CHOICES, Comparison, comparison
 from tests.p4runtime.test_keeping import submit

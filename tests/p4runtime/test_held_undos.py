@@ -2,6 +2,7 @@
 
 import pytest
 
+from tasuki.rollout.model.history import KEPT_VERSIONS
 from tests.p4runtime.test_keeping import NO_RULES, PLAIN, submit, write
 from tests.support.programs.lab import rule
 
@@ -76,3 +77,14 @@ def test_a_held_undo_saves_no_write_from_a_file_that_removes_its_row(new_switch)
     assert undo(switch, 1) == [rule(1, 12)]
     assert submit(switch, **PLAIN.keys(max_hops=20)).discarded_rows == 1
     assert rows_of(switch) == []
+
+
+@pytest.mark.parametrize("held", [NO_RULES.keys(), PLAIN.keys(keep_entries=False), PLAIN.keys(rule(1, 12))])
+def test_an_undo_brings_back_the_rows_that_a_forgotten_held_version_discarded(new_switch, held):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[rule(1, 11)])
+    switch.rig.client.pause(switch.name)
+    for _ in range(KEPT_VERSIONS + 2):
+        submit(switch, **held, accept_loss=True)
+    resume(switch)
+    assert undo(switch, 1) == [rule(1, 11)]

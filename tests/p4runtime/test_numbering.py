@@ -24,7 +24,9 @@ KEY, RED = "key routes vrf", {b"red": 65535}
 
 def upgraded_switch(*key_types: str) -> SimpleNamespace:
     """A deployment with a string of `vrf_t` as schema 5 stored it, and a kept version for each key type."""
-    versions = {number: SimpleNamespace(number=number, set_aside=None) for number in range(len(key_types))}
+    versions = {
+        number: SimpleNamespace(number=number, set_aside_by_number={}) for number in range(len(key_types))
+    }
     state = State(strings={"id": {"vrf_t": RED}}, versions=SimpleNamespace(of=lambda _: versions))
     entries = SimpleNamespace(documents_written=Counter(), searches=0)
 

@@ -174,6 +174,6 @@ def _possible_losses(state: State) -> Iterator[Loss]:
         if kept.given_presets:
             message = f"The record of the presets of version {kept.number} of {deployment.name} is damaged."
             yield Loss(kept.given_presets, message, vital=False)
-        if kept.set_aside:
-            message = f"The rows that version {kept.number} of {deployment.name} discarded are damaged."
-            yield Loss(kept.set_aside, message, vital=False)
+        for number, digest in kept.set_aside_by_number.items():
+            message = f"The rows that version {number} of {deployment.name} discarded are damaged."
+            yield Loss(digest, message, vital=False)

@@ -48,6 +48,7 @@ from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedE
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, reconciler, version_key
 from tasuki.rollout.counts.counters import counting_copies
+from tasuki.rollout.model import history
 from tasuki.rollout.model.deployment_records import EntriesChange, KeptFiles, Version
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next
 from tasuki.rollout.wishes import intent
@@ -289,6 +290,14 @@ class _Edit:
         if self.submission.restores is None:
             return self._own_file if self.submission.has_a_file else self._version(self._origin).file
         restored = self._version(self.submission.restores)
+        if not history.accounts_for_all_after(
+            self.leader.state, self.known.id, restored.number, through=self._origin
+        ):
+            raise InputError(
+                f"Too many versions were held back after version {restored.number}, and any written rows "
+                "that they discarded are no longer stored. To go back without them, apply its document, "
+                "which `tasuki rollout show` prints."
+            )
         if restored.lacks_its_entries:
             raise InputError(
                 f"The entries that version {restored.number} kept were replaced before an upgrade, and are "
@@ -309,10 +318,7 @@ class _Edit:
         return dict(spaces)
 
     def _set_aside_after(self, number: int, *, through: int) -> list[str]:
-        """Name what the later versions that are still kept have set aside, the latest first."""
-        versions = self.leader.state.versions
-        found = (versions.get(version_key(self.known.id, n)) for n in range(through, number, -1))
-        return [version.set_aside for version in found if version and version.set_aside]
+        return history.set_aside_after(self.leader.state, self.known.id, number, through=through)
 
     async def _with_settings_kept(self) -> tuple[Document, Counter[str], tuple[Reason, ...]]:
         """Add the settings that the document keeps. Count the value sets that go, and name the orphaned."""

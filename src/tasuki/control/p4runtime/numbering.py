@@ -112,10 +112,9 @@ async def _numbers_in_use(switch: Switch, numbers: Numbers, types: FieldTypes) -
         deployment = switch.deployment
         kept = list(switch.leader.state.versions.of(deployment.id).values())
         found = await switch.leader.entries.read_each(deployment, partial(_present_entries, types))
-        for version in kept:
+        for blob in (each for version in kept for each in version.set_aside_by_number.values()):
             with contextlib.suppress(NotFoundError):  # The version is damaged in the store.
-                if version.set_aside:
-                    found.append(_discarded_entries(await switch.leader.blobs.get(version.set_aside)))
+                found.append(_discarded_entries(await switch.leader.blobs.get(blob)))
         if switch.deployment.version == deployment.version:
             break
     in_use, pace = defaultdict[str, set[int]](set), Pace()

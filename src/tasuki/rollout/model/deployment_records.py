@@ -78,6 +78,10 @@ class Version:
     """Where the rows that it has kept came from. It is emptied once those rows count as written."""
     disputed: DisputedNumbers = ()
     """Between it and the version that served. No write may have such a number while both run."""
+    forgotten_through: int = 0
+    """The last of the forgotten versions just after it of which `forgotten_set_aside` gives an account."""
+    forgotten_set_aside: tuple[tuple[int, str], ...] = ()
+    """The number and the `set_aside` of each of those versions that had one, which an undo to it needs."""
 
     @property
     def submitted(self) -> str:
@@ -86,7 +90,15 @@ class Version:
     @property
     def blobs(self) -> set[str]:
         documents = self.document, self.submitted, self.file, *self.kept_files
-        return {*documents, self.set_aside, self.given_presets or "", *self.row_texts} - {""}
+        return {*documents, *self.set_aside_by_number.values(), self.given_presets or "", *self.row_texts} - {
+            ""
+        }
+
+    @property
+    def set_aside_by_number(self) -> dict[int, str]:
+        """Name the blobs with what it, and the forgotten versions just after it, have set aside."""
+        own = {self.number: self.set_aside} if self.set_aside else {}
+        return own | dict(self.forgotten_set_aside)
 
 
 @dataclass(frozen=True, slots=True)

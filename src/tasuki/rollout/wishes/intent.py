@@ -17,6 +17,7 @@ from tasuki.rollout.model.deployment_records import (
 )
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, require_heritage, settle_kept_rows
+from tasuki.rollout.model.history import forget_versions, pass_over
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, users_of_releases
@@ -32,7 +33,6 @@ from tasuki.rollout.wishes.growth import reserve_faults
 from tasuki.rollout.wishes.tenancy import tenant_of
 from tasuki.rollout.wishes.walkthrough import Obstacle
 
-KEPT_VERSIONS = 10
 KEPT_RECEIPTS = 4096
 
 
@@ -195,15 +195,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
 
 
 def _without_the_saved_config(situation: Situation, edit: Edit, heritage: Heritage) -> State:
-    """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts.
-
-    The versions that it passes over have discarded no row after all, so an undo must bring none back.
-    """
-    versions, epochs = situation.state.versions, set()
-    for key, passed_over in versions.of(edit.deployment).items():
-        if heritage.entries_of < passed_over.number < edit.version:
-            versions[key] = replace(passed_over, set_aside="")
-            epochs.add(passed_over.counter_epoch)
+    """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts."""
+    epochs = {each.counter_epoch for each in pass_over(situation.state, edit.deployment, heritage.entries_of)}
     if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
     saved = sorted(epoch for epoch in epochs if epoch > heritage.counter_epoch)
@@ -273,16 +266,6 @@ def _fabrics_passed_on(_chain: Chain, _placement: Placement, _after: Release | N
     return []
 
 
-def _forget_versions(state: State, deployment: Deployment) -> None:
-    """Keep the latest versions, and any that packets may still meet, as they do during a pause."""
-    generations = state.generations_of(deployment.id)
-    running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
-    in_use = {release.version for release in running if release}
-    for key, version in state.versions.of(deployment.id).items():
-        if version.number <= deployment.version - KEPT_VERSIONS and version.number not in in_use:
-            del state.versions[key]
-
-
 def _remember(situation: Situation, edit: Edit, build: Build) -> None:
     state, metadata_bytes = situation.state, build.chain.metadata_bytes
     state.versions[version_key(edit.deployment, edit.version)] = Version(
@@ -309,7 +292,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         strands_writes=edit.entries.strands_writes,
         disputed=edit.entries.disputed,
     )
-    _forget_versions(state, state.deployments[edit.deployment])
+    forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
         receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt

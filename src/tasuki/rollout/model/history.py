@@ -1,0 +1,79 @@
+"""Which versions of a deployment are kept, and what an undo needs of those that are not.
+
+The latest ten are kept, and so is any that packets may still meet. A long pause therefore leaves a gap behind
+the version that serves. **What a version has set aside is kept for as long as an earlier version is**, since
+an undo to the earlier one must bring it back. The version before a gap holds it.
+"""
+
+from dataclasses import replace
+from itertools import pairwise
+
+from tasuki.rollout.model.deployment_records import Deployment, Version
+from tasuki.rollout.model.state import State, version_key
+
+KEPT_VERSIONS = 10
+MOST_FORGOTTEN_SET_ASIDES = 100
+"""Bounds what an endless pause can store. An undo across a gap with more is refused."""
+
+
+def forget_versions(state: State, deployment: Deployment) -> None:
+    """Delete from a draft the versions that are neither recent nor running."""
+    generations = state.generations_of(deployment.id)
+    running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
+    in_use = {release.version for release in running if release}
+    earlier = None
+    for version in _kept(state, deployment.id):
+        if version.number > deployment.version - KEPT_VERSIONS or version.number in in_use:
+            earlier = version
+            continue
+        del state.versions[version_key(deployment.id, version.number)]
+        if earlier:
+            earlier = _with_account_of(earlier, version)
+            state.versions[version_key(deployment.id, earlier.number)] = earlier
+
+
+def _with_account_of(earlier: Version, forgotten: Version) -> Version:
+    handed_on = list(earlier.forgotten_set_aside)
+    for number, blob in forgotten.set_aside_by_number.items():
+        if not handed_on or handed_on[-1][1] != blob:  # The same rows come back only once anyway.
+            handed_on.append((number, blob))
+    if not _adjoin(earlier, forgotten) or len(handed_on) > MOST_FORGOTTEN_SET_ASIDES:
+        return earlier
+    through = max(forgotten.number, forgotten.forgotten_through)
+    return replace(earlier, forgotten_through=through, forgotten_set_aside=tuple(handed_on))
+
+
+def pass_over(state: State, deployment: str, origin: int) -> list[Version]:
+    """Record in a draft that the latest version starts from `origin`, and return the versions in between.
+
+    Those have discarded no row after all, so an undo must bring none back.
+    """
+    since = [each for each in _kept(state, deployment) if each.number >= origin]
+    for version, following in pairwise(since):
+        state.versions[version_key(deployment, version.number)] = replace(
+            version,
+            set_aside=version.set_aside if version.number == origin else "",
+            forgotten_through=following.number - 1,
+            forgotten_set_aside=(),
+        )
+    return [each for each in since[:-1] if each.number > origin]
+
+
+def set_aside_after(state: State, deployment: str, number: int, *, through: int) -> list[str]:
+    """Name what the versions after `number` have set aside, the latest first."""
+    found = (each for version in _kept(state, deployment) for each in version.set_aside_by_number.items())
+    return [blob for later, blob in sorted(found, reverse=True) if number < later <= through]
+
+
+def accounts_for_all_after(state: State, deployment: str, number: int, *, through: int) -> bool:
+    """Say whether `set_aside_after` leaves nothing out."""
+    kept = (each for each in _kept(state, deployment) if number <= each.number <= through)
+    return all(_adjoin(*pair) for pair in pairwise(kept))
+
+
+def _adjoin(earlier: Version, later: Version) -> bool:
+    return max(earlier.number, earlier.forgotten_through) + 1 == later.number
+
+
+def _kept(state: State, deployment: str) -> list[Version]:
+    return sorted(state.versions.of(deployment).values(), key=lambda version: version.number)
