@@ -62,7 +62,7 @@ def _well_formed(vni: int) -> list[Request]:
     one, drain = "/v1/deployments/fuzzed", json.dumps({"switches": [], "allow_drops": False}).encode()
     tenant = {"vnis": [{"first": 5, "last": 6}], "endpoints": list(RACKS), "most_deployments": 2}
     capture = {"node": RACKS[0], "neighbour": "pod0-leaf0", "duration_s": 0.001, "most_packets": 1}
-    reads = ("", "/versions", "/routes", "/explanation", "/graph", "/counters", "/registers")
+    reads = ("", "/versions", "/drift", "/routes", "/explanation", "/graph", "/counters", "/registers")
     listings = (
         "deployments",
         "switches/pod0-agg0",

@@ -163,6 +163,20 @@ def test_a_new_token_or_one_changed_right_does_not_widen_a_tenants_other_rights(
     assert rig.http(token).get("/v1/caller").json()["tenant"]["endpoints"] is None
 
 
+def test_plan_and_apply_name_each_table_that_writes_keep_different_from_the_file(rig, tasuki, tmp_path):
+    vni = rig.vni()
+    same = write(tmp_path, "drifted", deployment(vni))
+    assert "differ" not in tasuki(f"apply {same} --wait")
+    rig.client.write("drifted", delete=rig.client.entries("drifted").table_entries[:1])
+    assert "no change" not in tasuki(f"plan {same}")
+    for size in (None, 32):
+        file = write(tmp_path, "drifted", deployment(vni, size=size)) if size else same
+        assert all("! step0: 1 missing" in tasuki(f"{command} {file}") for command in ("plan", "apply"))
+    assert json.loads(tasuki(f"apply {file} -o json"))["drift"]["step0"]["missing"] == 1
+    file = write(tmp_path, "drifted", deployment(vni, keep_entries=False))
+    assert not any("differ" in tasuki(f"{command} {file}") for command in ("plan", "apply"))
+
+
 def test_plan_tells_deleting_every_entry_from_changing_nothing(rig, tasuki, tmp_path):
     vni = rig.vni()
     same = write(tmp_path, "diffed", deployment(vni))

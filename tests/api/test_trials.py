@@ -93,6 +93,15 @@ def test_tests_meet_the_written_rows_that_the_version_keeps_and_hold_up_no_undo(
     assert client.entries("tested").table_entries[-1]["action_params"] == {"to": 10}
 
 
+def test_an_unchanged_file_is_refused_while_a_written_row_breaks_its_tests(rig, tmp_path):
+    (file := tmp_path / "same.json").write_bytes(body(rig.vni(), tests=expecting(7)))
+    assert tasuki(rig, "apply", file).exit_code == 0
+    for mark, code in ((9, 3), (7, 0)):
+        rig.client.write("same", modify=last_row(mark))
+        assert [tasuki(rig, command, file).exit_code for command in ("plan", "apply")] == [code, code]
+    assert rig.client.deployment("same").version == 1
+
+
 # Files and versions that wait
 
 
@@ -178,12 +187,17 @@ def test_the_guard_undoes_an_edit_that_drops_more_and_keeps_one_that_drops_as_ma
     with sending(rig, vni, REQUEST, STRANGER):
         file.write_bytes(body(vni, **BROKEN))
         bad = tasuki(rig, "apply", file, "--undo-if-drops", "20%", "-o", "json")
+        unnamed = tasuki(rig, "rollout", "undo", "guarded")
         file.write_bytes(body(vni, **firewall.with_web_marked(FIREWALL, 10)))
         good = tasuki(rig, "apply", file, "--undo-if-drops", 20, "--watch", 2)
     assert str(bad.exception).endswith("Version 3 undoes the edit, and is live.")
     assert json.loads(bad.stdout)["guard"]["undone_by_version"] == 3
     assert rig.client.document("guarded", 3) == rig.client.document("guarded", 1)
     assert (good.exit_code, rig.client.deployment("guarded").version) == (0, 4)
+
+    assert "A guard undid version 2" in str(unnamed.exception)
+    named = tasuki(rig, "rollout", "undo", "guarded", "--to", 2)
+    assert (named.exit_code, "warning: A guard undid version 2" in named.stderr) == (0, True)
 
 
 def test_the_guard_never_undoes_a_later_edit_and_watches_no_paused_rollout(rig):

@@ -182,6 +182,8 @@ class Version(Document):
     """Whether it was given the traffic, even if only at some ports before it was overtaken."""
     is_a_write: bool = False
     """Whether a controller's Write made it. An edit that overtakes such a version keeps its change."""
+    is_rejected: bool = False
+    """Whether a guard has undone it."""
     phases_s: dict[str, float]
     """Seconds in each phase that has ended: read, split, place, drain, reprogram, install and flip."""
     others_detoured: int
@@ -241,6 +243,16 @@ class PlansRequest(Input):
     deployments: list[DeploymentRequest] = Field(min_length=1, max_length=1000)
 
 
+class Drift(Document):
+    """How writes have made a table differ from the file. A default action counts as a row."""
+
+    missing: int = 0
+    """Rows that the file gives, and the table lacks."""
+    changed: int = 0
+    added: int = 0
+    """Rows that the table has, and the file does not give."""
+
+
 class Plan(Document):
     """What submitting a deployment would do. With `reasons` it would be refused, and has no `after`."""
 
@@ -258,6 +270,8 @@ class Plan(Document):
     waves: int = 0
     discarded: dict[str, int] = Field(default_factory=dict)
     """How many written rows it would not keep, by table, action profile or value set."""
+    drift: dict[str, Drift] = Field(default_factory=dict)
+    """The tables and action profiles that would still differ from the file, since written rows stay."""
     expected_s: float = 0.0
     """From its submission until it is live, if nothing else is rolling out."""
     warnings: tuple[Reason, ...] = ()

@@ -78,6 +78,15 @@ def discards(plan: api.Plan) -> list[Change]:
     return [Change("-", f"written rows of {name}", f"{count:,} discarded") for name, count in counts]
 
 
+def drift_in_words(drift: Mapping[str, api.Drift]) -> list[str]:
+    """Say how each table differs from the file. The lines follow a sentence that says so."""
+    lines = []
+    for name, rows in drift.items():
+        counts = {"missing": rows.missing, "changed": rows.changed, "not in the file": rows.added}
+        lines.append(f"{name}: " + ", ".join(f"{count:,} {what}" for what, count in counts.items() if count))
+    return lines
+
+
 def changes_between(client: Client, name: str, old: int, new: int) -> list[Change]:
     """List the differences between two versions. No row is removed by versions that all keep entries."""
 

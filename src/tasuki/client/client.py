@@ -148,10 +148,17 @@ class Client:
         document = self.document(name, self.versions(name)[-1].number)
         return bytes(msgspec.json.decode(document, type=dict[str, msgspec.Raw])["program"])
 
-    def restore(self, name: str, version: int, *, base_version: int | None = None) -> api.Acknowledgement:
+    def drift(self, name: str) -> dict[str, api.Drift]:
+        """Return the tables whose entries differ from the last file that was applied."""
+        return self._get(dict[str, api.Drift], "deployments", name, "drift", timeout_s=SOLVE_TIMEOUT_S)
+
+    def restore(
+        self, name: str, version: int, *, base_version: int | None = None, reject: bool = False
+    ) -> api.Acknowledgement:
+        """Submit an earlier version again. With `reject`, the latest one is marked as bad."""
         path, query = (
             _path("deployments", name, "versions", str(version), "restore"),
-            {"base_version": base_version},
+            {"base_version": base_version, "reject": "true" if reject else None},
         )
         return self._ask(
             api.Acknowledgement, Request("POST", path, SOLVE_TIMEOUT_S, None, query, uuid.uuid4().hex)

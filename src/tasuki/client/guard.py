@@ -77,7 +77,7 @@ class Guard:
             return None
         before = self._client.version_before(self._name, version.number)
         try:
-            return self._client.restore(self._name, before, base_version=version.number)
+            return self._client.restore(self._name, before, base_version=version.number, reject=True)
         except ConflictError:
             if self._client.deployment(self._name).version == version.number:
                 raise

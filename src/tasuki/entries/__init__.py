@@ -14,6 +14,7 @@ filling      which arguments `added_params` gave, and nobody wrote
 enum_members which members of plain enums a row has
 rows         entries as their writer thinks of them
 comparing    what the present rows differ by from a file's
+drift        how many rows of each table differ from a file's
 edits        what a merge is given, and what it gives back
 held_writes  which differences of held versions are writes
 reviving     which rows only a held undo has brought back

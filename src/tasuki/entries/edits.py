@@ -148,6 +148,8 @@ class Merged:
 
     catalog: Catalog
     set_aside: SetAside
+    given: Catalog
+    """What the new version's own document brings."""
     cut_off: set[Space] = field(default_factory=set)
     patched: dict[Space, set[bytes]] = field(default_factory=dict)
     """Large tables that start from the new file, and keep their log but for these keys."""

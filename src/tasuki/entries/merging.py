@@ -96,7 +96,7 @@ class _Merge:
         )
         self._follower = Follower(self._origin, self._schema, drops_arguments=edit.mode is Mode.UNDO)
         self._base: dict[Space, Items] = {}
-        self._merged = Merged(Catalog(self._schema, self._base), SetAside(self._origin, {}))
+        self._merged = Merged(Catalog(self._schema, self._base), SetAside(self._origin, {}), edit.given)
         self._result = self._merged.result
         self._const_rows: dict[Space, Rows] = {}
         """The program's const rows, in tables whose other rows can be written. They win over any write."""

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from msgspec import structs
 
 from tasuki.entries import Catalog, Change, Contents, Rejection, Schema, Space, View
+from tasuki.entries.drift import Drift, drift_from
 from tasuki.entries.edits import Edit, Merged, Serving, SetAside
 from tasuki.entries.items import ORDER_BITS, encode
 from tasuki.entries.merging import merge, writes_in
@@ -318,6 +319,10 @@ class DeploymentWrites:
         """Return all that a version's entries differ by from a file."""
         opened = self._opened_for(version)
         return writes_in(opened.contents, opened.catalog.schema, file)
+
+    def drift_from(self, file: Catalog) -> Generator[None, None, Drift]:
+        opened = self._opened_for(self.latest.version)
+        return drift_from(file, opened.catalog, opened.contents, self.written_spaces(self.latest.version))
 
     def has_sessions(self, version: int) -> bool:
         """Say whether a version has a clone session."""

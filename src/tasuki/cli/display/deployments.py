@@ -22,7 +22,7 @@ from tasuki.cli.display.words import (
     state,
     table,
 )
-from tasuki.client.changes import Change
+from tasuki.client.changes import Change, drift_in_words
 
 _MEANINGS = {
     "program": "the program's own verdict",
@@ -235,8 +235,11 @@ def plan(shown: api.Plan, changes: Sequence[Change], *, is_unchanged: bool = Fal
 
     condition = " only with --force, since it is unchanged" if is_unchanged else ""
     yield plain(f"{shown.name} would go to version {shown.base_version + 1}{condition}.", "bold")
-    if shown.base_version:
+    if shown.base_version and (changes or not shown.drift):
         yield from differences(changes)
+    if shown.drift:
+        yield indented(plain("Written rows stay, so its entries would differ from the file's:", "yellow"))
+        yield from (indented(plain(f"! {line}", "yellow")) for line in drift_in_words(shown.drift))
     if shown.discarded_rows:
         discarded = counted(shown.discarded_rows, "written row")
         yield indented(plain(f"It would discard {discarded}, which an undo would bring back.", "yellow"))

@@ -18,10 +18,10 @@ from tasuki.cli.remote.options import (
     preprocessing,
     remote,
 )
-from tasuki.errors import ConflictError
+from tasuki.errors import ConflictError, TasukiError
 
 if TYPE_CHECKING:
-    from collections.abc import Callable
+    from collections.abc import Callable, Sequence
 
     from tasuki import api
     from tasuki.cli.remote.session import Session
@@ -176,7 +176,10 @@ def apply(
     for each, body in wanted:
         same = None if force else session.client.version_that_is(each, body)
         if same and base_version in (None, same.number):
-            _say_unchanged(session, each, same, wait_s=wait_s)
+            if _passes_its_tests(session, each, body):
+                _say_unchanged(session, each, same, wait_s=wait_s)
+            else:
+                is_any_refused = True
             continue
         send = partial(_upload, session, each, body, base_version, message)
         if undo_if_drops is None:
@@ -198,6 +201,38 @@ def _upload(
         )
 
 
+def _passes_its_tests(session: "Session", name: str, body: bytes) -> bool:
+    """Run an unchanged file's tests on the present entries, and show any that fail."""
+    import msgspec
+
+    if "tests" not in msgspec.json.decode(body, type=dict[str, msgspec.Raw]):
+        return True
+    with session.progress(f"{name}: running its tests"):
+        failed = [each for each in session.client.plan(name, body).reasons if each.code == "test_failed"]
+    if failed:
+        _show_refusal(session, name, failed)
+    return not failed
+
+
+def _show_refusal(session: "Session", name: str, reasons: "Sequence[api.Reason]") -> None:
+    from tasuki.cli import display
+
+    session.show({"name": name, "reasons": reasons}, lambda _: display.refusal(name, reasons))
+
+
+def _say_with_drift(session: "Session", name: str, answer: dict[str, object], words: str) -> None:
+    from tasuki.client.changes import drift_in_words
+
+    try:
+        drift = session.client.drift(name)
+    except TasukiError as error:  # The version is acknowledged all the same.
+        drift, words = None, f"{words}\nIts entries could not be compared with the file's. {error}"
+    if drift:
+        heading = "Written rows stay, so its entries differ from the file's:"
+        words = "\n  ! ".join([f"{words}\n{heading}", *drift_in_words(drift)])
+    session.say(answer | {"drift": drift}, words)
+
+
 def _say_unchanged(session: "Session", name: str, same: "api.Version", *, wait_s: float | None) -> None:
     from tasuki.cli.display.words import except_at
 
@@ -210,7 +245,7 @@ def _say_unchanged(session: "Session", name: str, same: "api.Version", *, wait_s
     words = f"{name}: version {same.number} is the same, so nothing was sent."
     if ports:
         answer, words = answer | {"unreachable_ports": ports}, f"{words} It is live{except_at(ports)}."
-    session.say(answer, words)
+    _say_with_drift(session, name, answer, words)
 
 
 def submit(
@@ -226,15 +261,13 @@ def submit(
     `afterwards` is given the version's number, and returns more keys and words for the answer.
     """
     from tasuki import api
-    from tasuki.cli import display
     from tasuki.cli.display.words import counted, except_at
 
     try:
         with session.progress(f"{name}: splitting and placing"):
             acknowledged = send()
     except api.RefusedError as refusal:
-        reasons = refusal.reasons
-        session.show({"name": name, "reasons": reasons}, lambda _: display.refusal(name, reasons))
+        _show_refusal(session, name, refusal.reasons)
         return False
     words = f"{name}: version {acknowledged.version} is acknowledged"
     answer = {"name": name, **acknowledged.model_dump(), "live": False}
@@ -254,7 +287,7 @@ def submit(
     if afterwards:
         keys, more_words = afterwards(acknowledged.version)
         answer, words = answer | keys, f"{words}\n{more_words}"
-    session.say(answer, words)
+    _say_with_drift(session, name, answer, words)
     return True
 
 

@@ -8,6 +8,7 @@ import typer
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.deployments import Wait, submit
 from tasuki.cli.remote.options import Name, Timeout, remote
+from tasuki.errors import ConflictError
 from tasuki.printable import printable, printable_json
 
 if TYPE_CHECKING:
@@ -131,6 +132,8 @@ def undo(
 ) -> None:
     """Submit an earlier version again, under a new number. Exits with 3 if it no longer fits.
 
+    A version that a guard has undone is restored only if --to names it.
+
     Examples:
       tasuki rollout undo firewall --wait
       tasuki rollout undo firewall --to 2
@@ -139,6 +142,11 @@ def undo(
 
     latest = session.client.deployment(name).version
     number = session.client.version_before(name, latest) if to is None else to
+    if any(each.is_rejected for each in session.client.versions(name) if each.number == number):
+        why = f"A guard undid version {number} of {name}, because it dropped more packets."
+        if to is None:
+            raise ConflictError(f"{why} Nothing was sent. Name the version to go back to with --to.")
+        typer.echo(f"warning: {why}", err=True)
     send = partial(session.client.restore, name, number, base_version=latest)
     if not submit(session, name, send, wait_s=timeout_s if wait else None):
         raise typer.Exit(ExitCode.REFUSED)

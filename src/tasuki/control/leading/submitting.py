@@ -17,7 +17,6 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
-from tasuki.control.compiling.builds import catalog_of
 from tasuki.control.compiling.key_changes import (
     correct_key_changes,
     ended_rows,
@@ -33,12 +32,14 @@ from tasuki.control.compiling.meanings import (
 )
 from tasuki.control.compiling.orphans import orphaned_rows, orphaned_value_set, strands_any
 from tasuki.control.compiling.pipeline_configs import keep_settings
+from tasuki.control.leading.files import Files
 from tasuki.control.leading.leader import Document, Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
-from tasuki.entries import Catalog, Schema, Space, View
+from tasuki.entries import Schema, Space, View
 from tasuki.entries.comparing import Differences
+from tasuki.entries.drift import Drift, drift_from
 from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
@@ -61,10 +62,14 @@ _MODES = {None: Mode.MERGE, True: Mode.KEEP, False: Mode.REPLACE}
 
 @dataclass(frozen=True, slots=True)
 class Submitted:
-    """The reconciler's answer, and how many written rows are discarded, by their table."""
+    """The reconciler's answer, and how many written rows are discarded, by their table.
+
+    Only a dry run works out the `drift` that the version would start with.
+    """
 
     outcome: Any
     discarded: Mapping[str, int] = field(default_factory=dict)
+    drift: Drift = field(default_factory=dict)
 
 
 async def submit(leader: Leader, submission: Submission, document: Document, *, of: str | None) -> Submitted:
@@ -168,7 +173,7 @@ class _Edit:
             entries.release_writes(self.known)
         document, discarded, orphans = await self._with_settings_kept()
         document, is_rekeyed = await self._with_key_changes(document)
-        change, strands_writes = EntriesChange(file), bool(self.heritage.stranded_in)
+        change, strands_writes, drift = EntriesChange(file), bool(self.heritage.stranded_in), Drift()
         try:
             if is_rekeyed:
                 document, merging = await self._merged_with_state(document, file, undone, is_plain=is_plain)
@@ -187,6 +192,7 @@ class _Edit:
                 orphans += await in_steps(orphaned_rows(merged))
                 orphans += await self._renumbered_rows(moved, merged, document) if moved else ()
                 strands_writes |= strands_any(merged)
+                drift = await self._drift(merged) if self.dry else drift
             revise = partial(self._revised, merged.catalog.schema)
             blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
             document = replace(document, kept=kept, blobs=blobs, revise=revise)
@@ -208,7 +214,11 @@ class _Edit:
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
         )
         change = await self._with_strings_compared(change, document)
-        return Submitted(await self._ask(document, change), discarded)
+        return Submitted(await self._ask(document, change), discarded, drift)
+
+    async def _drift(self, merged: Merged) -> Drift:
+        written = self.leader.entries.written_spaces(self.known, self._origin) | merged.rewritten.keys()
+        return await in_steps(drift_from(merged.given, merged.catalog, merged.result, written))
 
     async def _merged_with_state(
         self, document: Document, file: str, undone: list[str], *, is_plain: bool
@@ -325,7 +335,8 @@ class _Edit:
         leader, document, latest_body = self.leader, self.document, None
         discarded, orphaned = Counter[str](), list[str]()
         for number in filter(None, (self._origin, self._stranded_in)):
-            version, written = self._version(number), leader.entries.written_tables(self.known, number)
+            version, written = self._version(number), leader.entries.written_spaces(self.known, number)
+            names = frozenset(space.name for space in written)
             is_as_its_file = version.document == version.file and not written
             if is_as_its_file and self._mode is not Mode.KEEP and not self._stranded_in:
                 break
@@ -333,7 +344,7 @@ class _Edit:
             with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
                 present = last_file = await leader.blobs.get(version.document)
                 last_file = await leader.blobs.get(version.file)
-            keep = partial(keep_settings, present, last_file, document.body, self._mode, written, latest_body)
+            keep = partial(keep_settings, present, last_file, document.body, self._mode, names, latest_body)
             kept, latest_body = await leader.workers.run(keep, self._tenant), present
             if kept.body:
                 document = await leader.read_amended(document, kept.body, self._tenant)
@@ -358,7 +369,10 @@ class _Edit:
         self, moved: MovedMembers, merged: Merged, document: Document
     ) -> tuple[Reason, ...]:
         """Name the rows whose numbers would stand for other members. Writes wait meanwhile."""
-        file, kept_from = await self._given_by(document.body, *document.request.row_texts.values()), None
+        file, kept_from = (
+            await self._files.given_by(document.body, *document.request.row_texts.values()),
+            None,
+        )
         if self._mode is Mode.KEEP:
             number = serving.version if (serving := self._serving_release) else self._origin
             kept_from = await self.leader.entries.as_serving(self.known, number, file)
@@ -402,8 +416,8 @@ class _Edit:
         kept, last_kept = self.heritage.restored_files, self.heritage.kept_files
         others = list({latest.file, *([] if has_its_own else [file]), *kept, *last_kept})
         given, *found = await asyncio.gather(
-            self._given_by(document.body, *document.request.row_texts.values()),
-            *(self._earlier_file(each, self._origin) for each in others),
+            self._files.given_by(document.body, *document.request.row_texts.values()),
+            *(self._files.stored(each, self._origin) for each in others),
         )
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
@@ -447,7 +461,7 @@ class _Edit:
             return []
         latest = self._version(self.known.version)
         files = {
-            each: await self._earlier_file(each, latest.number) for each in (latest.file, *latest.kept_files)
+            each: await self._files.stored(each, latest.number) for each in (latest.file, *latest.kept_files)
         }
         kept = {space: files[each] for space, each in _by_space(latest.kept_files).items()}
         copy = await self.leader.entries.as_serving(self.known, latest.number, files[latest.file])
@@ -460,19 +474,8 @@ class _Edit:
         return await self._entries_of(self._stranded_in) if self._stranded_in else None
 
     async def _entries_of(self, number: int) -> Serving:
-        file = await self._earlier_file(self._version(number).file, number)
+        file = await self._files.stored(self._version(number).file, number)
         return await self.leader.entries.as_serving(self.known, number, file)
-
-    async def _given_by(self, body: bytes, row_texts: bytes = b"") -> Catalog:
-        reading = partial(catalog_of, self.known.name, body, row_texts)
-        return Catalog.decode(await self.leader.workers.run(reading, self._tenant, deployment=self.known.id))
-
-    async def _earlier_file(self, document: str, version: int) -> Catalog:
-        """Load an earlier file's entries. The base of `version` replaces a damaged or unreadable file."""
-        try:
-            return await self._given_by(*await self.leader.blobs.get_with_texts(document))
-        except (NotFoundError, InputError, UnsupportedError):
-            return await self.leader.entries.base(self.known, version)
 
     async def _revised(self, kept: Schema | None, document: Document, compiled: Compiled) -> Document | None:
         """Prepare the stored cells for a build, and say how to make it again if writes have made it wrong.
@@ -524,6 +527,10 @@ class _Edit:
         asking = reconciler.DryRun if self.dry else reconciler.Submit
         document = replace(document, trial=self.document.trial)
         return await _ask_after_trial(self.leader, asking(submission), document)
+
+    @property
+    def _files(self) -> Files:
+        return Files(self.leader, self.known, self._tenant)
 
     @property
     def _tenant(self) -> str | None:

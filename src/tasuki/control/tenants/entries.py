@@ -24,12 +24,14 @@ from tasuki.entries import (
     CheckedUpdate,
     Rejection,
     Schema,
+    Space,
     Update,
     View,
     read_write,
 )
 from tasuki.entries.contents import MOST_BYTES_IN_A_WRITE
 from tasuki.entries.documents import read_runs
+from tasuki.entries.drift import Drift
 from tasuki.entries.edits import Edit, Merged, Mode, Serving
 from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.items import encode
@@ -301,6 +303,12 @@ class Entries:
             await self._writing.wait(writes, live=0)
         return found
 
+    async def drift(self, deployment: Deployment, file: Catalog) -> Drift:
+        """Compare the latest version's entries with a file's. No write waits for that."""
+        async with self._opened(deployment) as writes:
+            comparing = writes.drift_from(file)
+        return await in_steps(comparing)
+
     async def shard_finder(
         self, deployment: Deployment, release: Release, excerpt: Excerpt
     ) -> Callable[[str, bytes], int]:
@@ -335,8 +343,8 @@ class Entries:
         """Say whether a version's entries are its own file, with no write."""
         return self._writer.deployment(deployment.id).has_only_its_file(origin)
 
-    def written_tables(self, deployment: Deployment, origin: int) -> frozenset[str]:
-        return frozenset(each.name for each in self._writer.deployment(deployment.id).written_spaces(origin))
+    def written_spaces(self, deployment: Deployment, origin: int) -> set[Space]:
+        return self._writer.deployment(deployment.id).written_spaces(origin)
 
     async def base(self, deployment: Deployment, origin: int) -> Catalog:
         """Return the entries that a version started from."""

@@ -26,13 +26,14 @@ from tasuki.control.views.fabric import (
     switches,
 )
 from tasuki.control.views.hardware import fabric_change, fabric_plan, machine, machine_orders, move
-from tasuki.control.views.plans import maintenance_plan, plan
+from tasuki.control.views.plans import drift, maintenance_plan, plan
 from tasuki.control.views.rollouts import rollouts
 
 __all__ = [
     "Counts",
     "PacketCounts",
     "deployment",
+    "drift",
     "drops",
     "endpoint",
     "events",

@@ -211,6 +211,7 @@ def _version(version: Version) -> api.Version:
         live_s=version.live_s,
         has_served=version.flipped_s is not None or version.live_s is not None,
         is_a_write=version.amends,
+        is_rejected=version.is_rejected,
         phases_s=phases_of(version),
         others_detoured=len(version.detoured),
     )

@@ -2,6 +2,7 @@
 
 from tasuki import api
 from tasuki.control.views.fabric import reasons
+from tasuki.entries.drift import Drift
 from tasuki.fabric import Fabric, Refusal
 from tasuki.place import Chain, Placement
 from tasuki.rollout import PlannedMove, Proposal, Situation
@@ -36,6 +37,10 @@ def plan(
             "warnings": reasons((*outcome.build.lost_cells, *chain.warnings, *placement.warnings)),
         }
     )
+
+
+def drift(found: Drift) -> dict[str, api.Drift]:
+    return {name: api.Drift(**counts) for name, counts in sorted(found.items())}
 
 
 def _move(situation: Situation, move: PlannedMove, tenant: str | None) -> api.PlannedMove:

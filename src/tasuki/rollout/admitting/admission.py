@@ -192,6 +192,7 @@ class Admission:
             document=submission.document,
             idempotency_key=submission.idempotency_key,
             restores=submission.restores,
+            rejects=submission.rejects,
             arrived_s=submission.arrived_s,
             message=submission.message,
             sent=submission.sent,

@@ -46,6 +46,8 @@ class Submission:
     idempotency_key: str | None = None
     base_version: int | None = None
     restores: int | None = None
+    rejects: bool = False
+    """Whether it is a guard's undo, which marks the version before it as bad."""
     arrived_s: float | None = None
     message: str = ""
     sent: str = ""

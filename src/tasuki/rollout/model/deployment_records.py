@@ -78,6 +78,8 @@ class Version:
     """Where the rows that it has kept came from. It is emptied once those rows count as written."""
     disputed: DisputedNumbers = ()
     """Between it and the version that served. No write may have such a number while both run."""
+    is_rejected: bool = False
+    """Whether a guard has undone it."""
     forgotten_through: int = 0
     """The last of the forgotten versions just after it of which `forgotten_set_aside` gives an account."""
     forgotten_set_aside: tuple[tuple[int, str], ...] = ()

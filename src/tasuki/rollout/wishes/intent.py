@@ -63,6 +63,7 @@ class Edit:
     pauses: bool = False
     clears_arrays: bool = False
     heritage: Heritage | None = None
+    rejects: bool = False
 
     @property
     def request(self) -> str:
@@ -292,6 +293,9 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         strands_writes=edit.entries.strands_writes,
         disputed=edit.entries.disputed,
     )
+    if edit.rejects:
+        undone = version_key(edit.deployment, edit.version - 1)
+        state.versions[undone] = replace(state.versions[undone], is_rejected=True)
     forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
         receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())

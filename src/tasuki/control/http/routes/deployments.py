@@ -11,6 +11,7 @@ from tasuki.control import views
 from tasuki.control.compiling.file_rows import list_chunks
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
 from tasuki.control.http.polls import LONGEST_POLL_S
+from tasuki.control.leading.files import Files
 from tasuki.entries.large_files import as_sent
 from tasuki.rollout import Deployment, Situation
 from tasuki.rollout.wishes import intent, tenancy
@@ -77,6 +78,12 @@ async def list_versions(name: str, context: Context) -> list[api.Version]:
         "has_only_its_file": entries.has_only_its_file(deployment, deployment.version),
     }
     return [*earlier, latest.model_copy(update=now)]
+
+
+@router.get("/{name}/drift")
+async def get_drift(name: str, context: Context) -> dict[str, api.Drift]:
+    """The tables and action profiles in which the entries differ from the last file that was applied."""
+    return views.drift(await Files(context.leader, context.find(name), context.tenant).drift())
 
 
 @router.get("/{name}/versions/{number}", response_model=api.DeploymentRequest)

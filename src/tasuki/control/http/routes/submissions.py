@@ -85,6 +85,7 @@ async def restore_version(
     context: Context,
     idempotency_key: IdempotencyKey = None,
     base_version: BaseVersion = None,
+    reject: Annotated[bool, Query(description="Mark the latest version as bad, as a guard does.")] = False,
 ) -> api.Acknowledgement:
     """Submit an earlier version again, under a new number."""
     if acknowledgement := _answer_to_a_copy(context, name, idempotency_key):
@@ -93,7 +94,7 @@ async def restore_version(
     version = context.state.versions.get(version_key(deployment.id, number))
     if version is not None:
         body = await context.leader.blobs.get(version.document)
-        message = f"Back to version {number}."
+        message = f"Back to version {number}{', by a guard' if reject else ''}."
         return await submit_version(
             context,
             name,
@@ -102,6 +103,7 @@ async def restore_version(
             base_version,
             message=message,
             restores=number,
+            rejects=reject,
             of=deployment.id,
         )
     # Restoring the oldest kept version evicts that version, and the request must still be safe to repeat.
@@ -170,7 +172,7 @@ async def _plan(
         earlier.append(tried.outcome)
     taken_s = 0.0 if replayed else leader.situation().now_s - context.arrived_s  # A replay waits for packets.
     plan = await asyncio.to_thread(views.plan, situation, wanted.name, tried.outcome, tenant, taken_s)
-    more: dict[str, object] = {"discarded": tried.discarded}
+    more: dict[str, object] = {"discarded": tried.discarded, "drift": views.drift(tried.drift)}
     if replayed and plan.after:
         too_big = sum(len(each.frame) > plan.after.tenant_mtu_bytes for each in replayed[1].packets)
         more["replay"] = replayed[0].model_copy(update={"too_big": too_big})
@@ -336,6 +338,7 @@ async def submit_version(
     *,
     message: str,
     restores: int | None = None,
+    rejects: bool = False,
     of: str | None = None,
     sent: str | None = None,
     pauses: bool = False,
@@ -357,6 +360,7 @@ async def submit_version(
         idempotency_key=scoped_key(context, key),
         base_version=base_version,
         restores=restores,
+        rejects=rejects,
         message=message,
         sent=sent or await _digest_for_receipt(context, wanted, body, key),
         copy=context.keyed.request if context.keyed else "",

@@ -1,0 +1,40 @@
+"""Loads the entries that a deployment's documents give, and compares them with the present ones."""
+
+from dataclasses import dataclass
+from functools import partial
+
+from tasuki.control.compiling.builds import catalog_of
+from tasuki.control.leading.leader import Leader
+from tasuki.entries import Catalog
+from tasuki.entries.drift import Drift
+from tasuki.errors import InputError, NotFoundError, UnsupportedError
+from tasuki.rollout import Deployment, version_key
+
+
+@dataclass(frozen=True, slots=True)
+class Files:
+    """One deployment's documents, which workers read at the expense of a `tenant`."""
+
+    leader: Leader
+    deployment: Deployment
+    tenant: str | None
+
+    async def given_by(self, body: bytes, row_texts: bytes = b"") -> Catalog:
+        reading = partial(catalog_of, self.deployment.name, body, row_texts)
+        encoded = await self.leader.workers.run(reading, self.tenant, deployment=self.deployment.id)
+        return Catalog.decode(encoded)
+
+    async def stored(self, document: str, version: int) -> Catalog:
+        """Load an earlier file's entries. The base of `version` replaces a damaged or unreadable file."""
+        try:
+            return await self.given_by(*await self.leader.blobs.get_with_texts(document))
+        except (NotFoundError, InputError, UnsupportedError):
+            return await self.leader.entries.base(self.deployment, version)
+
+    async def drift(self) -> Drift:
+        """Say how the latest version's entries differ from the last file that was applied."""
+        deployment, entries = self.deployment, self.leader.entries
+        latest = self.leader.state.versions[version_key(deployment.id, deployment.version)]
+        if latest.file == latest.submitted and entries.has_only_its_file(deployment, latest.number):
+            return {}
+        return await entries.drift(deployment, await self.stored(latest.file, latest.number))

@@ -1,0 +1,63 @@
+"""Counts the rows in which a version's entries differ from a file's, for `plan` and `apply` to report."""
+
+from collections import Counter
+from collections.abc import Container, Iterable
+from itertools import islice
+
+from tasuki.entries import items
+from tasuki.entries.catalog import Catalog
+from tasuki.entries.comparing import file_rows, unconverted_items
+from tasuki.entries.contents import Contents
+from tasuki.entries.items import Space
+from tasuki.entries.rows import SESSIONS, Items, Rows, Steps, is_a_meter, item_spaces, rows_in, spaces_of
+
+Drift = dict[str, Counter[str]]
+"""By table or action profile, how many rows are `missing`, `changed` and `added`, beside the file's."""
+
+_COMPARED_IN_A_STEP = 2000
+
+
+def drift_from(file: Catalog, own: Catalog, contents: Contents, written: Container[Space]) -> Steps[Drift]:
+    """Compare the `contents` of a version, which equal its `own` base outside the `written` spaces.
+
+    Writes may go on between the steps. A large table is never copied.
+    """
+    schema, drift = own.schema, Drift()
+    for space in spaces_of(schema):
+        yield
+        parts, given = item_spaces(schema, space), unconverted_items(file, schema, space)
+        if given is not None and all(
+            each not in written and given.get(each, {}) == own.base.get(each, {}) for each in parts
+        ):
+            continue
+        if given is None or parts[1:] or space == SESSIONS or is_a_meter(space):
+            copy = {each: dict(contents.spaces.get(each, {})) for each in parts}
+            present = yield from rows_in(copy, schema, space)
+            counts = yield from _of_rows((yield from file_rows(file, schema, space)), present)
+        else:
+            counts = yield from _of_items(given.get(space, {}), contents.spaces.get(space, {}))
+        if +counts and (schema.is_writable(space) or parts[1:]):
+            drift[space.name] = drift.get(space.name, Counter()) + counts
+    return drift
+
+
+def _of_items(file: Items, present: Items) -> Steps[Counter[str]]:
+    counts, pairs = Counter[str](), iter(file.items())
+    while some := list(islice(pairs, _COMPARED_IN_A_STEP)):
+        unlike = [(value, own) for key, value in some if (own := present.get(key)) != value]
+        counts += _tally((items.body_in(value), own and items.body_in(own)) for value, own in unlike)
+        yield
+    return counts + Counter(added=len(present) - len(file) + counts["missing"])
+
+
+def _of_rows(file: Rows, present: Rows) -> Steps[Counter[str]]:
+    counts, keys = Counter[str](), iter(file)
+    while some := list(islice(keys, _COMPARED_IN_A_STEP)):
+        pairs = ((file[key], present.get(key)) for key in some)
+        counts += _tally(((row.body, row.rates), own and (own.body, own.rates)) for row, own in pairs)
+        yield
+    return counts + Counter(added=len(present) - len(file) + counts["missing"])
+
+
+def _tally(pairs: Iterable[tuple[object, object]]) -> Counter[str]:
+    return Counter("missing" if own is None else "changed" for given, own in pairs if own != given)
