@@ -19,6 +19,11 @@ SEEDS = range(8)
 FIRST = ReplicaSet(("b", "d"), 1)
 
 
+def lost_at_a_gate(packets):
+    """Each packet has made one digest."""
+    return {"switch_failure": packets, "digest_switch_failure": packets}
+
+
 def send_unheard(scene, packets, *links):
     """Sends packets while some links lose all that is put into them, and nobody has noticed."""
     for number in range(scene.sent, scene.sent + packets):
@@ -183,7 +188,7 @@ def test_no_write_is_lost_before_an_owner_notices_a_cut(seed):
     wake(scene, "b")
     send(scene, 10)
     assert scene.counts_are_exact()
-    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
+    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, **lost_at_a_gate(10)}
 
 
 @pytest.mark.parametrize("ending", ["heals", "goes on alone", "is replaced"])
@@ -224,7 +229,7 @@ def test_an_owner_whose_receipts_are_overdue_leaves_its_packets_unrun_for_the_st
     wake(scene, "b")
     send(scene, 10 * (not do_later_ones_pass))
     outcome = {"delivered": 10, "overtaken": 10} if do_later_ones_pass else {"delivered": 20}
-    assert scene.counts("tenant") == {"entered": 21, "switch_failure": 1, **outcome}
+    assert scene.counts("tenant") == {"entered": 21, **lost_at_a_gate(1), **outcome}
     assert scene.counts_are_exact()
 
 
@@ -235,7 +240,7 @@ def test_an_owner_that_runs_a_backlog_as_it_wakes_lets_none_of_it_out_if_it_was_
     fence(scene, "b")
     send(scene, 1)
     wake(scene, "b")
-    assert scene.counts("tenant") == {"entered": 21, "delivered": 11, "switch_failure": 10}
+    assert scene.counts("tenant") == {"entered": 21, "delivered": 11, **lost_at_a_gate(10)}
     assert scene.counts_are_exact()
 
 
@@ -272,7 +277,7 @@ def test_what_waits_in_an_owner_that_is_cut_off_is_dropped_once_its_standby_has_
         scene.flip(second)
         scene.run()
         assert scene.phases(1) == {Phase.CLOSED}
-    assert scene.counts("tenant") == {"entered": 20, "delivered": 10, "switch_failure": 10}
+    assert scene.counts("tenant") == {"entered": 20, "delivered": 10, **lost_at_a_gate(10)}
     send(scene, 10)
     assert scene.counts_are_exact()
 
@@ -304,7 +309,7 @@ def test_an_owner_that_wakes_into_a_flip_lets_nothing_out_that_its_standby_has_o
     retry(scene)
     send(scene, 10)
     assert scene.counts_are_exact()
-    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
+    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, **lost_at_a_gate(10)}
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -327,7 +332,7 @@ def test_an_owner_that_binds_new_routes_as_it_wakes_lets_nothing_out_that_was_ov
     retry(scene)
     send(scene, 10)
     assert scene.counts_are_exact()
-    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, "switch_failure": 10}
+    assert scene.counts("tenant") == {"entered": 40, "delivered": 30, **lost_at_a_gate(10)}
 
 
 def write_while_the_standbys_side_is_frozen(scene):

@@ -74,8 +74,9 @@ class ListedDigests:
     def __init__(self):
         self.made, self._withheld, self._sorted = [], set(), 0
 
-    def take_new(self, *, withhold):
-        new, self._sorted = range(self._sorted, len(self.made)), len(self.made)
+    def take_new(self, *, withhold, until=None):
+        new = range(self._sorted, len(self.made) if until is None else until)
+        self._sorted = new.stop
         self._withheld.update(new if withhold else ())
         return new
 

@@ -37,6 +37,7 @@ class SteadyHolder:
 
     What it sends along its `way` `goes_back` or not. `bytes_per_s` is the speed of its stream's slowest link.
     It `is_shared` while another generation names its registers. Its exports then cost their receivers more.
+    `digest_counts` has, for each kind of digest, the word in which its segment counts the digests made.
     """
 
     number: int
@@ -50,25 +51,34 @@ class SteadyHolder:
     bytes_per_s: float = math.inf
     is_shared: bool = False
     subscribers: Sequence[Subscriber] = ()
+    digest_counts: Sequence[memoryview] = ()
 
 
 class AwaitedExport(NamedTuple):
-    """An export that has had no receipt for some `ticks`, and the packets that wait behind it."""
+    """An export that has had no receipt for some `ticks`, and the packets that wait behind it.
+
+    `digests_made` is how many digests of each kind had been made by then.
+    """
 
     updates: Sequence[Update]
     records: bytes
     origins: bytes
     ticks: int
+    digests_made: Sequence[int]
 
 
 class Reclaimed(NamedTuple):
-    """`serial` is that of the last export that was made or applied. Packets may have run since: `has_run`."""
+    """`serial` is that of the last export that was made or applied. Packets may have run since: `has_run`.
+
+    `receipted_digests` is the `digests_made` of the last export that has had its receipt, if any has.
+    """
 
     serial: int
     has_run: bool
     exports: Sequence[AwaitedExport]
     lag_ticks: int
     bytes_per_s: float
+    receipted_digests: Sequence[int]
 
 
 class FastPath(Protocol):

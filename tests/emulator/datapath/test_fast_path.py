@@ -369,3 +369,20 @@ def test_an_offloaded_owner_feeds_the_holders_of_routes_that_are_not_yet_committ
             scene.run()
         assert Receipt not in scene.heard
         assert {sum(scene.nodes[name].cells(COUNT.id).nonzero().values()) for name in "abcd"} == {22}
+
+
+@pytest.mark.parametrize("unreceipted", [0, 1, 3])
+def test_a_replaced_owner_gives_the_digests_of_just_the_packets_that_it_let_out(unreceipted):
+    with steady_scene(has_digests=True, pacing=ALWAYS_TICKING._replace(most_ticks=1000)) as scene:
+        scene.traffic(5)
+        scene.run()
+        for _ in range(unreceipted):
+            send_with_the_standby_paused(scene)
+        for neighbour in "dc":
+            scene.severed.add(frozenset(("b", neighbour)))
+            scene.cut("b", neighbour)
+        scene.remove("b", 1)
+        scene.nodes["b"].withhold_digests()
+        records, _ = scene.rings["b"][0].empty()
+        assert (len(scene.delivered), len(records)) == (7, 7)
+        assert scene.nodes["b"].counts()["tenant"].get("digest_switch_failure", 0) == unreceipted

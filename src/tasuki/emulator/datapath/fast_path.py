@@ -1,5 +1,6 @@
 """Adapts the native datapath to the forwarding machine's `FastPath`, and paces a holder's exports."""
 
+from array import array
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -54,6 +55,7 @@ class NativeFastPath:
             holder.stamp,
             copies,
             list(holder.subscribers),
+            list(holder.digest_counts),
             holder.records,
             holder.origins,
             holder.bytes_per_s,
@@ -61,6 +63,9 @@ class NativeFastPath:
         )
 
     def reclaim(self, number: int, /) -> Reclaimed:
-        serial, has_run, lots, lag_ticks, bytes_per_s = self._datapath.reclaim_holder(number)
-        exports = [AwaitedExport(frames.decode_updates(lot[0]), *lot[1:]) for lot in lots]
-        return Reclaimed(serial, has_run, exports, lag_ticks, bytes_per_s)
+        serial, has_run, lots, lag_ticks, bytes_per_s, receipted = self._datapath.reclaim_holder(number)
+        exports = [
+            AwaitedExport(frames.decode_updates(updates), records, origins, ticks, array("Q", digests))
+            for updates, records, origins, ticks, digests in lots
+        ]
+        return Reclaimed(serial, has_run, exports, lag_ticks, bytes_per_s, array("Q", receipted))

@@ -32,6 +32,8 @@ class DigestRing:
         self._record_bytes, self._record_count = record_words(widths) * WORD_BYTES, record_count(widths)
         self.words = zeroed(FIRST_RECORD_WORD + self._record_count * record_words(widths))
         self._view = memoryview(self.words).cast("Q")
+        self.count = self._view[COUNT_WORD : COUNT_WORD + 1]
+        """The word that has the number of digests made so far."""
         self._sorted = 0
         self._let_out: list[range] = []
 
@@ -40,9 +42,9 @@ class DigestRing:
         """Whether `empty` may find any digest. It is safe to call while packets move."""
         return bool(self._let_out) or self._view[COUNT_WORD] > self._sorted
 
-    def take_new(self, *, withhold: bool) -> range:
-        """Return the numbers of the digests made since the last call."""
-        new = range(self._sorted, self._view[COUNT_WORD])
+    def take_new(self, *, withhold: bool, until: int | None = None) -> range:
+        """Return the numbers of the digests made since the last call, or only those below `until`."""
+        new = range(self._sorted, max(self._sorted, self._view[COUNT_WORD] if until is None else until))
         self._sorted = new.stop
         if not withhold:
             self.let_out(new)

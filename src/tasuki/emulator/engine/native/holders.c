@@ -165,7 +165,9 @@ static Lot *add_lot(Datapath *self, Holder *holder) {
     if (holder->lot_count == holder->lots.used / sizeof(Lot))
         append(&holder->lots, &(Lot){0}, sizeof(Lot));
     Lot *lot = (Lot *)holder->lots.bytes + holder->lot_count++;
-    lot->updates.used = lot->records.used = lot->origins.used = lot->cell_bytes = lot->ticks = 0;
+    lot->updates.used = lot->records.used = lot->origins.used = lot->digests.used = lot->cell_bytes = lot->ticks = 0;
+    FOR_EACH(Py_buffer, ring, holder->rings)
+        append(&lot->digests, ring->buf, sizeof(u64));
     Outlet *gate = gate_of(self, holder);
     if (gate) {
         swap(&lot->records, &gate->records);
@@ -211,6 +213,7 @@ bool take_receipt(Datapath *self, Holder *holder, Frame receipt) {
     holder->bytes_per_s = speed_after(find_link(self, holder->link), receipt);
     Lot *lots = (Lot *)holder->lots.bytes, oldest = lots[0];
     memmove(lots, lots + 1, --holder->lot_count * sizeof(Lot));
+    swap(&oldest.digests, &holder->receipted_digests);
     lots[holder->lot_count] = oldest;
     holder->lag_ticks = Py_MAX(holder->lag_ticks, oldest.ticks);
     loop_let_out(self->loop, contents(oldest.records), (Origin *)oldest.origins.bytes);
@@ -224,6 +227,7 @@ void release_lots(Holder *holder, size_t first) {
             release(&lot->updates);
             release(&lot->records);
             release(&lot->origins);
+            release(&lot->digests);
         }
     release(&holder->scratch);
 }

@@ -30,7 +30,11 @@ static void free_holder(Holder *holder) {
         PyBuffer_Release(&copy->changed);
         release_cells(&copy->cells);
     }
+    FOR_EACH(Py_buffer, ring, holder->rings)
+        PyBuffer_Release(ring);
     release_lots(holder, 0);
+    release(&holder->rings);
+    release(&holder->receipted_digests);
     release(&holder->copies);
     release(&holder->subscribers);
     release(&holder->lots);
@@ -58,6 +62,14 @@ static bool add_subscriber(Holder *holder, PyObject *fields) {
     return true;
 }
 
+static bool add_ring(Holder *holder, PyObject *count) {
+    Py_buffer ring;
+    if (!PyArg_Parse(count, "y*", &ring))
+        return false;
+    append(&holder->rings, &ring, sizeof ring);
+    return ring.len == sizeof(u64) || PyErr_Format(PyExc_ValueError, "a count of digests must be one word");
+}
+
 static bool add_all(Holder *holder, PyObject *list, bool (*add)(Holder *, PyObject *)) {
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(list); i++)
         if (!add(holder, PyList_GET_ITEM(list, i)))
@@ -68,14 +80,15 @@ static bool add_all(Holder *holder, PyObject *list, bool (*add)(Holder *, PyObje
 PyObject *offload_holder(Datapath *self, PyObject *arguments) {
     Holder holder = {0};
     Pacing *pacing = &holder.pacing;
-    PyObject *copies, *subscribers;
+    PyObject *copies, *subscribers, *rings;
     Frame records, origins;
-    PARSE("L(HH)pp(KKK)O!O!y#y#d(dddddI)", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
+    PARSE("L(HH)pp(KKK)O!O!O!y#y#d(dddddI)", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
           &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
-          &PyList_Type, &subscribers, &records.bytes, &records.length, &origins.bytes, &origins.length,
-          &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
+          &PyList_Type, &subscribers, &PyList_Type, &rings, &records.bytes, &records.length, &origins.bytes,
+          &origins.length, &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
           &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks);
-    if (!add_all(&holder, copies, add_copy) || !add_all(&holder, subscribers, add_subscriber)) {
+    if (!add_all(&holder, copies, add_copy) || !add_all(&holder, subscribers, add_subscriber) ||
+        !add_all(&holder, rings, add_ring)) {
         free_holder(&holder);
         return NULL;
     }
@@ -98,11 +111,11 @@ PyObject *reclaim_holder(Datapath *self, PyObject *arguments) {
     PyObject *lots = PyList_New(0);
     for (size_t i = 0; i < holder->lot_count; i++) {
         Lot *lot = (Lot *)holder->lots.bytes + i;
-        add_to(&lots, Py_BuildValue("NNNI", bytes_of(&lot->updates), bytes_of(&lot->records), bytes_of(&lot->origins),
-                                    lot->ticks));
+        add_to(&lots, Py_BuildValue("NNNIN", bytes_of(&lot->updates), bytes_of(&lot->records), bytes_of(&lot->origins),
+                                    lot->ticks, bytes_of(&lot->digests)));
     }
-    PyObject *state = Py_BuildValue("KNNId", holder->serial, PyBool_FromLong(holder->has_run), lots,
-                                    holder->lag_ticks, holder->bytes_per_s);
+    PyObject *state = Py_BuildValue("KNNIdN", holder->serial, PyBool_FromLong(holder->has_run), lots,
+                                    holder->lag_ticks, holder->bytes_per_s, bytes_of(&holder->receipted_digests));
     free_holder(holder);
     remove_item(&self->holders, holder, sizeof *holder);
     return state;

@@ -37,9 +37,9 @@ typedef struct {
     u64 recovered_in;
 } Copy;
 
-/* An export that awaits its receipt, and the packets behind it. */
+/* An export that awaits its receipt, and the packets behind it. `digests` has each ring's count at the export. */
 typedef struct {
-    Buffer updates, records, origins;
+    Buffer updates, records, origins, digests;
     size_t cell_bytes;
     unsigned ticks;
 } Lot;
@@ -56,6 +56,8 @@ typedef struct {
     int goes_back, is_running; /* `goes_back` is true of what this holder sends. */
     u64 generation, round, serial;
     Buffer copies, subscribers, lots, scratch;
+    Buffer rings;             /* A `Py_buffer` for each kind of digest: the word that counts those made. */
+    Buffer receipted_digests; /* The `digests` of the last lot that was let out. */
     size_t lot_count;
     Pacing pacing;
     double bytes_per_s, rests_until, tick_at; /* `tick_at` is 0 while there is nothing to time. */

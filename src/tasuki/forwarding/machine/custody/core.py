@@ -147,7 +147,7 @@ class Custody:
         self._traffic.sort_output()
         ran = self._traffic.collect_counts()
         for run in ran:
-            if run.gate and run.digests:  # Only a lot that is made here can withhold digests.
+            if run.gate and run.digests:  # Only the machine can withhold digests.
                 self.offload.reclaim(run.generation.routes.deployment)
         waiting = (gate.runs[0] for gate in self._traffic.busy_gates if gate.unstamped)
         holders = dict.fromkeys(self._holder_of(run) for run in (*ran, *waiting) if run.registers)

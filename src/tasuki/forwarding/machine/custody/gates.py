@@ -3,18 +3,19 @@
 A holder may crash, or be replaced while it is cut off or paused. So packets, their digests and a controller's
 answers wait at a *gate*, in *lots* that each have one stamp. A lot leaves only on a receipt for its stamp,
 from the other holder or the arbiter, or for later cells that this node has made of it. Otherwise it is
-dropped, as if it had been on the link that died. This is an output commit.
+dropped, as if it had been on the link that died, and its digests count as lost. This is an output commit.
 
 The timers here affect only how many packets are lost: while receipts are overdue, packets are held without
 being run.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from tasuki.forwarding.fast_path import Reclaimed
-from tasuki.forwarding.machine.generation import Gate, Lot, Vertex
+from tasuki.forwarding.machine.generation import Digests, Gate, Lot, Vertex
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE
 from tasuki.forwarding.terms import Stamp
 
 # With the time to the first export, that is well within the second in which a failure may cost packets.
@@ -50,8 +51,7 @@ class Gates:
         self, gate: Gate, stamp: Stamp, size_bytes: int, on_outcome: Callable[[bool], None] | None
     ) -> None:
         """Put all that has come to a gate behind the export that has just been made, which had this size."""
-        made = ((kind, kind.take_new(withhold=True)) for kind in gate.runs[0].digests)
-        digests = [(kind, numbers) for kind, numbers in made if numbers]
+        digests = _withhold(gate, [None] * len(gate.runs[0].digests))
         gate.lots.append(Lot(stamp, gate.unstamped, digests, size_bytes, on_outcome))
         gate.unstamped, self._traffic.busy_gates[gate] = [], None
         self._review(gate)
@@ -60,7 +60,7 @@ class Gates:
         if not gate.lots:
             return
         while gate.lots and gate.lots[0].stamp.term == receipt.term and gate.lots[0].stamp <= receipt:
-            self._end(lot := gate.lots.popleft(), is_safe=True)
+            self._end(gate, lot := gate.lots.popleft(), is_safe=True)
             self._note_lag(gate, lot.ticks)
         self._review(gate)
 
@@ -69,11 +69,14 @@ class Gates:
             gate.lag_ticks, self._lagging[gate] = min(ticks, _MOST_LAG_TICKS), None
 
     def restore(self, gate: Gate, reclaimed: Reclaimed) -> None:
-        """Give a gate the lots that a datapath has made."""
-        for updates, records, origins, ticks in reclaimed.exports:
+        """Give a gate the lots that a datapath has made, and let out the digests of the lots that have left."""
+        for kind, made in zip(gate.runs[0].digests, reclaimed.receipted_digests, strict=False):
+            kind.take_new(withhold=False, until=made)
+        for updates, records, origins, ticks, digests_made in reclaimed.exports:
             pieces = self._traffic.keep_at_gate(Batch(records, origins))
             size_bytes = sum(len(each.cells) for each in updates)
-            gate.lots.append(Lot(updates[0].stamp, pieces, (), size_bytes, None, ticks))
+            digests = _withhold(gate, digests_made)
+            gate.lots.append(Lot(updates[0].stamp, pieces, digests, size_bytes, None, ticks))
             self._traffic.busy_gates[gate] = None
         self._note_lag(gate, reclaimed.lag_ticks)
         self._review(gate)
@@ -89,7 +92,7 @@ class Gates:
         """Let out all lots, or else drop them."""
         if gate.lots:
             while gate.lots:
-                self._end(gate.lots.popleft(), is_safe=is_safe)
+                self._end(gate, gate.lots.popleft(), is_safe=is_safe)
             self._review(gate)
 
     def tick(self) -> None:
@@ -105,10 +108,14 @@ class Gates:
         self.empty(gate, is_safe=False)
         self._lagging.pop(gate, None)
 
-    def _end(self, lot: Lot, *, is_safe: bool) -> None:
+    def _end(self, gate: Gate, lot: Lot, *, is_safe: bool) -> None:
         self._traffic.leave_gate(lot.pieces, is_safe=is_safe)
-        for kind, numbers in lot.digests if is_safe else ():
-            kind.let_out(numbers)
+        for kind, numbers in lot.digests:
+            if is_safe:
+                kind.let_out(numbers)
+            else:
+                deployment = gate.runs[0].generation.routes.deployment
+                self._traffic.books.count_outside(deployment, DIGEST_SWITCH_FAILURE, len(numbers))
         if lot.on_outcome:
             lot.on_outcome(is_safe)
 
@@ -131,3 +138,10 @@ class Gates:
         for run in gate.runs:
             if run.is_open:
                 self._traffic.open(run)
+
+
+def _withhold(gate: Gate, until: Sequence[int | None]) -> list[tuple[Digests, range]]:
+    """Take a lot's digests: for each kind, the new ones below a number, or with None all new ones."""
+    kinds = zip(gate.runs[0].digests, until, strict=True)
+    made = ((kind, kind.take_new(withhold=True, until=stop)) for kind, stop in kinds)
+    return [(kind, numbers) for kind, numbers in made if numbers]

@@ -523,6 +523,7 @@ class Holder:
             origins=origins,
             bytes_per_s=min(self.bytes_per_s, end.bytes_per_s),
             is_shared=not self.is_the_only_user,
+            digest_counts=[kind.count for kind in self.gate.runs[0].digests] if self.gate else (),
             subscribers=[
                 Subscriber(each.generation.number, each.goes_back, each.way(goes_back=each.goes_back))
                 for each in fed

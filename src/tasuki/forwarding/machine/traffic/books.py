@@ -67,6 +67,11 @@ class Books:
             self.book(vertex, -packets)
             self.counts[vertex.generation.routes.deployment][reason] += packets
 
+    def count_outside(self, deployment: str, reason: str, lost: int) -> None:
+        """Counts lost digests, and drops before a packet has entered a generation or after it has left."""
+        self.uncounted = self.has_dropped = True
+        self.counts[deployment][reason] += lost
+
     def count_unsent(self, neighbour: str, batch: Batch, reason: str) -> None:
         """Counts as dropped some packets that had left the loop for a link."""
         for tag, count in Counter(batch.tags()).items():
