@@ -115,3 +115,13 @@ def counted_after_a_crash(switch, crashing: str) -> int:
         return seen(switch)
     eventually(lambda: (status := client.deployment(switch.name)).delivered or status.count_gaps)
     return client.deployment(switch.name).delivered
+
+
+def test_a_terminated_switch_that_stays_down_holds_no_counter_back(tmp_path):
+    with running_rig(tmp_path, restart=False) as rig, ExitStack() as stack:
+        switch = deployed(rig, stack)
+        controller = count(switch, 5)
+        assert seen(switch) == 5
+        rig.cluster.signal(signal.SIGTERM, rig.client.registers(switch.name)[0].owner, *hosts(switch))
+        eventually(lambda: rig.client.counters(switch.name).losses)
+        assert controller.read(CELL)[0].data.packet_count == 5

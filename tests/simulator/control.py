@@ -299,7 +299,7 @@ class Leader:
                     if self._assignments.heeds(message):
                         self._hear(message.node, report and self.heard(report))
                         if message.is_dead:
-                            self._observer.hear_of_death(message.node)
+                            self._observer.hear_of_death(message.node, message.has_cells)
 
     def heard(self, report: NodeReport) -> NodeReport:
         return report
@@ -394,8 +394,7 @@ class Driver:
         process = self._world.wiring.processes.get(self._node)
         is_hidden = self._node in self._world.out_of_reach
         if process is None or process.paused or is_hidden:
-            is_gone = process is None and not self._world.wiring.disks.get(self._node)
-            self._hear_nothing(is_dead=is_gone and not (is_hidden and self._world.is_strict))
+            self._hear_nothing(is_dead=process is None and not (is_hidden and self._world.is_strict))
             return
         self._silent_since_s, self._said_dead = None, None
         is_new_session = process is not self._process
@@ -437,7 +436,9 @@ class Driver:
             self._world.promises.taken_for_dead.add(self._node)
 
     def _report(self, report: NodeReport | None, *, is_dead: bool = False) -> None:
-        self._reports.append((messages.Report(self._node, self._bid.assignment, None, is_dead), report))
+        has_cells = is_dead and bool(self._world.wiring.disks.get(self._node))
+        message = messages.Report(self._node, self._bid.assignment, None, is_dead, has_cells)
+        self._reports.append((message, report))
 
     def _write(self, process: Process, wanted: Wanted) -> None:
         config = wanted.config

@@ -5,8 +5,8 @@ state of a node's process. A peer that finds a node silent asks the probe, and k
 the node's process is only waiting for a core. Without an answer, silence is judged by time alone.
 
 The probe is also the only proof that a node is dead. A connection that is refused or reset proves nothing,
-since a firewall does the same while the node behind it runs on. The leader writes a dead node's cells off, so
-a node that has left cells on its disk is only called stopped.
+since a firewall does the same while the node behind it runs on. The leader writes a dead node's cells off,
+unless the probe says that they are on the node's disk.
 """
 
 import asyncio
@@ -47,6 +47,8 @@ class ProcessState(enum.IntEnum):
     WORKING = 1
     STOPPED = 2
     GONE = 3
+    GONE_WITH_CELLS = 4
+    """It has no process, but its next one will bring its registers back from its disk."""
 
 
 # By the letters of proc(5). A process that sleeps with a probe unanswered may be hung, so it is not reported
@@ -136,11 +138,11 @@ class ProcessStates:
         answered_at = self._answered_at.get(self.directory.nodes[node].device_id, -math.inf)
         return 0 <= time.monotonic() - answered_at < _IN_REACH_FOR_S
 
-    def has_died(self, node: str, *, after_s: float) -> bool:
-        """Say whether a node was found with no process, when asked after that time on the monotonic clock."""
+    def death_of(self, node: str, *, after_s: float) -> ProcessState | None:
+        """Return a node's state if it had no process when asked, after that time on the monotonic clock."""
         self.of(node)
         latest = self._latest.get(self.directory.nodes[node].device_id)
-        return latest is not None and latest[0] > after_s and latest[1] is ProcessState.GONE
+        return latest[1] if latest and latest[0] > after_s and latest[1] >= ProcessState.GONE else None
 
     def _ask(self, node: str, now: float) -> None:
         addresses = self.directory.nodes[node]

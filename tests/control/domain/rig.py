@@ -211,7 +211,7 @@ class Leader:
             epoch=epoch,
             blob=self._blob,
             on_report=self._note,
-            on_death=self.deaths.add,
+            on_death=lambda node, _: self.deaths.add(node),
             **options,
         )
 

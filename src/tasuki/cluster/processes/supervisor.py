@@ -242,14 +242,14 @@ class Supervisor:
             await self.start(name)
 
     def state_of(self, device_id: int) -> ProcessState:
-        """Return the state of a node's process. A node is not gone while its cells are on its disk."""
+        """Return the state of a node's process."""
         name = self._node_names.get(device_id)
         if name is None or (child := self._latest.get(name)) is None:
             return ProcessState.GONE
         if child.running:
             return state_of_process(child.pid)
         has_left_cells = os.access(self._state.disk(name) / LEFT_CELLS_FILE, os.F_OK)
-        return ProcessState.STOPPED if has_left_cells else ProcessState.GONE
+        return ProcessState.GONE_WITH_CELLS if has_left_cells else ProcessState.GONE
 
     def keeps_running(self, role: Role) -> bool:
         """Say whether any process of this role is alive here, or is about to be started again."""

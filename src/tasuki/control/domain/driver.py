@@ -98,7 +98,7 @@ class Driver:
         """Dials again and again, until cancelled or outranked."""
         clock = asyncio.get_running_loop().time
         wait_s = _FIRST_REDIAL_S
-        said_dead: bool | None = None
+        said: ProcessState | None = ProcessState.UNKNOWN
         lost_s = time.monotonic()
         while not self._outranked:
             dialled_at = clock()
@@ -107,11 +107,11 @@ class Driver:
             except* (TasukiError, OSError) as failures:
                 if self._client is not None:
                     lost_s = time.monotonic()  # An earlier answer may be about the node's previous process.
-                is_dead = self._around.process_states.has_died(self._node, after_s=lost_s)
-                if self._client is not None or is_dead != said_dead:
+                death = self._around.process_states.death_of(self._node, after_s=lost_s)
+                if self._client is not None or death != said:
                     log.info("node unreachable", node=self._node, why=repr(failures.exceptions[0]))
-                    self._report(None, is_dead=is_dead)
-                    said_dead = is_dead
+                    self._report(None, death)
+                    said = death
             finally:
                 self._client = None
                 self._dialled.set()
@@ -162,8 +162,9 @@ class Driver:
             self._around.tell_leader(Outranked(message))
             raise ConflictError(f"{self._node} follows {message}.")
 
-    def _report(self, encoded: bytes | None, *, is_dead: bool = False) -> None:
-        self._around.tell_leader(Report(self._node, self._election_id.assignment, encoded, is_dead))
+    def _report(self, encoded: bytes | None, death: ProcessState | None = None) -> None:
+        fate = death is not None, death is ProcessState.GONE_WITH_CELLS
+        self._around.tell_leader(Report(self._node, self._election_id.assignment, encoded, *fate))
 
     async def _probe(self, client: NodeClient, watch: Watch) -> None:
         directory = self._around.directory

@@ -173,7 +173,7 @@ class Fleet:
         on_report: Callable[[str, NodeReport | None], None],
         cached_blob: Callable[[str], bytes | None] = lambda digest: None,
         on_fed: Callable[[str, Fed], None] = lambda node, fed: None,
-        on_death: Callable[[str], None] = lambda node: None,
+        on_death: Callable[[str, bool], None] = lambda node, has_cells: None,
         cabled: Fabric | None = None,
         added: Collection[str] = (),
         absent: Collection[str] = (),
@@ -405,7 +405,7 @@ class Fleet:
                 heard = self._last_reports[report.node] = decode_report(last, report.encoded)
             self._on_report(report.node, heard)
             if report.is_dead:
-                self._on_death(report.node)
+                self._on_death(report.node, report.has_cells)
 
     def _note_rank(self, seen: ElectionId) -> None:
         if seen > (self._epoch, self._assignments.latest) and (self.ahead is None or seen.epoch > self.ahead):

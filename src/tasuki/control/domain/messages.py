@@ -121,13 +121,15 @@ class Beat(_Message, frozen=True):
 class Report(_Message, frozen=True):
     """An encoded patch to the last `NodeReport`, or None if the node cannot be reached.
 
-    The node `is_dead`, and not just silent, if its supervisor says that it has no process.
+    The node `is_dead`, and not just silent, if its supervisor says that it has no process. A dead node
+    `has_cells` if its next process will bring its registers back.
     """
 
     node: str
     assignment: int
     encoded: bytes | None
     is_dead: bool = False
+    has_cells: bool = False
 
 
 class Reached(_Message, frozen=True):

@@ -104,7 +104,9 @@ def _resting_on(situation: Situation, rack: str) -> dict[str, Generation]:
     state = situation.state
     return {
         register: generation
-        for generation in (() if giving_up.is_gone(situation, rack) else state.generations.on(rack))
+        for generation in (
+            () if giving_up.is_gone_with_its_cells(situation, rack) else state.generations.on(rack)
+        )
         if generation.stage is Stage.PENDING or generation is state.current(generation.deployment)
         for register, standby in generation.routing.cells_only.items()
         if standby == rack and (custody.is_the_tenants(register) or rack not in generation.misplaced_racks)
@@ -218,7 +220,7 @@ def _held_by_queues(situation: Situation, node: str, departure: Departure) -> Wa
         return (
             None if has_had_its_turn and ports_that_keep(state, node) else Wait(f"{node} to hand over {what}")
         )
-    if allows_drops(state, node) or giving_up.is_gone(situation, node):
+    if allows_drops(state, node) or giving_up.is_gone_with_its_cells(situation, node):
         return None
     remedy = "Wait until it answers again. Or allow drops, or say that its machine is off."
     reason = Reason(

@@ -117,7 +117,7 @@ def _awaited_by(situation: Situation, node: str) -> Wait | None:
 
 def _may_run_unheard(situation: Situation, node: str) -> tuple[Reason, ...]:
     """Say why a node cannot start elsewhere, if its old process may still be running."""
-    if situation.up(node) or giving_up.is_gone(situation, node):
+    if situation.up(node) or giving_up.is_gone_with_its_cells(situation, node):
         return ()
     machine = situation.fabric.machines[node]
     message = f"{node} does not answer, and may still be running on machine {machine}."
@@ -139,7 +139,9 @@ def _awaited_by_the_wave(situation: Situation, topology: Topology, move: NodeMov
         return choosing
     running_on = situation.fabric.machines
     leaving = (
-        n for n in move.wave if running_on[n] != move.targets[n] and not giving_up.is_gone(situation, n)
+        n
+        for n in move.wave
+        if running_on[n] != move.targets[n] and not giving_up.is_gone_with_its_cells(situation, n)
     )
     following = {name for name, each in situation.state.machines.items() if each.edition == topology.edition}
     return {running_on[node] for node in leaving} - following

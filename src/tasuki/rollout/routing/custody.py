@@ -77,7 +77,7 @@ def _is_lost(situation: Situation, node: str, register: str, generation: int) ->
     """Say if a node has died, restarted, been reprogrammed or left since a generation, or is given up."""
     if node not in situation.fabric.neighbours:
         return True
-    if node in situation.observed.dead or situation.state.node(node).pipeline.number > generation:
+    if node in situation.observed.dead_and_empty or situation.state.node(node).pipeline.number > generation:
         return True
     report, holding = situation.observed.reports.get(node), holding_of(situation, node, register)
     if report and report.revision >= generation and generation not in holding.standings:

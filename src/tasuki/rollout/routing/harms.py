@@ -102,7 +102,7 @@ def needless_harm(situation: Situation, current: Generation, proposal: Generatio
         unaffected |= new_pairs_at_lost_racks(situation, situation.state.release(current.release), release)
         reasons = tuple(reason for reason in reasons if reason.subjects not in unaffected)
     for register, holders in old.holders.items():
-        unheard = set(holders) - situation.observed.dead
+        unheard = set(holders) - situation.observed.dead_and_empty
         if not (any(map(situation.up, holders)) or all(is_severed(situation, each) for each in unheard)):
             message = f"The switches that hold the register {register} are out of reach."
             reasons += (Reason("no_path", message, subjects=holders),)

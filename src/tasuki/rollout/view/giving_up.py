@@ -82,7 +82,7 @@ def _awaited_for_registers(situation: Situation) -> set[str]:
         for register in {*current.routing.holders, *current.keepers}:
             if not is_added(register.partition(":")[2]):
                 members.update(*(replicas.members for replicas in as_stored(current, register)))
-    members.difference_update(situation.observed.dead)
+    members.difference_update(situation.observed.dead_and_empty)
     racks, off = filter(None, map(situation.fabric.endpoints.get, members)), said_off(state)
     return members.union(*(rack.switches for rack in racks if off.issuperset(rack.switches)))
 
@@ -154,3 +154,8 @@ def is_going(state: State, node: str) -> bool:
 def is_gone(situation: Situation, node: str) -> bool:
     """Say whether a node runs no more, by the word of its supervisor or of the operator."""
     return node in situation.observed.dead or is_given_up(situation, node)
+
+
+def is_gone_with_its_cells(situation: Situation, node: str) -> bool:
+    """Say whether a node runs no more, and no register waits for its disk."""
+    return node in situation.observed.dead_and_empty or is_given_up(situation, node)

@@ -34,7 +34,9 @@ class Observed:
     down: Mapping[str, float] = field(default_factory=dict)
     """Since when each of these nodes has been out of reach."""
     dead: frozenset[str] = frozenset()
-    """The nodes in `down` whose supervisor says that their process has ended. They will come back empty."""
+    """The nodes in `down` whose supervisor says that their process has ended."""
+    with_cells: frozenset[str] = frozenset()
+    """The `dead` nodes whose registers are on their disks. The others will come back empty."""
     back: Mapping[str, float] = field(default_factory=dict)
     """For how long each of these nodes was out of reach, the last time."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
@@ -90,6 +92,10 @@ class Observed:
     def faultless_on(self, generation: int) -> frozenset[str]:
         return self.faultless.get(generation, _NOBODY)
 
+    @property
+    def dead_and_empty(self) -> frozenset[str]:
+        return self.dead - self.with_cells
+
     def outline(self) -> "Observed":
         """Keep only which nodes are in reach, and which pipeline each has loaded."""
         return Observed(
@@ -121,7 +127,7 @@ class Observer:
         self._forgotten_senders = 0
         self._mishaps = 0
         self._down: dict[str, float] = {}
-        self._dead: set[str] = set()
+        self._dead: dict[str, bool] = {}  # Whether each has cells on its disk.
         self._back: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
         self._faultless = IndexedTable[int, frozenset[str]]()
@@ -144,6 +150,7 @@ class Observer:
                 heard_s=dict(self._heard_s),
                 down=dict(self._down),
                 dead=frozenset(self._dead),
+                with_cells=frozenset(node for node, has_cells in self._dead.items() if has_cells),
                 back=dict(self._back),
                 before_restart=dict(self._before_restart),
                 is_complete=not self._unheard,
@@ -188,7 +195,7 @@ class Observer:
                 self._outlines[node] = _outline_of_report(report.pipeline)
                 self._sram_blocks[node] = sum(stage.sram_blocks for stage in report.stages)
             self._note_sender(node)
-            self._dead.discard(node)
+            self._dead.pop(node, None)
             self._latest_revision = max(self._latest_revision, report.revision)
             if earlier and earlier.boot != report.boot:
                 self._before_restart[node] = earlier
@@ -256,11 +263,12 @@ class Observer:
         troubled_s = self._troubled_since_s
         self._troubled_since_s = {n: troubled_s.get(n, now_s) for n in set().union(*self._troubles.values())}
 
-    def hear_of_death(self, node: str) -> None:
+    def hear_of_death(self, node: str, has_cells: bool = False) -> None:
         """Take in that a node which is out of reach has no process any more."""
-        self._news += node not in self._dead
-        self._mishaps += node not in self._dead
-        self._dead.add(node)
+        is_news = self._dead.get(node) != has_cells
+        self._news += is_news
+        self._mishaps += is_news
+        self._dead[node] = has_cells
         self._snapshot = None
 
     def hear_of_writes(self, lagging: frozenset[int], failing: frozenset[str]) -> None:
