@@ -69,7 +69,7 @@ class Gates:
             gate.lag_ticks, self._lagging[gate] = min(ticks, _MOST_LAG_TICKS), None
 
     def restore(self, gate: Gate, reclaimed: Reclaimed) -> None:
-        """Give a gate the lots that a datapath has made, and let out the digests of the lots that have left."""
+        """Give a gate the lots that a datapath has made. Let out the digests of the lots that have left."""
         for kind, made in zip(gate.runs[0].digests, reclaimed.receipted_digests, strict=False):
             kind.take_new(withhold=False, until=made)
         for updates, records, origins, ticks, digests_made in reclaimed.exports:
