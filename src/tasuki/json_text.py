@@ -38,6 +38,18 @@ def as_utf8(data: bytes) -> bytes:
     return data if encoding == "utf-8" else data.decode(encoding, errors="replace").encode()
 
 
+def compact(text: bytes) -> bytes:
+    """Return JSON without its white space. Invalid JSON is left for its reader to report.
+
+    p4c indents each level of an expression, so the spaces of a long sum can be thirty times its text.
+    """
+    try:
+        without = msgspec.json.format(text, indent=-1)
+    except (ValueError, RecursionError):
+        return text
+    return without if len(without) < len(text) else text
+
+
 def whole_if_possible(number: float | str) -> int | float:
     """JSON has one kind of number, so 256.0 and 1e3 will do where an integer is wanted."""
     number = float(number)

@@ -14,6 +14,7 @@ from typing import Any
 import msgspec
 
 from tasuki.errors import InputError
+from tasuki.json_text import compact
 from tasuki.p4.bmv2.annotations import annotated, with_register_signs
 from tasuki.p4.bmv2.architectures import refuse_other_source
 
@@ -89,7 +90,7 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
 
         no_p4info = errors_of("--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries))
         if no_p4info is None:
-            program = annotated(_written(compiled), _written(p4info), _written(entries))
+            program = annotated(compact(_written(compiled)), _written(p4info), _written(entries))
         elif (errors := errors_of("--pp", str(parsed), "--dump", folder, "--top4", _LAST_PASS)) is not None:
             refuse_other_source(text, errors, str(source))
             raise InputError(f"{P4C} rejects {source}:\n{errors}")
@@ -103,7 +104,7 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
             (resolved,) = Path(folder).glob(f"*{_LAST_PASS}*")
             registers = _REGISTER.findall(_written(resolved).decode())
             signs = {name or own_name: kind == "int" for name, kind, own_name in registers}
-            program = with_register_signs(_written(compiled), signs)
+            program = with_register_signs(compact(_written(compiled)), signs)
     return msgspec.json.decode(program, type=dict[str, Any]) | {"program": f"./{source.name}"}
 
 

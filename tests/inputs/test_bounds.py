@@ -5,9 +5,12 @@ import json
 import pytest
 from finsy.proto import p4r
 
+from tasuki import p4
 from tasuki.control.compiling.pipeline_configs import with_config
 from tasuki.control.compiling.request import read_sent_request
 from tasuki.errors import InputError
+from tasuki.inputs import read_program
+from tasuki.p4c import P4C
 from tests.support.p4runtime import PROGRAM, document
 
 MIB = 1 << 20
@@ -30,11 +33,36 @@ def test_each_key_has_a_bound(keys, padding_mib):
         read_sent_request("mine", body)
 
 
-@pytest.mark.parametrize("after", [b"{", b'"table_entries": ['])
-def test_white_space_has_a_bound(after):
-    body = document(1, entries={"table_entries": []}).replace(after, after + b" " * 65 * MIB, 1)
+def indented(text: bytes, after: bytes) -> bytes:
+    return text.replace(after, after + b" " * 65 * MIB, 1)
+
+
+def test_white_space_between_rows_has_a_bound():
+    body = indented(document(1, entries={"table_entries": []}), b'"table_entries": [')
     with pytest.raises(InputError, match="white space"):
         read_sent_request("mine", body)
+
+
+@pytest.mark.parametrize("after", [b"{", b'"program": {', b'"ports": [', b'"entries": {'])
+def test_other_white_space_counts_against_no_bound_and_is_not_stored(after):
+    body = document(1, entries={"table_entries": []})
+    _, stored = read_sent_request("mine", indented(body, after))
+    assert len(stored) < len(body) and json.loads(stored) == json.loads(body)
+
+
+def test_a_programs_file_is_read_without_its_indentation(tmp_path):
+    (tmp_path / "sums.json").write_bytes(indented(PROGRAM, b"{"))
+    assert p4.load_program(read_program(tmp_path / "sums.json")) == p4.load_program(PROGRAM)
+
+
+def test_what_p4c_writes_is_read_without_its_indentation(tmp_path, monkeypatch):
+    (tmp_path / "written").write_bytes(indented(PROGRAM, b"{"))
+    compiler = tmp_path / P4C
+    compiler.write_text('#!/bin/sh\n/bin/cp written "$3"; echo {} > "$5"; echo {} > "$7"\n')
+    compiler.chmod(0o700)
+    (tmp_path / "sums.p4").touch()
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert p4.load_program(read_program(tmp_path / "sums.p4")) == p4.load_program(PROGRAM)
 
 
 def test_a_controllers_p4info_has_the_same_bound():

@@ -121,6 +121,18 @@ def test_comments_blank_lines_and_a_row_that_is_given_twice_change_nothing():
     assert [shown_in(out) for _, out in sent(script, [frame(ROUTES, address=10 << 24)])] == [21]
 
 
+@pytest.mark.parametrize(
+    "command", ["table_add Out.kinds NoAction 7 {}", "table_add rules NoAction 1&&&1 0->9 {} 7"]
+)
+def test_one_word_after_the_keys_stands_for_the_arrow(command):
+    with_arrow, *others = (
+        entries_from_commands(command.format(word).encode(), PROGRAM, "s1.txt") for word in ("=>", "0", "")
+    )
+    assert others == [with_arrow] * 2
+    with pytest.raises(InputError, match="keys are given"):
+        entries_from_commands(command.format("0 0").encode(), PROGRAM, "s1.txt")
+
+
 def test_the_older_names_of_a_profiles_commands_name_its_table():
     script = "table_indirect_create_member spread show 5\ntable_indirect_add spread 1 => 0"
     assert [shown_in(out) for _, out in sent(script, [frame(SPREAD, kind=1)])] == [5]

@@ -6,6 +6,7 @@ import pytest
 from tasuki import p4
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.p4 import Assign, Const, Field, faults, op, valid
+from tasuki.p4.limits import MAX_EXPRESSION_DEPTH
 from tests.support.programs import samples
 from tests.support.programs.drawing import draw
 from tests.support.programs.mutation import fuzz
@@ -175,9 +176,9 @@ def test_what_is_no_program_is_an_input_error(source):
 
 def test_deep_nesting_is_an_input_error():
     value = number(1)
-    for _ in range(200):
+    for _ in range(MAX_EXPRESSION_DEPTH + 2):
         value = operation("+", value, number(1))
-    with pytest.raises(InputError, match="nested"):
+    with pytest.raises(InputError, match=f"nested more than {MAX_EXPRESSION_DEPTH} deep"):
         body(primitive("assign", A, value))
 
 

@@ -60,7 +60,7 @@ def deployment_text(name: str, program_file: str, program: p4.Program, ports: li
     ]
     for table in program.tables().values():
         if table.keys and not table.const_entries:
-            lines += _sample_row(table)
+            lines += _sample_row(table, p4.signature_of(table, program))
     return "\n".join(lines) + "\n"
 
 
@@ -69,10 +69,10 @@ def quoted(value: str | list[str]) -> str:
     return yaml.safe_dump(value, default_style='"', default_flow_style=True, width=sys.maxsize).strip()
 
 
-def _sample_row(table: p4.Table) -> list[str]:
+def _sample_row(table: p4.Table, signature: p4.TableSignature) -> list[str]:
     shapes = {"exact": "VALUE", "lpm": "[VALUE, LENGTH]", "ternary": "[VALUE, MASK]", "range": "[LOW, HIGH]"}
     action = max(table.actions, key=lambda each: len(each.parameters))
-    match = ", ".join(f"{key.name}: {shapes[key.kind]}" for key in table.keys)
+    match = ", ".join(f"{key.name}: {shapes[key.kind]}" for key in signature.keys)
     parameters = ", ".join(f"{parameter.name}: VALUE" for parameter in action.parameters)
     return [
         f"#     - table: {table.name}",

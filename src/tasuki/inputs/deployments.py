@@ -12,11 +12,11 @@ import msgspec
 from tasuki.collector import collector_paused
 from tasuki.errors import InputError
 from tasuki.fabric import parse_document, parse_value
-from tasuki.inputs.bounds import require_bounded
+from tasuki.inputs.bounds import LARGEST_SERVICE_BYTES, require_bounded
 from tasuki.inputs.commands import are_commands, entries_from_commands
 from tasuki.inputs.packet_tests import read_tests
 from tasuki.inputs.runtime_files import is_plain, plain_entries
-from tasuki.json_text import as_utf8, parse_json, reject_repeated_keys
+from tasuki.json_text import as_utf8, compact, parse_json, reject_repeated_keys
 from tasuki.p4 import BINARY_P4INFO_PREFIX, require_within_limits
 from tasuki.p4.limits import LARGE_ROWS_BYTES
 from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
@@ -58,7 +58,7 @@ def read_program(path: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
     _refuse_preprocessing(preprocessing, str(path))
     text = as_utf8(read_file(path))
     if text.lstrip().startswith(b"{"):
-        return text
+        return compact(text)
     try:
         return _encode(parse_document(text, str(path)), path)
     except InputError as error:
@@ -154,11 +154,13 @@ def plain_request(body: bytes) -> bytes:
 
     A body that has those forms is returned as it is, and so is one that is no deployment at all.
     """
+    if len(body) > LARGEST_SERVICE_BYTES:  # White space counts against no bound.
+        body = compact(body)
     try:
         keys = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     except (ValueError, RecursionError):
         return body
-    require_bounded(body, keys)
+    require_bounded(keys)
     if keys.pop(_DERIVED_KEY, None) is not None:
         body = _encode(keys, "The deployment")
     program, entries, p4info = (bytes(keys.get(key, b"{}")) for key in ("program", "entries", "p4info"))

@@ -299,8 +299,6 @@ class RowReader:
             raise InputError("the table has const entries, unless a `p4info` or the .p4 says otherwise")
         if not keys:
             raise InputError("the table has no key, so only its default action can be set")
-        if len(self._key_names) < len(keys):
-            by_name(keys, "key")
         for name in row.match:
             if name not in self._key_names:
                 raise unknown("key", name, sorted(self._key_names))

@@ -1,10 +1,12 @@
 """A table's signature: what a writer of entries sees, without its position or its actions' bodies."""
 
+import itertools
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 import xxhash
+from msgspec.structs import force_setattr, replace
 
 from tasuki.p4.entries import Match, match_id, row_id
 from tasuki.p4.limits import words
@@ -35,6 +37,8 @@ class SourceRow(Record, frozen=True, array_like=True):
 
 
 class TableSignature(Record, frozen=True):
+    """No two of its keys have one name. If the program's have, the second is `NAME#2`, and so on."""
+
     name: str
     keys: tuple[KeySignature, ...]
     actions: Mapping[str, tuple[Parameter, ...]]
@@ -51,6 +55,10 @@ class TableSignature(Record, frozen=True):
     key_changes: str = ""
     source_rows: Mapping[int, tuple[SourceRow, ...]] = {}
     """The program's own `entries`, const or not, by `match_id`. The winner comes first."""
+
+    def __post_init__(self) -> None:
+        if len({key.name for key in self.keys}) < len(self.keys):
+            force_setattr(self, "keys", _named_apart(self.keys))
 
     def is_const(self, match: Iterable[Match], priority: int) -> bool:
         """Say whether a row with this key cannot be written."""
@@ -84,6 +92,18 @@ class TableSignature(Record, frozen=True):
         wraps_statements = not self.keys and self.name.startswith("tbl_")
         is_a_switch = self.has_const_entries and re.fullmatch(r"switch_\d+_table", self.name) is not None
         return not (is_added(self.name) or (self.has_const_default and (wraps_statements or is_a_switch)))
+
+
+def _named_apart(keys: tuple[KeySignature, ...]) -> tuple[KeySignature, ...]:
+    named: dict[str, KeySignature] = {}
+    declared = {key.name for key in keys}
+    for key in keys:
+        numbered = (f"{key.name}#{number}" for number in itertools.count(2))
+        name = key.name
+        if name in named:
+            name = next(each for each in numbered if each not in named and each not in declared)
+        named[name] = replace(key, name=name)
+    return tuple(named.values())
 
 
 def signature_of(table: Table, program: Program) -> TableSignature:

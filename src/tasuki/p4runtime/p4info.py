@@ -35,6 +35,7 @@ _PREFIX_SHIFT = 24
 _WORD = (1 << 32) - 1
 
 Members = Mapping[str, tuple[str, ...]]
+_Action = tuple[str, tuple[p4.Parameter, ...]]
 
 
 def read_p4info(text: str) -> p4i.P4Info:
@@ -105,18 +106,12 @@ def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p
     """Describe a program. Headers named `packet_in` and `packet_out` are taken to be the controller's."""
     info = p4i.P4Info(pkg_info=p4i.PkgInfo(arch="v1model"))
     tables = [table for table in program.tables().values() if p4.signature_of(table, program).is_declared]
-    actions = {action.name: action for table in tables for action in table.actions}
-    action_names = _preambles(p4i.P4Ids.ACTION, actions)
-    for name, action in actions.items():
-        parameters = info.actions.add(preamble=action_names[name]).params
-        for number, parameter in enumerate(action.parameters, 1):
-            parameters.add(id=number, name=parameter.name, bitwidth=parameter.bits)
-
+    action_ids = _add_actions(info, tables)
     table_names = _preambles(p4i.P4Ids.TABLE, (table.name for table in tables))
     described = {}
     for table in tables:
         described[table.name] = info.tables.add(preamble=table_names[table.name])
-        _describe_table(described[table.name], table, schema.tables[table.name], action_names)
+        _describe_table(described[table.name], table, schema.tables[table.name], action_ids)
     _add_profiles(info, schema, described)
     _add_direct_counters(info, tables, described)
     _add_arrays(info, program, externs)
@@ -127,8 +122,29 @@ def derive_p4info(program: p4.Program, schema: Schema, externs: p4.Externs) -> p
     return info
 
 
+def _add_actions(info: p4i.P4Info, tables: list[p4.Table]) -> dict[_Action, int]:
+    """Actions that have one name and different parameters are told apart by them, as `set(port:9)`."""
+    actions = dict.fromkeys((each.name, each.parameters) for table in tables for each in table.actions)
+    uses, names = Counter(name for name, _ in actions), dict[_Action, str]()
+    for name, parameters in actions:
+        listed = ",".join(f"{each.name}:{each.bits}" for each in parameters)
+        names[name, parameters] = name if uses[name] == 1 else f"{name}({listed})"
+    preambles = _preambles(p4i.P4Ids.ACTION, names.values())
+    for (_, parameters), name in names.items():
+        described = info.actions.add(preamble=preambles[name]).params
+        for number, parameter in enumerate(parameters, 1):
+            described.add(id=number, name=parameter.name, bitwidth=parameter.bits)
+    return {action: preambles[name].id for action, name in names.items()}
+
+
+def name_in_the_program(action: p4i.Action, table: p4.TableSignature) -> str:
+    """Return an action's name without the parameters that `_add_actions` may have put after it."""
+    name = action.preamble.name
+    return name if name in table.actions else re.sub(r"\([^(]*\)$", "", name)
+
+
 def _describe_table(
-    info: p4i.Table, table: p4.Table, signature: p4.TableSignature, actions: dict[str, p4i.Preamble]
+    info: p4i.Table, table: p4.Table, signature: p4.TableSignature, action_ids: Mapping[_Action, int]
 ) -> None:
     info.size = table.max_size
     info.is_const_table = signature.has_const_entries
@@ -138,9 +154,10 @@ def _describe_table(
     for number, key in enumerate(signature.keys, 1):
         info.match_fields.add(id=number, name=key.name, bitwidth=key.bits, match_type=_MATCH_TYPES[key.kind])
     for action in table.actions:
-        info.action_refs.add(id=actions[action.name].id)
+        info.action_refs.add(id=action_ids[action.name, action.parameters])
     if table.const_default and table.default:
-        info.const_default_action_id = actions[table.default.action].id
+        name = table.default.action
+        info.const_default_action_id = action_ids[name, signature.actions[name]]
 
 
 def _add_profiles(info: p4i.P4Info, schema: Schema, tables: dict[str, p4i.Table]) -> None:

@@ -16,7 +16,7 @@ from tasuki.p4.faults import unknown
 from tasuki.p4.settings import Member
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.digests import Digest, names_of_unnamed
-from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
+from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, name_in_the_program, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.strings import StringFields
 from tasuki.p4runtime.translated import has_string_ports, header_widths, string_fields
@@ -86,6 +86,8 @@ class Table:
     hits: str | None
     is_const: bool = False
     """Only a P4Info shows that a table has `const entries` if there are none."""
+    has_weights: bool = True
+    """False if its profile has `weights_disallowed`. Each member's weight is then 0, and counts as 1."""
 
     @property
     def name(self) -> str:
@@ -195,6 +197,7 @@ def _bind(
     _put_in_the_programs_order(info, schema)
     actions, sources = {action.preamble.id: action for action in info.actions}, program.tables()
     tables, shared = {}, _SharedParameters()
+    unweighted = {each.preamble.id for each in info.action_profiles if each.weights_disallowed}
     for table in info.tables:
         signature = _named(schema.tables, table.preamble.name, "table")
         source = sources[signature.name]
@@ -208,6 +211,7 @@ def _bind(
             meter=source.direct_meter.name.removeprefix(p4.ROW_ID_PREFIX) if source.direct_meter else None,
             hits=source.direct_counter if source.has_idle_timeouts else None,
             is_const=table.is_const_table,
+            has_weights=table.implementation_id not in unweighted,
         )
     profiles = {}
     for profile in info.action_profiles:
@@ -290,7 +294,7 @@ def _bind_action(
 ) -> Action:
     if ref.id not in actions:
         raise InputError(f"table {table.name!r} names action {ref.id}, which is not there")
-    name = actions[ref.id].preamble.name
+    name = name_in_the_program(actions[ref.id], table)
     parameters = _named(table.actions, name, "action")
     if (ref.id, parameters) not in shared:
         ids = [parameter.id for parameter in actions[ref.id].params]

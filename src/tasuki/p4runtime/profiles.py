@@ -9,7 +9,14 @@ from grpclib.exceptions import GRPCError
 from tasuki.entries import Group, Kind, Member, Space, TableEntry, Verb, View
 from tasuki.p4runtime.pipeline import Profile
 from tasuki.p4runtime.replication import read_port
-from tasuki.p4runtime.tables import group_size, no_selector, read_call, require_few_members, write_call
+from tasuki.p4runtime.tables import (
+    group_size,
+    no_selector,
+    read_call,
+    read_weights,
+    require_few_members,
+    write_call,
+)
 from tasuki.p4runtime.values import invalid
 
 
@@ -37,8 +44,9 @@ def read_group(profile: Profile, verb: Verb, message: p4r.ActionProfileGroup) ->
         raise invalid(f"A group of {profile.name!r} cannot have a max_size of {message.max_size}.")
     require_few_members(message.members)
     require_few_members(range(0 if profile.max_group_size else message.max_size))
-    members = tuple((member.member_id, member.weight) for member in message.members)
-    size, most = group_size(profile, [weight for _, weight in members]), message.max_size
+    weights = read_weights(profile, [member.weight for member in message.members])
+    members = tuple(zip((member.member_id for member in message.members), weights, strict=True))
+    size, most = group_size(profile, weights), message.max_size
     if len(dict(members)) < len(members):
         raise invalid("The group names a member twice. Give it a greater weight.")
     if 0 < (most or profile.max_group_size) < size:

@@ -125,10 +125,19 @@ def require_few_members(members: Sized) -> None:
         raise GRPCError(Status.RESOURCE_EXHAUSTED, f"A group may have {MOST_CALLS} members.")
 
 
+def read_weights(profile: Profile, given: list[int]) -> list[int]:
+    """Check the weights of a group's members, and return the share of the flows that each gets."""
+    if profile.tables[0].has_weights:
+        if min(given, default=1) < 1:
+            raise invalid("A member's weight must be above 0.")
+        return given
+    if any(given):
+        raise invalid(f"{profile.name!r} has `weights_disallowed`, so a member's weight must be 0.")
+    return [1] * len(given)
+
+
 def group_size(profile: Profile, weights: list[int]) -> int:
-    """Check the weights of a group's members, and say how much of its greatest size they take."""
-    if min(weights, default=1) < 1:
-        raise invalid("A member's weight must be above 0.")
+    """Say how much of a group's greatest size its members take."""
     if 0 < profile.max_weight < max(weights, default=1):
         raise invalid(f"A member of {profile.name!r} has a weight of at most {profile.max_weight}.")
     if sum(weights) > MOST_CALLS:
@@ -221,7 +230,8 @@ def _read_one_shot(
 ) -> tuple[Call, ...]:
     """Return each action as often as its weight says. All else about the members is added to `extras`."""
     given = action.action_profile_action_set
-    if not profile.has_selector and [each.weight for each in given.action_profile_actions[:2]] != [1]:
+    first_weights = [each.weight for each in given.action_profile_actions[:2]]
+    if not profile.has_selector and first_weights != [int(table.has_weights)]:
         raise no_selector(profile)
     own_semantics = given.SUM_OF_WEIGHTS if profile.counts_weights else given.SUM_OF_MEMBERS
     is_own = given.action_selection_mode in (0, given.HASH) and given.size_semantics in (0, own_semantics)
@@ -230,14 +240,15 @@ def _read_one_shot(
             Status.UNIMPLEMENTED, "A one-shot group needs an action, and the selector's own mode."
         )
     require_few_members(given.action_profile_actions)
-    size = group_size(profile, [member.weight for member in given.action_profile_actions])
+    weights = read_weights(profile, [member.weight for member in given.action_profile_actions])
+    size = group_size(profile, weights)
     if 0 < profile.max_group_size < size:
         raise invalid(f"A group of {profile.name!r} has a size of at most {profile.max_group_size}.")
     kept = extras.action.action_profile_action_set
     kept.CopyFrom(given)
     calls: list[Call] = []
-    for member in kept.action_profile_actions:
-        calls += [read_call(table, member.action)] * member.weight
+    for member, weight in zip(kept.action_profile_actions, weights, strict=True):
+        calls += [read_call(table, member.action)] * weight
         member.ClearField("action")
     return tuple(calls)
 
@@ -311,11 +322,11 @@ def _write_one_shot(table: Table, calls: tuple[Call, ...], into: p4r.ActionProfi
     """`into` has the members' weights already, unless the row came from a file or over HTTP."""
     members = into.action_profile_actions
     if not members:
-        members.extend(p4r.ActionProfileAction(weight=1) for _ in calls)
+        members.extend(p4r.ActionProfileAction(weight=int(table.has_weights)) for _ in calls)
     position = 0
     for member in members:
         write_call(table, calls[position], member.action)
-        position += member.weight
+        position += member.weight or 1
 
 
 # Reading

@@ -16,6 +16,7 @@ from tasuki.p4.expressions import Const, Expression, Field, Op, Param
 from tasuki.p4.program import EGRESS_PORT, EGRESS_SPEC, INGRESS_PORT
 from tasuki.p4.replication.usage import all_statements
 from tasuki.p4runtime.data_types import DataTypes
+from tasuki.p4runtime.p4info import name_in_the_program
 from tasuki.p4runtime.strings import StringFields, StringType, field_name
 
 Widths = Sequence[tuple[int, int]]
@@ -64,9 +65,10 @@ def string_fields(info: p4i.P4Info, schema: Schema, headers: Mapping[str, Widths
                 name = field_name("key", signature.name, key.name)
                 keys[table.preamble.id, field.id] = noted(name, field.type_name.name, key.bits)
         for action in (actions[ref.id] for ref in table.action_refs):
-            for given, own in zip(action.params, signature.actions[action.preamble.name], strict=True):
+            action_name = name_in_the_program(action, signature)
+            for given, own in zip(action.params, signature.actions[action_name], strict=True):
                 if given.type_name.name in strings:
-                    name = field_name("parameter", action.preamble.name, own.name)
+                    name = field_name("parameter", action_name, own.name)
                     parameters[action.preamble.id, given.id] = noted(name, given.type_name.name, own.bits)
     for header in info.controller_packet_metadata:
         bits = dict(headers[header.preamble.name])

@@ -1,5 +1,6 @@
 """However an expression is nested, it compiles or is refused, and a packet takes no more than its share."""
 
+import functools
 import pickle
 from dataclasses import replace
 
@@ -9,6 +10,7 @@ from tasuki import p4
 from tasuki.emulator.engine import Compiler, RunningSegment
 from tasuki.errors import UnsupportedError
 from tasuki.p4 import Assign, Field, op
+from tasuki.p4.limits import MAX_EXPRESSION_DEPTH, MAX_IF_DEPTH
 from tests.support.programs import samples
 from tests.support.programs.samples import OUT, A, B, frame
 
@@ -16,7 +18,11 @@ pytestmark = pytest.mark.timeout(120)
 
 
 def check(value: p4.Expression) -> None:
-    program = p4.load_program(p4.dump_program(samples.running(Assign(OUT, value))))
+    check_statement(Assign(OUT, value))
+
+
+def check_statement(statement: p4.Statement) -> None:
+    program = p4.load_program(p4.dump_program(samples.running(statement)))
     compiler = Compiler(program, is_on_trial=True)
     segment = RunningSegment(pickle.loads(pickle.dumps(compiler.image)))
     runner = segment.bind(segment.add_bank(compiler.bank_image(p4.Entries())))
@@ -32,11 +38,32 @@ def test_a_saturating_sum_under_a_wide_product_takes_no_time_that_triples_with_e
 
 
 @pytest.mark.parametrize("cast", ["sat_cast", "usat_cast", "two_comp_mod"])
-def test_the_deepest_nest_of_casts_that_loads_also_compiles(cast):
+def test_a_deep_nest_of_casts_compiles(cast):
     value = op("-", A, B)
     for _ in range(150):
         value = op(cast, value, 12)
     check(value)
+
+
+@pytest.mark.parametrize(
+    "term",
+    [
+        lambda rest, _: op("&", op("+", rest, B), (1 << 128) - 1),
+        lambda rest, _: op("&", op("-", B, rest), 0xFFFF),
+        lambda rest, _: op("two_comp_mod", op("+", rest, B), 16),
+        lambda rest, _: op("usat_cast", op("+", rest, B), 16),
+        lambda rest, n: op("?", op("==", A, n), n, op("^", rest, B)),
+    ],
+)
+def test_the_deepest_expression_that_loads_also_compiles(term):
+    check(functools.reduce(term, range(MAX_EXPRESSION_DEPTH // 2), A))
+
+
+def test_the_longest_chain_of_else_if_runs():
+    statement = Assign(OUT, B)
+    for number in range(MAX_IF_DEPTH):
+        statement = p4.If(op("==", A, number), (Assign(OUT, op("+", B, number)),), (statement,))
+    check_statement(statement)
 
 
 def test_code_that_would_run_far_longer_than_its_text_suggests_is_refused():

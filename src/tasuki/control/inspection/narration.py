@@ -76,14 +76,14 @@ class Narrator:
 
     def _lookup(self, table: p4.Table, step: p4.Step) -> api.Lookup:
         parameters = [each.name for each in table.action(step.call.action).parameters] if step.call else []
-        entry = {}
+        keys, entry = p4.signature_of(table, self.program).keys, {}
         if step.entry:
-            for key, match in zip(table.keys, step.entry.match, strict=True):
-                entry[key.name] = _match_in_words(key, match, self.program.bits(key.field))
+            for key, match in zip(keys, step.entry.match, strict=True):
+                entry[key.name] = _match_in_words(key, match, key.bits)
         return api.Lookup(
             table=table.name,
             hit=step.hit,
-            key={key.name: value for key, value in zip(table.keys, step.key, strict=True)},
+            key={key.name: value for key, value in zip(keys, step.key, strict=True)},
             entry=entry,
             priority=step.entry.priority if step.entry and table.has_priorities else None,
             action=step.call.action if step.call else None,
@@ -101,7 +101,7 @@ def _copies(table: p4.Table, step: p4.Step) -> api.TraceStep:
     return api.TraceStep(kind="replication", text=f"{kind} {step.key[0]}: {followed}")
 
 
-def _match_in_words(key: p4.Key, match: p4.Match, bits: int) -> str:
+def _match_in_words(key: p4.KeySignature, match: p4.Match, bits: int) -> str:
     """Write one key of an entry as P4 would. BMv2 keeps no types, so only a name marks an address."""
 
     def number(value: int) -> str:

@@ -10,7 +10,6 @@ import contextlib
 import gc
 import os
 import signal
-import sys
 import threading
 from array import array
 from collections.abc import Callable, Iterator
@@ -28,8 +27,6 @@ from tasuki.errors import UnavailableError
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
-# Pickling an expression takes several frames for each level of it.
-_RECURSION_LIMIT = 5000
 # A switch takes no other change meanwhile. Too short a wait would keep a large program from ever loading.
 _LONGEST_STEP_S = 120.0
 # While other switches wait for its slot, a loader stays only for the next step of the same change.
@@ -177,15 +174,12 @@ def _outcome(work: Callable[..., object], arguments: tuple[Any, ...]) -> object:
 
 
 def _send(connection: Connection, outcome: object) -> None:
-    limit = sys.getrecursionlimit()
-    sys.setrecursionlimit(max(limit, _RECURSION_LIMIT))
     if isinstance(outcome, WithWords):
         connection.send(replace(outcome, words=None))
         with open(connection.fileno(), "wb", closefd=False) as pipe:
             pipe.write(outcome.words or b"")
     else:
         connection.send(outcome)
-    sys.setrecursionlimit(limit)
 
 
 def _receive(connection: Connection) -> object:

@@ -89,7 +89,8 @@ class _Table:
     def take_apart(self, words: Sequence[str]) -> tuple[Sequence[str], Sequence[str], int]:
         """Return the words before the arrow, the words after it, and the priority that ends them.
 
-        On simple_switch the lowest priority wins, and here the highest.
+        On simple_switch the lowest priority wins, and here the highest. Where there is no arrow,
+        simple_switch_CLI takes any one word after the keys for it.
         """
         priority = 0
         if self.signature.has_priorities:
@@ -97,6 +98,8 @@ class _Table:
                 priority = MAX_SIZE - decimal(words[-1] if words else "", bits=MAX_SIZE.bit_length())
             words = words[:-1]
         at = words.index(_ARROW) if _ARROW in words else len(words)
+        if at == len(words) == len(self.signature.keys) + 1:
+            at -= 1
         return words[:at], words[at + 1 :], priority
 
     def set_default(self, calls: list[Call]) -> None:
