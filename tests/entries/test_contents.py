@@ -117,7 +117,9 @@ def test_the_entries_that_a_new_program_cannot_keep_are_named(switch):
 
 def test_an_edit_cannot_make_the_entries_larger_than_writes_could(switch, monkeypatch):
     switch.write(Verb.INSERT, route(1, port=3))
-    monkeypatch.setattr("tasuki.entries.merging.MOST_BYTES", switch.transaction.contents.size_bytes)
+    monkeypatch.setattr(
+        "tasuki.entries.merging.all_spaces.MOST_BYTES", switch.transaction.contents.size_bytes
+    )
     parameters = Parameter("port", 9), Parameter("key", 128)
     wider = Schema({"routes": replace(ROUTES, actions={"forward": parameters})})
     wider = wider.with_added_params({"forward": {"key": 1 << 127}})

@@ -16,10 +16,7 @@ rows         entries as their writer thinks of them
 comparing    what the present rows differ by from a file's
 drift        how many rows of each table differ from a file's
 edits        what a merge is given, and what it gives back
-held_writes  which differences of held versions are writes
-reviving     which rows only a held undo has brought back
-undoing      bringing back what edits have set aside
-merging      which entries a new version starts from, and which writes that discards
+merging/     which entries a new version starts from, and which writes that discards
 keeping      those entries, as the compiler takes them
 documents    the same in JSON
 runs         many usual updates at once, read by native code

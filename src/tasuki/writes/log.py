@@ -5,7 +5,7 @@ the writes. Its present entries are a base, with the log applied. The log is als
 from.
 
 A lineage has the number of the version that began it. A version that keeps the writes but cannot share the
-log (see `entries/merging.py`) gets a *branch*, which is a lineage with a number that was never used before.
+log (see `entries/merging/`) gets a *branch*, which is a lineage with a number that was never used before.
 """
 
 import zlib

@@ -1,4 +1,4 @@
-"""Submits a version together with the entries that it starts from, which `entries/merging.py` works out.
+"""Submits a version together with the entries that it starts from, which `entries/merging/` works out.
 
 The entries are chosen while the edit holds its deployment's turn, so no other version can come in between.
 Writes can arrive meanwhile, and no write is lost:
@@ -44,7 +44,7 @@ from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
 from tasuki.entries.merging import writes_in
-from tasuki.entries.reviving import still_revived
+from tasuki.entries.merging.reviving import still_revived
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, reconciler, version_key

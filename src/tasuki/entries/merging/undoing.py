@@ -13,6 +13,7 @@ from tasuki.entries import items
 from tasuki.entries.comparing import (
     Differences,
     EarlierRows,
+    Original,
     differs_from_file,
     file_rows,
     has_ranks,
@@ -22,7 +23,7 @@ from tasuki.entries.edits import Merged, Returned, Serving, SetAside
 from tasuki.entries.filling import filled_in, note_filled, parameter_name, parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
-from tasuki.entries.reviving import note_row
+from tasuki.entries.merging.reviving import note_row
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
     SESSIONS,
@@ -38,7 +39,8 @@ from tasuki.entries.rows import (
 from tasuki.entries.schema import Schema
 from tasuki.p4.key_conversion import CannotFollowError
 
-Convert = Callable[[Follower, Space, bytes, Row | None, Rows, Container[str]], tuple[bytes, Row | None]]
+Convert = Callable[[bytes, Row | None, Container[str], Original | None, Follower], tuple[bytes, Row | None]]
+"""As `Conversion.row`."""
 
 
 class Trimming:
@@ -147,7 +149,7 @@ class Undoing:
                     yield
                 with contextlib.suppress(CannotFollowError):
                     filled = filled_in(were_filled, key, row.body) if row else set()
-                    new_key, new_row = convert(follower, space, key, row, file, filled)
+                    new_key, new_row = convert(key, row, filled, None, follower)
                     if not (row and trimming and key in trimmed and trimming.trims(row, filled)):
                         met.add(new_key)
                     if new_key in written or trimmed.get(key):

@@ -1,0 +1,87 @@
+"""Converts one space's rows for the new version, and compares them with the new file's."""
+
+import contextlib
+from collections.abc import Container
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from tasuki.entries import items
+from tasuki.entries.comparing import Original
+from tasuki.entries.following import Follower
+from tasuki.entries.items import Space
+from tasuki.entries.merging.job import Job
+from tasuki.entries.rows import Row, Rows, are_alike, rates_table
+from tasuki.entries.updates import Rejection
+from tasuki.p4.key_conversion import CannotFollowError
+
+
+@dataclass(frozen=True, slots=True)
+class Conversion:
+    """The last file's rows are `before`, under the origin's keys, and the new file's are `file`.
+
+    The program's `const_rows` win over any write.
+    """
+
+    job: Job
+    space: Space
+    before: Rows
+    file: Rows
+    const_rows: Rows = field(default_factory=dict)
+
+    def key(self, key: bytes) -> bytes:
+        return self.job.follower.key(self.space, key, self.file)
+
+    def row(
+        self,
+        key: bytes,
+        row: Row | None,
+        filled: Container[str] = (),
+        original: Original | None = None,
+        follower: Follower | None = None,
+    ) -> tuple[bytes, Row | None]:
+        """Convert a write to the origin, or to the version that a `follower` starts from.
+
+        Of a const entry only the rates were written. Rates go with their meter.
+        """
+        space, file, schema, follower = self.space, self.file, self.job.schema, follower or self.job.follower
+        new_key = follower.key(space, key, file)
+        if const := self.const_rows.get(new_key):
+            return new_key, replace(const, rates=row.rates, cell=row.cell) if row else const
+        if row is None:
+            if not schema.is_writable(space):
+                raise CannotFollowError("the table has const entries")
+            return new_key, None
+        if row.rates and not rates_table(schema, space):
+            row = Row(row.order, row.body)
+        if not follower.origin.is_writable(space):
+            if new_key not in file:
+                raise CannotFollowError("the program no longer has it")
+            return new_key, replace(file[new_key], rates=row.rates, cell=row.cell)
+        follower, written = (original.follower, original.body) if original else (follower, row.body)
+        body = follower.body(space, new_key, written, filled)
+        if items.sources_in(body):
+            resolved = self.job.merged.result.with_calls_of_sources(body)
+            if isinstance(resolved, Rejection):
+                raise CannotFollowError(resolved.message)
+            body = resolved
+        return new_key, row if body is row.body else replace(row, body=body)
+
+    def file_has_changed(self, key: bytes) -> bool:
+        """Say whether the new file has another row than the last one, for a key of the origin."""
+        try:
+            new_key = self.key(key)
+            if not self.job.schema.is_writable(self.space) and self.job.origin.is_writable(self.space):
+                return key in self.before
+            row = self.row(key, self.before[key])[1] if key in self.before else None
+        except CannotFollowError:
+            return key in self.before
+        return not are_alike(row, self.file.get(new_key))
+
+
+def has_again(job: Job, space: Space, key: bytes, rows: Container[bytes]) -> bool:
+    """Say whether the new version has a row whose deletion could not follow. Its keys may be renamed."""
+    with contextlib.suppress(CannotFollowError):
+        return job.follower.key(space, key, rows) in rows
+    old, new = (each.tables.get(space.name) for each in (job.origin, job.schema))
+    return bool(old and new and old.keys != new.keys and key in rows)

@@ -1,0 +1,125 @@
+"""Merges a space without a look at each row, where that gives what `one_space` would."""
+
+from collections import Counter
+from itertools import chain
+
+from tasuki.entries import items
+from tasuki.entries.comparing import Differences, follows_unchanged, has_ranks, unconverted_items
+from tasuki.entries.edits import Mode
+from tasuki.entries.items import Change, Kind, Space
+from tasuki.entries.merging.job import Job
+from tasuki.entries.merging.reviving import note_row
+from tasuki.entries.packed import is_worth_packing, keys_that_differ, open_in_steps, unshared
+from tasuki.entries.rows import SESSIONS, Items, Row, Steps, are_alike, is_a_meter, item_spaces, rates_table
+
+
+def stays_as_it_is(job: Job, space: Space) -> bool:
+    """Say whether the new version could use a space's items, and any later write to them, unchanged."""
+    edit, origin, schema = job.edit, job.origin, job.schema
+    if edit.mode is Mode.REPLACE or space not in job.old_spaces or space not in job.new_spaces:
+        return False
+    old, new = item_spaces(origin, space), item_spaces(schema, space)
+    if old != new[: len(old)] or (space == SESSIONS and old != new):
+        return False
+    if space in edit.revived or space in edit.spared:
+        return False
+    if space in edit.filled and origin.added_params != schema.added_params:
+        return False
+    if not schema.is_writable(space) and not rates_table(schema, space):
+        return False
+    if is_a_meter(space) and origin.capacity(space) != schema.capacity(space):
+        return False
+    profile = origin.profile_by_table.get(space.name) if space.kind is Kind.ROW else None
+    sources = [Space(Kind.MEMBER, space.name)] if space.kind is Kind.GROUP else []
+    sources += [Space(kind, profile.name) for kind in (Kind.MEMBER, Kind.GROUP) if profile]
+    return job.merged.cut_off.isdisjoint(sources) and all(map(job.follower.changes_nothing, old))
+
+
+def has_the_same_file(job: Job, space: Space) -> bool:
+    """Say whether the new file gives the new version just the rows that the last file gave the latest."""
+    edit, schema = job.edit, job.schema
+    if job.undoing.touches(space) or (space in edit.kept and has_ranks(schema, space)):
+        return False
+    if job.has_const_rows(space):
+        return False
+    if not schema.is_writable(space):  # Const entries are the program's.
+        spaces = item_spaces(schema, space)
+        return all(edit.given.base.get(each) == job.latest.base.get(each) for each in spaces)
+    file, last_file = edit.file_of(space), edit.last_file_of(space)
+    if file is last_file and follows_unchanged(schema, job.origin, space):
+        return True
+    before = unconverted_items(last_file, job.origin, space)
+    return before is not None and before == unconverted_items(file, schema, space)
+
+
+def keep_as_it_is(job: Job, space: Space) -> None:
+    kept = item_spaces(job.origin, space)
+    for each in kept:
+        job.merged.result.spaces[each] = job.contents.spaces[each]
+        if base := job.latest.base.get(each):
+            job.base[each] = base
+    job.merged.cut_off.update(item_spaces(job.schema, space)[len(kept) :])
+    if _is_large(job, space):
+        job.merged.large_spaces.add(space)
+
+
+def _is_large(job: Job, space: Space) -> bool:
+    if not job.contents.is_plain(space) or space == SESSIONS:
+        return False
+    return is_worth_packing(job.schema.tables[space.name], len(job.contents.spaces[space]))
+
+
+def can_be_patched(job: Job, space: Space) -> bool:
+    """Say whether a large table's log is as true of the new file, in each row that both files give alike."""
+    edit = job.edit
+    if not _is_large(job, space) or rates_table(job.schema, space) or job.has_const_rows(space):
+        return False
+    if edit.mode is Mode.KEEP or edit.file_of(space) is not edit.given or job.undoing.touches(space):
+        return False
+    before = unconverted_items(edit.last_file_of(space), job.origin, space)
+    return before is not None and before.get(space, {}) == job.latest.base.get(space, {})
+
+
+def patch(job: Job, space: Space) -> Steps[bool]:
+    """Merge only the rows that the file changes. If they would be too many, do nothing, and return False."""
+    given, present, merged = job.edit.given.base.get(space, {}), job.contents.spaces[space], job.merged
+    before, file, changed = dict[bytes, bytes](), dict[bytes, bytes](), set[bytes]()
+    for held, opened in zip(unshared(job.latest.base.get(space, {}), given), (before, file), strict=True):
+        yield from open_in_steps(held, opened)
+    for keys in chain(keys_that_differ(before, file), keys_that_differ(file, before)):
+        changed.update(keys)
+        yield
+    rows, aside, changes, discarded = present.copy(), Differences(), list[Change](), 0
+    for key in sorted(changed):
+        now, was, wanted = (_row_in(held, key) for held in (present, before, file))
+        if job.step.is_full_after(present.get(key)):
+            yield
+        is_written, is_as_wanted = not are_alike(now, was), are_alike(now, wanted)
+        if is_written and job.edit.mode is Mode.UNDO:
+            note_row(merged.set_aside.spared, space, key, now)
+            if not is_as_wanted:
+                changes.append(Change(key, present.get(key), wanted is None))
+                continue
+        if is_written:
+            aside[key] = now
+            discarded += not is_as_wanted
+        if wanted:
+            rows[key] = file[key]
+        else:
+            rows.pop(key, None)
+    if len(rows) > job.schema.capacity(space):
+        return False
+    merged.result.spaces[space], merged.patched[space] = rows, changed
+    merged.large_spaces.add(space)
+    merged.discarded += Counter({space.name: discarded})
+    if given:
+        job.base[space] = given
+    if aside:
+        merged.set_aside.writes[space] = aside
+    if changes:
+        merged.rewritten[space] = changes
+    return True
+
+
+def _row_in(held: Items, key: bytes) -> Row | None:
+    return Row(items.order_in(held[key]), items.body_in(held[key])) if key in held else None
