@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -192,19 +192,22 @@ class Evidence:
         flows = [flow for version in versions for flow in version]
         return {rack for flow in flows for rack in flow.get("racks", flow["ends"])}
 
-    def _each_flow(self) -> Iterator[tuple[Note, np.ndarray]]:
-        """Yield each flow's description, with its packets' serials."""
-        sent = self.record.sent
+    @cached_property
+    def _flows(self) -> list[tuple[Note, np.ndarray]]:
+        """Each flow's description, with its packets' serials."""
+        sent, flows = self.record.sent, []
         for index, stream in enumerate(self.streams):
             own = np.flatnonzero(sent["stream"] == index)
+            numbers = sent["flow"][own]
             for number, flow in enumerate(next(iter(stream["versions"].values()))):
-                yield flow, own[sent["flow"][own] == number]
+                flows.append((flow, own[numbers == number]))
+        return flows
 
     @cached_property
     def entry_ports(self) -> np.ndarray:
         """By serial."""
         ports = np.zeros(len(self.record.sent), int)
-        for flow, serials in self._each_flow():
+        for flow, serials in self._flows:
             ports[serials] = flow.get("port", 0)
         return ports
 
@@ -217,7 +220,7 @@ class Evidence:
         """
         at = self.record.sent["at"]
         until = at.copy()
-        for flow, serials in self._each_flow():
+        for flow, serials in self._flows:
             for cut in self.excuses.wrongly_given_up(flow["ends"]):
                 is_behind = (cut["given_up"] < at[serials]) & (at[serials] < cut["until"] + FENCED_WITHIN_S)
                 until[serials[is_behind]] = cut["at"]
@@ -226,8 +229,9 @@ class Evidence:
     def with_an_end_at(self, racks: Collection[str], end: int) -> np.ndarray:
         """By serial: it entered (`end` is 0) or was to leave (1) at one of these racks."""
         found = np.zeros(len(self.record.sent), bool)
-        for flow, serials in self._each_flow():
-            found[serials] = flow["ends"][end] in racks
+        for flow, serials in self._flows:
+            if flow["ends"][end] in racks:
+                found[serials] = True
         return found
 
     @cached_property
