@@ -257,17 +257,17 @@ def test_a_rack_remembers_a_vnis_last_user_for_as_long_as_packets_come_on_it():
     assert not counts_of_b_on_waking(cluster, ports[1])["delivered"]
 
 
-def test_a_port_is_not_live_while_a_paused_rack_still_has_its_vni_open_for_another():
+def test_no_edit_takes_a_vni_that_a_paused_rack_still_has_open_for_another():
     cluster, ports = two_deployments()
     cluster.wiring.processes[RACKS[2]].paused = True
     idle(cluster, 3)
     cluster.change(cluster.delete, cluster.leader, "a")
     idle(cluster, 3)
     move_b_to(cluster, ports)
-    assert not is_live(cluster, "b")
+    assert cluster.deployment("b").version == 1
     cluster.wiring.processes[RACKS[2]].paused = False
     idle(cluster, 5)
-    assert is_live(cluster, "b")
+    assert (is_live(cluster, "b"), cluster.deployment("b").version) == (True, 2)
     assert counts_of_b_on_waking(cluster, ports[1]) == {"entered": 5, "delivered": 5}
 
 

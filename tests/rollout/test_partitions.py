@@ -77,7 +77,7 @@ def test_no_version_is_live_while_a_silent_rack_cannot_learn_its_port():
     cluster.until(lambda: is_live(cluster, "a"))
 
 
-def test_a_version_is_not_live_while_a_rack_may_give_its_vni_to_the_last_user():
+def test_a_version_is_turned_down_while_a_rack_may_give_its_vni_to_the_last_user():
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "x", racks=(0, 4))
     cluster.deploy("b", "x", racks=(0, 2))
@@ -90,12 +90,12 @@ def test_a_version_is_not_live_while_a_rack_may_give_its_vni_to_the_last_user():
     cluster.change(intent.delete, "a", "tenant")
     build = cluster.build("b", "x", racks=(0, 4))
     service = replace(build.chain.service, ports=(build.chain.service.ports[0], taken_over))
-    cluster.answer(cluster.send_version("b", replace(build, chain=replace(build.chain, service=service))))
-    cluster.until(lambda: cluster.deployment("b").serving == cluster.deployment("b").target)
-    cluster.wait(5)
-    assert (cluster.deployment("b").live_version, cluster.deployment("b").version) == (1, 2)
+    build = replace(build, chain=replace(build.chain, service=service))
+    assert f"{RACKS[4]} has not confirmed" in str(cluster.answer(cluster.send_version("b", build)))
+    assert cluster.deployment("b").version == 1
     heal(cluster)
-    cluster.until(lambda: is_live(cluster, "b"))
+    cluster.answer(cluster.send_version("b", build))
+    cluster.until(lambda: cluster.deployment("b").live_version == 2)
 
 
 def cluster_with_a_rack_cut_off() -> tuple[Scenario, str]:

@@ -162,16 +162,11 @@ def give_the_ports_of_a_to_b(cluster: Writing) -> None:
     idle(cluster, 15)
 
 
-def test_a_write_waits_for_a_cut_off_rack_that_gives_its_port_to_a_deleted_deployment():
-    cluster = restored_beside_a_cut_off_machine(restores=1)
+@pytest.mark.parametrize("restores", [0, 1])
+def test_no_deployment_gets_a_port_that_a_cut_off_rack_gives_to_a_deleted_one(restores):
+    cluster = restored_beside_a_cut_off_machine(restores)
     give_the_ports_of_a_to_b(cluster)
-    expect_a_write_to_wait_for_port_3(cluster, "b")
-
-
-def test_a_write_waits_for_a_deleted_deployments_routes_with_no_restore():
-    cluster = restored_beside_a_cut_off_machine(restores=0)
-    give_the_ports_of_a_to_b(cluster)
-    expect_a_write_to_wait_for_port_3(cluster, "b")
+    assert cluster.leader.state.named("b") is None
 
 
 def edit_a(cluster: Writing) -> None:
@@ -193,3 +188,16 @@ def test_nothing_is_called_live_while_a_cut_off_rack_runs_what_was_restored_away
         restore(cluster, backup)
         idle(cluster, 12)
     expect_a_write_to_wait_for_port_3(cluster, "a")
+
+
+def test_a_deployment_can_be_edited_although_a_restore_gave_it_a_vni_that_is_not_released():
+    cluster = Writing(machines("xyz"))
+    cluster.deploy("a", "x", racks=(0, 1, 2), copies=3)
+    backup = cluster.leader.state
+    give_the_ports_of_a_to_b(cluster)
+    cut_off(cluster, nodes_of(cluster, "z"))
+    idle(cluster, 3)
+    cluster.promises.acknowledged.clear()
+    restore(cluster, backup)
+    idle(cluster, 12)
+    assert cluster.submit("a", "x", entries="new", racks=(0, 1, 2)) is None

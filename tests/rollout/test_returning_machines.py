@@ -4,27 +4,41 @@ from dataclasses import replace
 
 import pytest
 
+from tasuki.errors import UnavailableError
 from tasuki.fabric import Port
+from tasuki.rollout import Build
+from tasuki.rollout.hardware import outages
 from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live
 from tests.rollout.test_silent_machines import skip, with_a_machine_said_off
 from tests.simulator.promises import Packet
 
 
 def with_a_new_port_on_a_given_up_machine(*, had_another_user: bool) -> tuple[Scenario, Port]:
-    """Deployment "b" is live, and its rack on the silent machine has never heard of it."""
-    cluster = with_a_machine_said_off(racks=(4, 0), no_hosts="z")
+    """Deployment "b" serves, and its rack on the silent machine has never heard of it."""
+    fabric = machines("vwxyz")
+    cluster = Scenario(fabric.on_machines({node: node[0] for node in fabric.neighbours}))
     build = cluster.build("b", "x", racks=(4, 0))
+    cluster.deploy("a", "x", racks=(4, 0))
     if had_another_user:
-        service = cluster.build("a", "x", racks=(4, 0)).chain.service
-        build = replace(build, chain=replace(build.chain, service=service))
+        build = with_the_ports_of_a(cluster, build)
         cluster.change(cluster.delete, cluster.leader, "a")
+        cluster.settle()
+    cut_off(cluster, nodes_of(cluster, "z"))
+    cluster.wait(10)
+    cluster.change(outages.say_off, "z", "operator")
     skip(cluster, 55)
     cluster.send_version("b", build)
     idle(cluster, 4)
-    if not is_live(cluster, "b"):
-        pytest.fail("The deployment did not go live.")
+    assert cluster.deployment("b").reachable_version == 1
+    cluster.promises.live["b"] = 1  # Its packets are judged even at a port that is not live yet.
     return cluster, build.chain.service.ports[0]
+
+
+def with_the_ports_of_a(cluster: Scenario, build: Build) -> Build:
+    service = cluster.build("a", "x", racks=(4, 0)).chain.service
+    return replace(build, chain=replace(build.chain, service=service))
 
 
 def send_from(cluster: Scenario, port: Port) -> list[Packet]:
@@ -54,18 +68,42 @@ def test_a_rack_that_is_back_in_reach_keeps_a_new_ports_packets_until_it_has_rou
     assert all(packet.delivered for packet in sent)
 
 
-@pytest.mark.xfail(
-    reason="Only a config tells a rack that a VNI has changed hands.", raises=AssertionError, strict=True
-)
-def test_a_vnis_new_user_loses_nothing_between_the_healing_and_its_racks_first_config():
-    cluster, port = with_a_new_port_on_a_given_up_machine(had_another_user=True)
-    cluster.wiring.cut.clear()
-    idle(cluster, 0.5)
-    sent = send_from(cluster, port)
-    idle(cluster, 0.5)
+@pytest.mark.parametrize("had_another_user", [False, True])
+def test_a_port_on_a_given_up_machine_is_live_unless_its_rack_has_yet_to_hear_of_a_transfer(had_another_user):
+    cluster, port = with_a_new_port_on_a_given_up_machine(had_another_user=had_another_user)
+    assert cluster.deployment("b").unreachable_ports == ((port.port,) if had_another_user else ())
+    assert is_live(cluster, "b") != had_another_user
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_a_vni_does_not_change_hands_at_a_rack_that_is_only_said_to_be_off(has_new_leader):
+    cluster = with_a_machine_said_off(racks=(4, 0), no_hosts="z")
+    build = with_the_ports_of_a(cluster, cluster.build("b", "x", racks=(4, 0)))
+    cluster.change(cluster.delete, cluster.leader, "a")
+    skip(cluster, 55)
+    if has_new_leader:
+        cluster.leader = None
+    idle(cluster, 5)
+    answer = cluster.answer(cluster.send_version("b", build))
+    assert isinstance(answer, UnavailableError)
+    assert "z-rack has not confirmed" in str(answer)
     heal(cluster)
+    cluster.answer(cluster.send_version("b", build))
+    cluster.until(lambda: is_live(cluster, "b"))
+    sent = send_from(cluster, build.chain.service.ports[0])
     idle(cluster, 4)
     assert all(packet.delivered for packet in sent)
+
+
+def test_a_vni_that_a_silent_rack_has_not_released_is_free_at_other_racks():
+    cluster = with_a_machine_said_off(racks=(4, 0), no_hosts="z")
+    build = with_the_ports_of_a(cluster, cluster.build("b", "x", racks=(4, 0)))
+    cluster.change(cluster.delete, cluster.leader, "a")
+    skip(cluster, 55)
+    moved, stays = (service := build.chain.service).ports
+    service = replace(service, ports=(replace(moved, endpoint="w-rack"), stays))
+    cluster.answer(cluster.send_version("b", replace(build, chain=replace(build.chain, service=service))))
+    cluster.until(lambda: is_live(cluster, "b"))
 
 
 def with_a_host_given_up() -> Scenario:

@@ -222,7 +222,7 @@ class Admission:
 
         def is_decided() -> bool:
             try:
-                intent.check_ports(self._now().state, edit.deployment, submission.service)
+                intent.check_ports(self._now(), edit.deployment, submission.service)
             except UnavailableError:
                 if self._now().now_s > deadline_s:
                     raise

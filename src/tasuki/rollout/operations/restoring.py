@@ -27,7 +27,8 @@ from tasuki.rollout.model.state import Event, State, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
 from tasuki.rollout.operations.restore_sources import with_hardware
 from tasuki.rollout.routing.custody import is_the_tenants
-from tasuki.rollout.routing.generations import empty_generation, empty_successor, vnis_of
+from tasuki.rollout.routing.generations import empty_generation, empty_successor
+from tasuki.rollout.routing.vnis import vnis_of
 from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.occupancies import occupancy

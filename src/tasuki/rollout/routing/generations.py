@@ -25,6 +25,7 @@ from tasuki.rollout.routing.flips import can_wait_for_an_outage, is_a_repair, wo
 from tasuki.rollout.routing.harms import NO_ROUTES
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.routing.routes import keep_room_of_detour
+from tasuki.rollout.routing.vnis import unreleased_vnis, vnis_of
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.situation import Situation
 
@@ -266,34 +267,19 @@ def _has_had_port(situation: Situation, old: Generation, port: Port) -> bool:
 
 
 def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) -> Iterator[str]:
-    """Yield the racks that may still give one of these ports' packets to the VNI's last user.
+    """Yield the racks that may still keep one of these ports' packets from it, for the VNI's last user.
 
-    The last user's routes have closed wherever the leader can see, but a silent rack has not heard of that.
-    Even if its switches have shut it out, the rack assigns that VNI's packets to the last user, and loses
-    them. And a rack gives up all that came on a VNI before it heard of the VNI's transfer.
+    A rack gives up all that came on a VNI before it heard of the VNI's transfer. That is so too at a rack
+    that was said to be off, and runs. No edit takes an unreleased VNI, but a restore may.
     """
     state = situation.state
     places = vnis_of(state, current)
     for endpoint, vni in places:
-        is_silent = not situation.up(endpoint) and not is_gone(situation, endpoint)
+        is_silent = not situation.up(endpoint) and endpoint not in situation.observed.dead
         if is_silent and vni in unheard_transfers(state, endpoint):
             yield endpoint
-    for other in state.generations.unusual:
-        if other.deployment == current.deployment or other.stage is not Stage.CLOSED:
-            continue
-        for port in _ports_of(state, other):
-            if (port.endpoint, port.vni) not in places or is_gone(situation, port.endpoint):
-                continue
-            if not (situation.up(port.endpoint) and _admits_nothing(situation, port.endpoint, other)):
-                yield port.endpoint
-    for _, racks in others_routes_at(situation, current.deployment, places):
-        yield from racks
-
-
-def vnis_of(state: State, generation: Generation) -> set[tuple[str, int]]:
-    """Return each rack and VNI at which hosts' packets enter a generation, or the routes it stands for."""
-    own = {(port.endpoint, port.vni) for port in _ports_of(state, generation) if not port.is_cpu}
-    return own | generation.ended_vnis
+    for rack, _ in unreleased_vnis(situation, current.deployment, places):
+        yield rack
 
 
 def others_routes_at(

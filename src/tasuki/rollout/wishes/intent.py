@@ -24,6 +24,7 @@ from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT
 from tasuki.rollout.model.retention import name_prefix, to_forget
 from tasuki.rollout.model.state import Maintenance, State, Tenant, version_key
 from tasuki.rollout.model.vni_transfers import note_owner
+from tasuki.rollout.routing.vnis import require_released_vnis
 from tasuki.rollout.view.giving_up import with_the_word
 from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.occupancies import occupancy_on
@@ -122,10 +123,11 @@ def _releases_by_vni(release: Release) -> Mapping[int, bool]:
     return dict.fromkeys(release.vnis, True)
 
 
-def check_ports(state: State, deployment: str, service: Service) -> None:
+def check_ports(situation: Situation, deployment: str, service: Service) -> None:
     """Raise unless a service's ports can be opened. An UnavailableError passes by itself."""
-    check_vnis(state, deployment, service)
-    require_settled_racks(state, service)
+    check_vnis(situation.state, deployment, service)
+    require_settled_racks(situation.state, service)
+    require_released_vnis(situation, deployment, service)
 
 
 def check_vnis(state: State, deployment: str, service: Service) -> None:
@@ -167,7 +169,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     require_heritage(state, edit.name, edit.restores, edit.heritage)
     if edit.entries.merged_strings not in (None, state.strings.get(edit.deployment, {})):
         raise HeritageChangedError(f"{edit.name} got new strings during this edit. Send it again.")
-    check_ports(state, edit.deployment, build.chain.service)
+    check_ports(situation, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)
     if reasons := reserve_faults(given, edit.deployment, build.chain):
