@@ -306,7 +306,7 @@ def test_a_backup_has_the_writes_and_a_restore_takes_the_switches_back_to_them(r
     write_mark(9)
     write_mark(10)
     assert store(rig, "restore", tmp_path / "file", "--yes").returncode == 0
-    assert (mark_of(rig, "app", 100), rig.client.entries("app").revision) == (8, 1)
+    assert (mark_of(rig, "app", 100), rig.client.entries("app").revision) == (8, 4)
     write_mark(11)
     eventually(lambda: mark_of(rig, "app", 100) == 11)
     assert store(rig, "verify").returncode == 0

@@ -259,6 +259,8 @@ class Plan(Document):
     name: str
     base_version: int
     """The version that this was planned against: 0 for a new deployment."""
+    version: int
+    """The number that it would get. That is the next one, unless a restore has taken versions back."""
     budget_bytes: int
     before: Footprint | None
     after: Footprint | None = None

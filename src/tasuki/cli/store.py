@@ -1,7 +1,7 @@
 """`store verify`, `backup` and `restore`. They go to the store itself, so they need no leader."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -24,6 +24,10 @@ app = typer.Typer(no_args_is_help=True, help="Verify, back up and restore what w
 
 _WAIT_FOR_A_LEADER_S = 5.0
 _REMEDY = "Run `tasuki apply --force` on the same deployment, or `tasuki store verify --repair-from BACKUP`."
+_NO_LATER_STORE = (
+    "This store does not know what happened after the backup. Any later versions are lost, and their numbers "
+    "will be given again. Any tenant's token that ended after the backup will work again: rotate it."
+)
 
 
 @app.command()
@@ -111,8 +115,11 @@ def restore(
     file: Annotated[Path, typer.Argument(help="A file from `tasuki store backup`.")],
     state: State,
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list what it would take back.")] = False,
 ) -> None:
-    """Replace the store's content with a backup, from either kind of store. The backup is checked first.
+    """Replace the store's content with a backup, from either kind of store.
+
+    It first checks the backup, and lists each deployment, version and tenant that it would take back.
 
     Example:
       tasuki store restore monday.backup --state fresh
@@ -137,22 +144,31 @@ def restore(
     )
     ledger_after = partial(recovery.ledger_after_restore, copy, fabric, homes=homes, is_moved=is_moved)
 
-    async def replace_content(opened: "Store") -> None:
+    async def replace_content(opened: "Store") -> tuple[Mapping[str, bytes], Mapping[str, bytes]]:
         epoch = await highest_epoch(directory)
-        await store.restore(opened, copy, ledger_after, cluster=blueprint.claim_on_store, above_epoch=epoch)
+        return await store.restore(opened, copy, ledger_after, cluster=claim, above_epoch=epoch)
 
     try:
+        present = _on_store(state, store.read_ledger)
+        listed = recovery.taken_back(copy, present, ledger_after(present))
+        _list("The restore makes these changes:", listed)
+        if not recovery.knows_what_followed(copy, present):
+            typer.echo(_NO_LATER_STORE)
+        elif not listed:
+            typer.echo("The restore takes back no version, write or tenant.")
+        if dry_run:
+            return
         if not yes:
-            ledger_after(_on_store(state, store.read_ledger))
             typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
         _store_registers(state)
-        _on_store(state, replace_content)
+        made = recovery.taken_back(copy, *_on_store(state, replace_content))
     except api.RefusedError as refusal:
         typer.echo(f"{file} does not fit this cluster's fabric, so nothing was restored.", err=True)
         for reason in refusal.reasons:
             typer.echo(f"  {reason.message}", err=True)
         typer.echo("Restore it onto the fabric that it was made on, and then change that.", err=True)
         raise typer.Exit(ExitCode.REFUSED) from None
+    _list("The store changed meanwhile, so also:", [line for line in made if line not in listed])
     if oldest := recovery.state_of(copy).operator_tokens.get(blueprint.id):
         _warn(ended_token.after_a_restore(blueprint, StateFolder(state), oldest.number))
     typer.echo(f"Restored {_summary(copy)} from {file}.")
@@ -250,6 +266,11 @@ def _summary(copy: "Backup") -> str:
 
 def _damaged(verdict: str, lost: list["Loss"], remedy: str) -> DamagedError:
     return DamagedError("\n  ".join([verdict, *(loss.message for loss in lost)]) + f"\n{remedy}")
+
+
+def _list(heading: str, lines: list[str]) -> None:
+    if lines:
+        typer.echo("\n  ".join([heading, *lines]))
 
 
 def _warn(messages: list[str]) -> None:

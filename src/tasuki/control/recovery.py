@@ -4,14 +4,17 @@ import time
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, replace
 
+import msgspec
+
 from tasuki import api
 from tasuki.control.persistence import ledger, lineage, opening, schema
 from tasuki.fabric import Fabric
 from tasuki.rollout import State
 from tasuki.rollout.model.records import Home, Topology, pack
-from tasuki.rollout.operations import restoring
+from tasuki.rollout.operations import restoring, reverting
 from tasuki.store import Backup, BackupBlobs
 from tasuki.wire.directory import NodeAddresses
+from tasuki.writes import log as write_log
 
 
 @dataclass(frozen=True, slots=True)
@@ -140,7 +143,42 @@ def ledger_after_restore(
         raise api.RefusedError(f"The backup does not fit the fabric. {reasons[0].message}", reasons)
     values = {**schema.migrated(copy.values), **ledger.changes(saved, state)}
     values |= lineage.new_stretch(copy.values, after_commit=copy.last_commit)
+    for deployment, (in_backup, present) in _heads_that_go_back(copy.values, replaced, saved).items():
+        head = msgspec.structs.replace(in_backup, revision=write_log.revision_after(present.revision))
+        values[write_log.head_key(deployment)] = msgspec.msgpack.encode(head)  # A revision only rises.
     return {key: value for key, value in values.items() if value is not None}
+
+
+def taken_back(copy: Backup, replaced: Mapping[str, bytes], restored: Mapping[str, bytes]) -> list[str]:
+    """Say what changes for tenants, a line at a time, if the ledger `replaced` gives way to `restored`."""
+    before, after = ledger.load_state(schema.migrated(replaced)), ledger.load_state(restored)
+    lines = list(reverting.taken_back(before, after))
+    for deployment, (in_backup, present) in _heads_that_go_back(copy.values, replaced, after).items():
+        name = after.deployments[deployment].name
+        lines.append(
+            f"{name} loses its writes after revision {in_backup.revision}, up to {present.revision}."
+        )
+    return lines
+
+
+def knows_what_followed(copy: Backup, replaced: Mapping[str, bytes]) -> bool:
+    """Say whether a ledger is of the backup's own store, and is no old copy of that."""
+    ours, theirs = lineage.of(replaced), lineage.of(copy.values)
+    is_same_store = bool(ours and theirs and ours.identity == theirs.identity)
+    return is_same_store and ledger.serial_of(replaced) >= ledger.serial_of(copy.values)
+
+
+def _heads_that_go_back(
+    saved: Mapping[str, bytes], replaced: Mapping[str, bytes], state: State
+) -> dict[str, tuple[write_log.Head, write_log.Head]]:
+    """Return the backup's and the present head of each deployment's log that has had writes in between."""
+
+    def head(values: Mapping[str, bytes], deployment: str) -> write_log.Head:
+        stored = values.get(write_log.head_key(deployment))
+        return msgspec.msgpack.decode(stored, type=write_log.Head) if stored else write_log.Head()
+
+    heads = {each: (head(saved, each), head(replaced, each)) for each in sorted(state.deployments)}
+    return {each: (old, new) for each, (old, new) in heads.items() if new.revision > old.revision}
 
 
 def _without_machines(state: State) -> State:

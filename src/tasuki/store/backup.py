@@ -149,8 +149,8 @@ async def restore(
     *,
     cluster: str = "",
     above_epoch: int = 0,
-) -> None:
-    """Depose the leader, replace the whole ledger in one commit, and resign.
+) -> tuple[Values, Values]:
+    """Depose the leader, replace the whole ledger in one commit, and resign. Return the old and new ledger.
 
     The new ledger is the backup's, or what `ledger_after` gives when it is shown the one to be replaced.
     That is tried out first, so that a restore which cannot go on leaves the leader in place.
@@ -178,6 +178,7 @@ async def restore(
     if is_moved:
         async with _leading(store, cluster=cluster):
             pass
+    return replaced, values
 
 
 async def repair(store: Store, backup: Backup, damaged: Set[str]) -> None:

@@ -234,7 +234,7 @@ def plan(shown: api.Plan, changes: Sequence[Change], *, is_unchanged: bool = Fal
         return " → ".join(str(figure(each)) for each in footprints)
 
     condition = " only with --force, since it is unchanged" if is_unchanged else ""
-    yield plain(f"{shown.name} would go to version {shown.base_version + 1}{condition}.", "bold")
+    yield plain(f"{shown.name} would go to version {shown.version}{condition}.", "bold")
     if shown.base_version and (changes or not shown.drift):
         yield from differences(changes)
     if shown.drift:

@@ -123,7 +123,7 @@ async def trace_document(
 ) -> bytes:
     """Trace a document that has not been submitted, and return an `api.Trace` as JSON."""
     candidate = await _candidate(leader, document)
-    live, number = (await _live(leader, known), known.version + 1) if known else (None, 1)
+    live, number = (await _live(leader, known), known.highest_version + 1) if known else (None, 1)
     tracing = partial(candidates.trace_candidate, candidate, number, live, packet.port, packet.frame_bytes())
     return await leader.workers.run(partial(answers.encoded, tracing), tenant)
 

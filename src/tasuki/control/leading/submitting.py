@@ -421,7 +421,8 @@ class _Edit:
         )
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
-        passed_over = self._set_aside_after(self._origin + 1, through=self.known.version)
+        following = history.number_after(self.known, self._version(self._origin))
+        passed_over = self._set_aside_after(following, through=self.known.version)
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
         edit = Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())

@@ -18,6 +18,7 @@ def plan(
     present = api.Plan(
         name=name,
         base_version=known.version if known else 0,
+        version=known.highest_version + 1 if known else 1,
         budget_bytes=fabric.metadata_budget_bytes,
         before=_footprint(fabric, target.chain, target.placement) if target else None,
     )

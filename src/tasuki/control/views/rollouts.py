@@ -67,7 +67,16 @@ def rollouts(situation: Situation, deployments: list[Deployment], limit: int) ->
     reader = _Reader(deployments)
     for event in situation.state.events.values():
         reader.read(event)
-    return [_rollout(situation, reader, history) for history in list(reader.histories.values())[-limit:]]
+    histories = [each for each in reader.histories.values() if not _is_reverted(situation, each)]
+    return [_rollout(situation, reader, history) for history in histories[-limit:]]
+
+
+def _is_reverted(situation: Situation, history: _History) -> bool:
+    """A restore takes a version back, and leaves its acknowledgement in the audit trail."""
+    if history.version > history.deployment.reverted_version:
+        return False
+    kept = {version.number for version in situation.state.versions.of(history.deployment.id).values()}
+    return history.version not in kept and history.version > min(kept)
 
 
 def _rollout(situation: Situation, reader: _Reader, history: _History) -> api.Rollout:

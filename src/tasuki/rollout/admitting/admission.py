@@ -59,8 +59,9 @@ class Admission:
             self._now().state, name, edit.idempotency_key, document=edit.request, restores=edit.restores
         ):
             return receipt
-        if submission.base_version not in (None, edit.version - 1):
-            raise ConflictError(f"{name} is at version {edit.version - 1}, not {submission.base_version}.")
+        present = known.version if (known := self._now().state.named(name)) else 0
+        if submission.base_version not in (None, present):
+            raise ConflictError(f"{name} is at version {present}, not {submission.base_version}.")
         self._check_quota(submission)
 
         edit, searches = self._take_up(edit)
@@ -188,7 +189,7 @@ class Admission:
             name=submission.name,
             tenant=caller.tenant or tenancy.tenant_of(state, submission.name),
             author=caller.name,
-            version=known.version + 1 if known else 1,
+            version=known.highest_version + 1 if known else 1,
             document=submission.document,
             idempotency_key=submission.idempotency_key,
             restores=submission.restores,

@@ -347,6 +347,12 @@ class Deployment:
     """The counter epoch of the last clearing that was committed, and that no undo has called off."""
     started_s: float = 0.0
     """When it last came out of a planned stop."""
+    reverted_version: int = 0
+    """No version that a restore has taken back had a higher number. Later versions skip those numbers."""
+
+    @property
+    def highest_version(self) -> int:
+        return max(self.version, self.reverted_version)
 
     @property
     def is_interrupted(self) -> bool:

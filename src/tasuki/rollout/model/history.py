@@ -21,9 +21,10 @@ def forget_versions(state: State, deployment: Deployment) -> None:
     generations = state.generations_of(deployment.id)
     running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
     in_use = {release.version for release in running if release}
-    earlier = None
-    for version in _kept(state, deployment.id):
-        if version.number > deployment.version - KEPT_VERSIONS or version.number in in_use:
+    earlier, kept = None, _kept(state, deployment.id)
+    staying = in_use.union(version.number for version in kept[-KEPT_VERSIONS:])
+    for version in kept:
+        if version.number in staying:
             earlier = version
             continue
         del state.versions[version_key(deployment.id, version.number)]
@@ -41,6 +42,19 @@ def _with_account_of(earlier: Version, forgotten: Version) -> Version:
         return earlier
     through = max(forgotten.number, forgotten.forgotten_through)
     return replace(earlier, forgotten_through=through, forgotten_set_aside=tuple(handed_on))
+
+
+def skip_numbers(state: State, deployment: Deployment, *, through: int) -> None:
+    """Record in a draft that a restore has taken these numbers back, so the next version follows a gap."""
+    state.deployments[deployment.id] = replace(deployment, reverted_version=through)
+    latest = version_key(deployment.id, deployment.version)
+    state.versions[latest] = replace(state.versions[latest], forgotten_through=through)
+
+
+def number_after(deployment: Deployment, version: Version) -> int:
+    """Return the number of the version that followed this one."""
+    is_before_a_restore = version.number < deployment.reverted_version <= version.forgotten_through
+    return (deployment.reverted_version if is_before_a_restore else version.number) + 1
 
 
 def pass_over(state: State, deployment: str, origin: int) -> list[Version]:

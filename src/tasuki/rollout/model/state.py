@@ -138,6 +138,14 @@ class Tenant:
     room_share: float = 0.4
 
 
+@dataclass(frozen=True, slots=True, order=True)
+class TenantToken:
+    """The token that a tenant was given last. It outlives the tenant, whose removal empties `sha256`."""
+
+    changed_s: float
+    sha256: str
+
+
 @dataclass(frozen=True, slots=True)
 class VniOwner:
     """`transfer` is the serial number under which it took the VNI over, or 0 if it is the first owner."""
@@ -231,6 +239,9 @@ class State:
     numbers of its controllers' strings, and `string_types` the types of the fields that have them: see
     `p4runtime/strings.py`. `steps` and `resting` are the schedule of the unfinished rollouts: see
     `schedule.py`. `operator_tokens` has, by a cluster's id, its oldest token that has not ended.
+
+    Only a restore reads `tenant_tokens`, by `tenancy.identity`, and `deleted_versions`, which has the highest
+    version number of each owner's deleted deployments: see `reverting.py`.
     """
 
     serial: int = 0
@@ -246,6 +257,8 @@ class State:
     maintenance: dict[str, Maintenance] = field(default_factory=dict)
     tenants: dict[str, Tenant] = field(default_factory=dict)
     operator_tokens: dict[str, OperatorToken] = field(default_factory=dict)
+    tenant_tokens: dict[str, TenantToken] = field(default_factory=dict)
+    deleted_versions: dict[str, int] = field(default_factory=dict)
     vni_owners: dict[str, VniOwners] = field(default_factory=dict)
     tallies: Tallies = field(default_factory=Tallies)
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict)

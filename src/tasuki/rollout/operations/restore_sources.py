@@ -42,6 +42,8 @@ SOURCES = {
     "clock_origins": Source.BACKUP,
     "topologies": Source.REPLACED,
     "operator_tokens": Source.LATER,
+    "tenant_tokens": Source.LATER,
+    "deleted_versions": Source.LATER,
     "hold_downs": Source.NEITHER,
     "stops": Source.NEITHER,
     "machines": Source.BY_RECORD,

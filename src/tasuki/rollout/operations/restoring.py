@@ -26,6 +26,7 @@ from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import Event, State, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
 from tasuki.rollout.operations.restore_sources import with_hardware
+from tasuki.rollout.operations.reverting import keep_history
 from tasuki.rollout.routing.custody import is_the_tenants
 from tasuki.rollout.routing.generations import empty_generation, empty_successor
 from tasuki.rollout.routing.vnis import vnis_of
@@ -86,6 +87,7 @@ def restored(
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:
             state.tenants[name] = replace(tenant, endpoints=tenant.endpoints.intersection(fabric.endpoints))
+    keep_history(state, replaced, is_later=latest is not None, now_s=now_s)
     state.record(Event(now_s, "restored", "The store is restored from a backup.", author="operator"))
     return state
 

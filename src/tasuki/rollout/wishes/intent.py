@@ -31,7 +31,7 @@ from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.occupancies import occupancy_on
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes.growth import reserve_faults
-from tasuki.rollout.wishes.tenancy import tenant_of
+from tasuki.rollout.wishes.tenancy import note_deleted, tenant_of
 from tasuki.rollout.wishes.walkthrough import Obstacle
 
 KEPT_RECEIPTS = 4096
@@ -160,7 +160,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     situation = given.draft()
     state = situation.state
     known = state.named(edit.name)
-    latest = (known.id, known.version) if known else (edit.deployment, 0)
+    latest = (known.id, known.highest_version) if known else (edit.deployment, 0)
     if latest != (edit.deployment, edit.version - 1):
         raise ConflictError(f"{edit.name} changed while this edit was being placed.")
     if edit.tenant and edit.tenant not in state.tenants:
@@ -187,7 +187,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         situation.update_deployment(deployment, committed_epoch=build.counter_epoch)
     elif build.counter_epoch < deployment.committed_epoch:  # An undo has called the clearing off.
         situation.update_deployment(deployment, committed_epoch=0)
-    _remember(situation, edit, build)
+    _remember(situation, edit, build, follows=deployment.version)
     if edit.heritage and edit.heritage.entries_of < deployment.version and not edit.pauses:
         return _without_the_saved_config(situation, edit, edit.heritage)
     return (
@@ -269,7 +269,7 @@ def _fabrics_passed_on(_chain: Chain, _placement: Placement, _after: Release | N
     return []
 
 
-def _remember(situation: Situation, edit: Edit, build: Build) -> None:
+def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int) -> None:
     state, metadata_bytes = situation.state, build.chain.metadata_bytes
     state.versions[version_key(edit.deployment, edit.version)] = Version(
         edit.deployment,
@@ -296,7 +296,7 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         disputed=edit.entries.disputed,
     )
     if edit.rejects:
-        undone = version_key(edit.deployment, edit.version - 1)
+        undone = version_key(edit.deployment, follows)
         state.versions[undone] = replace(state.versions[undone], is_rejected=True)
     forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
@@ -430,6 +430,7 @@ def delete(given: Situation, name: str, author: str) -> State:
     situation = given.draft()
     deployment = find(situation.state, name)
     situation.update_deployment(deployment, target=None, interim=None, paused=False)
+    note_deleted(situation.state, deployment)
     situation.record("deleted", f"{name} is deleted.", deployment=deployment.id, author=author)
     return situation.state
 

@@ -4,13 +4,14 @@ A deployment named `TENANT.NAME` belongs to that tenant, and no two tenants shar
 tenant may ask for can collide with what another may, and no answer need reveal another tenant.
 """
 
+import math
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from tasuki.errors import ConflictError, ForbiddenError, InputError, NotFoundError, QuotaError
 from tasuki.fabric import Service
 from tasuki.rollout.model.deployment_records import Deployment
-from tasuki.rollout.model.state import State, Tenant
+from tasuki.rollout.model.state import State, Tenant, TenantToken
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes.repeats import forget_refusals
 
@@ -40,6 +41,26 @@ def deployments_of(state: State, tenant: str | None) -> list[Deployment]:
     """
     found = (d for d in state.deployments.values() if d.target is not None and tenant in (None, d.tenant))
     return sorted(found, key=lambda deployment: deployment.name)
+
+
+def identity(name: str, tenant: Tenant) -> str:
+    """Tell a tenant from an earlier or a later one of the same name."""
+    return f"{name} {tenant.created_s}"
+
+
+def note_deleted(draft: State, deployment: Deployment) -> None:
+    """Record how far a deployment's version numbers went, in case a restore brings it back."""
+    owner = deployment.tenant or OPERATOR
+    draft.deleted_versions[owner] = max(deployment.highest_version, draft.deleted_versions.get(owner, 0))
+
+
+def _note_token(draft: Situation, name: str, tenant: Tenant, sha256: str) -> None:
+    """Record a tenant's token as later than the one before it, even if this leader's clock is behind."""
+    tokens, key = draft.state.tenant_tokens, identity(name, tenant)
+    if (last := tokens.get(key)) is None:
+        tokens[key] = TenantToken(draft.now_s, sha256)
+    elif last.sha256 != sha256:
+        tokens[key] = TenantToken(max(draft.now_s, math.nextafter(last.changed_s, math.inf)), sha256)
 
 
 def check_rights(tenant: Tenant, service: Service) -> None:
@@ -77,6 +98,7 @@ def put_tenant(given: Situation, name: str, tenant: Tenant, author: str) -> Stat
     _check_ports_stay_guarded(state, state.tenants | {name: tenant})
     message = _describe_change(name, state.tenants.get(name), tenant)
     state.tenants[name] = tenant
+    _note_token(situation, name, tenant, tenant.token_sha256)
     situation.record("tenant_changed", message, author=author)
     return state
 
@@ -137,7 +159,7 @@ def remove_tenant(given: Situation, name: str, author: str) -> State:
         raise NotFoundError(f"There is no tenant named {name}.")
     if remaining := deployments_of(situation.state, name):
         raise ConflictError(f"{name} still has deployments: {', '.join(d.name for d in remaining)}.")
-    del situation.state.tenants[name]
+    _note_token(situation, name, situation.state.tenants.pop(name), "")
     forget_refusals(situation.state, name)
     situation.record("tenant_removed", f"Tenant {name} is removed.", author=author)
     return situation.state

@@ -219,7 +219,7 @@ async def explain_document(name: Name, request: Request, context: Context) -> ap
         context, replace(wanted, accepts_loss=True), replace(document, trial=None)
     )
     known = context.state.named(wanted.name)
-    number = known.version + 1 if known else 1
+    number = known.highest_version + 1 if known else 1
     return await inspection.explain_proposal(
         context.leader, context.situation, proposal, document.body, number, context.tenant
     )
