@@ -32,6 +32,7 @@ from tasuki.place.model import (
     Witness,
     each_copy,
     most_route_entries,
+    only_copies,
     single_failures,
 )
 from tasuki.place.network import FAR, Network
@@ -75,6 +76,7 @@ __all__ = [
     "make_room",
     "most_route_entries",
     "next_limits",
+    "only_copies",
     "pairs_without_an_endpoint",
     "pinned_by",
     "place",

@@ -7,9 +7,9 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import maximum_flow
 
-from tasuki.fabric import TAG_BYTES, Reason
+from tasuki.fabric import TAG_BYTES, Reason, Service
 from tasuki.place.hosts import Room, Shortage, Site, totals
-from tasuki.place.model import Chain, ChainSegment, Load, Outage
+from tasuki.place.model import Chain, ChainSegment, Load, Occupancy, Outage
 from tasuki.place.network import FAR, Network
 
 _RESOURCES = (
@@ -19,6 +19,11 @@ _RESOURCES = (
     ("registers", "array slots"),
 )
 _FLOW_UNITS = 1_000_000
+
+
+def of_any_program(network: Network, service: Service) -> tuple[Reason, ...]:
+    """Lists what the fabric rules out for these ports, copies and `max_hops`, whatever the program is."""
+    return tuple(of_any_split(Site(network, Chain("", service, TAG_BYTES, ()), Occupancy())))
 
 
 def of_any_split(site: Site) -> Iterator[Reason]:
@@ -144,11 +149,13 @@ def of_shortage(site: Site, shortage: Shortage) -> Reason:
     chain = site.chain
     needed = sum(totals(segment.needs) for segment in chain.segments) * chain.service.copies
     free = np.maximum(0, site.free[site.open]).sum(axis=0)
-    for (code, unit), need, have in zip(_RESOURCES, np.asarray(needed), free, strict=True):
+    for resource, ((code, unit), need, have) in enumerate(
+        zip(_RESOURCES, np.asarray(needed), free, strict=True)
+    ):
         if need > have and not site.serving_hosts:
             message = (
                 f"{chain.service.copies} copies of the program need {need:.0f} {unit},"
-                f" and {have:.0f} are free in all."
+                f" and {have:.0f} are free {_where(site) or 'in all'}.{_elsewhere(site, resource)}"
             )
             return Reason(
                 code, message, float(need), float(have), remedy=_fewer_copies(chain, shortage.found)
@@ -166,7 +173,7 @@ def _of_room(site: Site, index: int, found: int) -> Reason:
         if needed[resource] > available:
             message = (
                 f"Segment {index} needs {needed[resource]:.0f} {unit} on each of {copies} switch(es),"
-                f" and the roomiest have only {available:.0f} free."
+                f" and the roomiest have only {available:.0f} free.{_elsewhere(site, resource)}"
             )
             return Reason(
                 code,
@@ -178,7 +185,7 @@ def _of_room(site: Site, index: int, found: int) -> Reason:
             )
     message = (
         f"Segment {index} needs {copies} switch(es) with room in the right stages,"
-        f" and {found} could be found."
+        f" and {found} could be found{_where(site) and ' ' + _where(site, 'among')}."
     )
     if site.serving_hosts:
         message += " The version that is serving must keep a copy of each segment until the new one is ready."
@@ -189,6 +196,23 @@ def _of_room(site: Site, index: int, found: int) -> Reason:
         found,
         subjects=tables,
         remedy=_fewer_copies(chain, found),
+    )
+
+
+def _where(site: Site, preposition: str = "on") -> str:
+    """Says which switches were counted, unless that is all of them."""
+    is_all = (site.open == site.programmable).all()
+    return "" if is_all else f"{preposition} the {site.open.sum()} switch(es) that can be reprogrammed now"
+
+
+def _elsewhere(site: Site, resource: int) -> str:
+    """Accounts for the room on the switches that were not counted, which `tasuki capacity` shows as left."""
+    closed = site.programmable & ~site.open
+    if not (free := np.maximum(0, site.free[closed, resource]).sum()):
+        return ""
+    return (
+        f" {free:.0f} more are free on {closed.sum()} switch(es) that are down, drained,"
+        " or needed by traffic at all times."
     )
 
 

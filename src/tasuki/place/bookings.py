@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from typing import TypeVar
 
 from tasuki.fabric import Fabric, StageUse, sum_stage_use
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Occupancy, Placed, Placement, each_copy
+from tasuki.place.model import TOLERANCE_MBPS, Chain, Occupancy, Placed, Placement, each_copy, only_copies
 
 _Key = TypeVar("_Key")
 _Amount = TypeVar("_Amount", int, float)
@@ -18,8 +18,7 @@ def pinned_by(fabric: Fabric, placed: Placed, away: frozenset[str] = frozenset()
     without which the fabric would fall apart. The switches that are `away` are out of service.
     """
     _, placement = placed
-    only_copies = {copies[0].switch for copies in placement.copies if len(copies) == 1}
-    return only_copies | _pinned_by_routes(fabric, placed, away)
+    return only_copies(placement) | _pinned_by_routes(fabric, placed, away)
 
 
 def _pinned_by_routes(fabric: Fabric, placed: Placed, away: frozenset[str]) -> set[str]:

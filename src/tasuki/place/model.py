@@ -276,6 +276,11 @@ class Placement:
         return self.hosts().union(*(route.path for route in self.routes if route.share))
 
 
+def only_copies(placement: Placement) -> set[str]:
+    """Returns the switches that hold a segment's only copy."""
+    return {copies[0].switch for copies in placement.copies if len(copies) == 1}
+
+
 def _ends_a_hand_over(entry: Entry) -> bool:
     return isinstance(entry.action, Import) and entry.action.purpose is Purpose.HAND_OVER
 
@@ -323,6 +328,8 @@ class Occupancy:
     is_filling_up: bool = False
     """Deployments that have yet to be placed will take the switches that are idle now."""
     hops_per_s: float = 0.0
+    needed_open: int | None = None
+    """How many switches must stay unpinned for the others' edits. None where no fabric is running."""
 
     def plus(self, other: "Occupancy") -> "Occupancy":
         """Adds up two occupancies."""

@@ -21,6 +21,7 @@ from tasuki.place.model import (
     each_copy,
 )
 from tasuki.place.network import FAR, Network, View
+from tasuki.place.pins import keeping_switches_open
 from tasuki.place.search import Effort, QuickSearch, search_thoroughly
 
 _THOROUGH_MS = 1000.0
@@ -92,7 +93,7 @@ def search(
     if reasons := (*blockers.of_any_split(site), *blockers.of_segments(site)):
         return Refusal(reasons)
     if site.must_save_switches and (compact := _take_neighbours_along(site, seed, effort)):
-        return compact
+        return keeping_switches_open(site, next(views_to_try(site)), compact, effort)
     thorough_effort_ms = min(effort.left_ms, thorough_ms(site.network))
     prices = Prices(site, loosely=loosely)
     quick_ms = _QUICK_SHARE * thorough_effort_ms
@@ -104,7 +105,7 @@ def search(
         for keep, each in product((True, False) if earlier else (False,), searches):
             found = each.run(view, keep=keep)
             if isinstance(found, Placement):
-                return found
+                return keeping_switches_open(site, view, found, effort)
             reasons = found.reasons
         placement = quick.in_turns(view)
         # Among many scraps, smaller segments are found sooner than a way to fit these.
@@ -112,7 +113,7 @@ def search(
             allowed = Effort(thorough_effort_ms, effort)
             placement = search_thoroughly(site, view, prices, seed, allowed, may_repack=may_repack)
         if placement:
-            return placement
+            return keeping_switches_open(site, view, placement, effort)
     return Refusal(reasons)
 
 

@@ -5,7 +5,7 @@ The programme knows only each switch's totals, so the chain is then walked forwa
 the best switch in which the segment really packs.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from operator import itemgetter
 
@@ -107,14 +107,24 @@ class Chooser:
         for port, demands in self._traffic.mbps.items():
             if self._tactics.hops_bind and self._is_too_far(port):
                 self._lay_chain({port: demands}, self._price_in_chain)
-        for segment, kept in enumerate(self._kept):
-            for copy in kept:
-                self._take(segment, copy)
+        self._take_kept()
         for count in range(1, self._chain.service.copies):
             for segment, copies in enumerate(self._copies):
                 if len(copies) <= count and not self._add_spare(segment):
                     return Shortage(segment, len(copies))
         return tuple(tuple(copies) for copies in self._copies)
+
+    def add_spares(self, segments: Iterable[int]) -> Copies:
+        """Returns the kept copies, with one more for each of these segments that finds room."""
+        self._take_kept()
+        for segment in segments:
+            self._add_spare(segment)
+        return tuple(tuple(copies) for copies in self._copies)
+
+    def _take_kept(self) -> None:
+        for segment, kept in enumerate(self._kept):
+            for copy in kept:
+                self._take(segment, copy)
 
     def _is_too_far(self, port: int) -> bool:
         hosts = [[copy.switch for copy in copies] for copies in self._copies]

@@ -1,6 +1,7 @@
 """Makes room on a running fabric, where a deployment holds its old room until it runs in its new one.
 
-The chain makes a *wish* for some room (see `wishes.py`), that room is claimed, and each deployment in the way
+Spare copies are tried first, since they open pinned switches and displace nobody. Otherwise the chain makes a
+*wish* for some room (see `wishes.py`), that room is claimed, and each deployment in the way
 is placed again around the claim. A deployment that finds no place may make room for itself in the same
 manner. If it still cannot move, everything is undone and the chain makes another wish.
 
@@ -16,7 +17,17 @@ from dataclasses import replace
 from tasuki.fabric import sum_stage_use
 from tasuki.place.gate import gate
 from tasuki.place.making_room.wishes import Request, Resource, Wish, Wishes, new_copies
-from tasuki.place.model import TOLERANCE_MBPS, Chain, Claim, Occupancy, Placed, Placement, each_copy
+from tasuki.place.model import (
+    TOLERANCE_MBPS,
+    Chain,
+    Claim,
+    Occupancy,
+    Placed,
+    Placement,
+    each_copy,
+    only_copies,
+)
+from tasuki.place.reserve import charge_of
 from tasuki.place.routes import Loads, loads_by_sender
 
 _DEPTHS = (0, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 3)
@@ -35,7 +46,7 @@ def move_aside(
     mover = _Mover(wishes, other_splits)
     request = Request(chain, wishes.bookings.release(chain.name), fixed)
     depths = _DEPTHS[: _WISHES_PER_DEPLOYMENT * len(wishes.bookings.placed)]
-    return mover.steps if mover.displace_for(request, depths) else None
+    return mover.steps if mover.unpin_for(request) or mover.displace_for(request, depths) else None
 
 
 class _Mover:
@@ -44,6 +55,29 @@ class _Mover:
         self._bookings = wishes.bookings
         self._other_splits = other_splits
         self.steps: list[Placed] = []
+
+    def unpin_for(self, request: Request) -> bool:
+        """Gives only copies spare ones, a deployment at a time, until the chain fits, and books that.
+
+        If it never does, this changes nothing.
+        """
+        before = dict(self._bookings.placed)
+        fixed = request.fixed.plus(self._bookings.occupancy_of(request.old))
+        pinning = [placed for placed in before.values() if only_copies(placed[1])]
+        for chain, old in sorted(pinning, key=lambda placed: charge_of(placed[0])):
+            if self._wishes.effort.is_spent:
+                break
+            self._bookings.release(chain.name)
+            if (spared := self._wishes.unpinned(Request(chain, (chain, old), fixed), old)) is None:
+                self._bookings.book(chain, old)
+                continue
+            self._book(chain, spared)
+            if placement := self._wishes.in_free_room(request):
+                self._book(request.chain, placement)
+                return True
+        self._bookings.restore(before)
+        self.steps.clear()
+        return False
 
     def displace_for(self, request: Request, depths: Sequence[int]) -> bool:
         """Makes a wish for each depth, until all who are in the way of one can move, and books that.

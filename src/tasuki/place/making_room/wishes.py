@@ -22,8 +22,10 @@ from tasuki.place.model import (
     Placed,
     Placement,
     each_copy,
+    only_copies,
 )
 from tasuki.place.network import Network
+from tasuki.place.pins import with_spares
 from tasuki.place.placing import search, thorough_ms, views_to_try
 from tasuki.place.routes import Link
 from tasuki.place.search import Effort, search_thoroughly
@@ -98,6 +100,16 @@ class Wishes:
         thorough = search_thoroughly(site, view, Prices(site), seed, self._part(_SHARE_FOR_A_WISH))
         found = thorough or search(site, seed, self.effort, thorough=False)
         return self._fit_beside_residents(site, found) if isinstance(found, Placement) else None
+
+    def unpinned(self, request: Request, old: Placement) -> Placement | None:
+        """Leaves a deployment's copies where they are, and adds spare copies so that they pin no switch."""
+        site = self.site_beside_all(request)
+        segments = [index for index, copies in enumerate(old.copies) if len(copies) == 1]
+        staying = tuple(tuple(Copy(copy.switch, copy.layout) for copy in row) for row in old.copies)
+        found = with_spares(
+            site, next(views_to_try(site)), replace(old, copies=staying), segments, self.effort
+        )
+        return found if found and only_copies(found) < only_copies(old) else None
 
     def penalise(self, resource: Resource) -> None:
         """Makes a switch or a link more expensive for later wishes."""

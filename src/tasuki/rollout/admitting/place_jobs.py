@@ -7,6 +7,7 @@ from tasuki.place import (
     Chain,
     Placement,
     each_copy,
+    lacks_room,
 )
 from tasuki.place.transit import backbone
 from tasuki.rollout.admitting import crowding
@@ -21,6 +22,7 @@ from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 from tasuki.rollout.wishes.fairness import quota_of
 from tasuki.rollout.wishes.growth import reserve_faults
+from tasuki.rollout.wishes.pins import pins_in_the_way
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,6 +73,8 @@ def find_placement(
     if isinstance(placement, Refusal) and doubtful and not placement.is_final:
         job = replace(job, occupancy=replace(job.occupancy, pinned=job.occupancy.pinned - doubtful))
         placement = job.run(network)
+    if isinstance(placement, Refusal) and lacks_room(placement) and not placement.is_final:
+        return Refusal((*placement.reasons, *pins_in_the_way(situation, chain)))
     quota = quota_of(situation, tenant, deployment)
     if quota and isinstance(placement, Placement) and quota.overdrawn_link(placement):
         # Only now, since a quota touches every link, and would slow down and skew every placement.

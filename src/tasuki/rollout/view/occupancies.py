@@ -7,7 +7,7 @@ from itertools import chain
 from typing import TypeVar
 
 from tasuki.fabric import Layout, Needs, StageUse, stage_use, sum_stage_use
-from tasuki.place import Occupancy, Routing
+from tasuki.place import Occupancy, Routing, only_copies
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, mapped
@@ -26,7 +26,9 @@ Stages = tuple[StageUse, ...]
 def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
     """Add up all that a new placement of one deployment must leave to the others."""
     links = others_of(charges_of(situation.state), besides)
-    return _occupancy(situation, links, without={besides}, pinned=_pinned(situation, without=()))
+    return _occupancy(
+        situation, links, besides=besides, without={besides}, pinned=_pinned(situation, without=())
+    )
 
 
 def occupancy_on(situation: Situation, switches: frozenset[str], *, besides: str) -> Occupancy:
@@ -47,12 +49,21 @@ def occupancy_without(situation: Situation, movable: Collection[str]) -> Occupan
         beyond = {link: mbps - reserved.get(link, 0.0) for link, mbps in charges[deployment].load.items()}
         charges[deployment] = Occupancy(load={link: mbps for link, mbps in beyond.items() if mbps > 0})
     return _occupancy(
-        situation, others_of(charges, None), without=movable, pinned=_pinned(situation, without=movable)
+        situation,
+        others_of(charges, None),
+        besides=None,
+        without=movable,
+        pinned=_pinned(situation, without=movable),
     )
 
 
 def _occupancy(
-    situation: Situation, links: Occupancy, *, without: Collection[str | None], pinned: set[str]
+    situation: Situation,
+    links: Occupancy,
+    *,
+    besides: str | None,
+    without: Collection[str | None],
+    pinned: set[str],
 ) -> Occupancy:
     """Complete an occupancy of links with the stages of all deployments but some."""
     state, switches = situation.state, situation.fabric.switches.keys()
@@ -70,6 +81,7 @@ def _occupancy(
         stale=frozenset(stale_switches(state) & switches),
         routed=_only(switches, _counted(_by_routed_node(plans))),
         busy=frozenset(_busy(situation) & switches),
+        needed_open=needed_open(state, besides=besides),
     )
 
 
@@ -170,18 +182,42 @@ def _pinned(situation: Situation, *, without: Collection[str]) -> set[str]:
     pinned.update(_by_only_copy(plans))
     if fabric.cut_switches:
         pinned |= _by_primary_switch_of_any(plans).keys() & fabric.cut_switches
+    return pinned | _last_uplinks(situation, plans, away)
+
+
+def _last_uplinks(situation: Situation, plans: IndexedTable[str, Plan], away: frozenset[str]) -> set[str]:
+    last: set[str] = set()
     for rack in _by_rack(plans):
-        uplinks = fabric.neighbours.get(rack, ())
+        uplinks = situation.fabric.neighbours.get(rack, ())
         if (len(uplinks) == 1 or not away.isdisjoint(uplinks)) and len(left := set(uplinks) - away) == 1:
-            pinned |= left
-    return pinned
+            last |= left
+    return last
+
+
+def only_uplinks(situation: Situation) -> set[str]:
+    """Return the switches that are the only uplink of a rack in use."""
+    return _last_uplinks(situation, plans_of(situation.state), frozenset())
+
+
+def pinning_deployments(state: State) -> Mapping[str, Mapping[str, bool]]:
+    """Give, for each switch that holds an only copy, the ids of the deployments that have one there."""
+    return _by_only_copy(plans_of(state))
+
+
+def needed_open(state: State, *, besides: str | None) -> int:
+    """Count the switches that an edit of another deployment may have to reprogram for one segment."""
+    wanting = _by_copies(plans_of(state))
+    return max((copies for copies, names in wanting.items() if len(names) > (besides in names)), default=0)
+
+
+@inverted
+def _by_copies(plan: Plan) -> Mapping[int, bool]:
+    return {release.chain.service.copies: True for release in plan.releases[-1:]}
 
 
 @inverted
 def _by_only_copy(plan: Plan) -> Mapping[str, bool]:
-    return {
-        row[0].switch: True for release in plan.releases for row in release.placement.copies if len(row) == 1
-    }
+    return {switch: True for release in plan.releases for switch in only_copies(release.placement)}
 
 
 @inverted

@@ -31,6 +31,7 @@ from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.occupancies import occupancy_on
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes.growth import reserve_faults
+from tasuki.rollout.wishes.pins import pin_faults
 from tasuki.rollout.wishes.tenancy import note_deleted, tenant_of
 from tasuki.rollout.wishes.walkthrough import Obstacle
 
@@ -175,6 +176,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         return Obstacle(conflicts)
     if reasons := reserve_faults(given, edit.deployment, build.chain):
         return Refusal(reasons)
+    if reasons := pin_faults(given, edit.deployment, build.chain, placement, is_held=edit.pauses):
+        return Obstacle(reasons)
     deployment = known or Deployment(edit.deployment, edit.name, edit.tenant, 0, None)
     state.deployments[deployment.id] = deployment
     if edit.heritage:
