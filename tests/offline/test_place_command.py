@@ -105,6 +105,15 @@ def test_a_refusal_is_written_beside_what_was_placed(tmp_path):
     assert "Raise max_hops to 5" in done.stdout
 
 
+def test_too_low_a_max_hops_is_not_blamed_on_the_program(tmp_path):
+    long = program(40, max_size=100_000)
+    deployments = {"far": deployment(10, long, max_hops=1), "long": deployment(20, long, max_hops=5)}
+    _, plan = place(tmp_path, deployments)
+    far, too_long = (each["reasons"] for each in plan["refused"])
+    assert [(why["code"], why["needed"], why["proven"]) for why in far] == [("max_hops", 5, True)]
+    assert (too_long[0]["code"], too_long[0]["available"]) == ("max_hops", 5)
+
+
 def with_large_switches(*names):
     large = {name: replace(FABRIC.switches[name], model=RMT) for name in names}
     return replace(FABRIC, switches={**FABRIC.switches, **large})

@@ -1,5 +1,6 @@
 """A replay counts exactly the packets that an edit changes, and finds each cause."""
 
+import copy
 import json
 import mmap
 from functools import partial
@@ -136,3 +137,29 @@ def test_a_lower_rate_is_put_down_to_the_meter():
     found = replay(stricter, [{"port": 1, "src": "10.4.0.1:1", "dst": "10.4.3.1:2"}] * 100, policer)
     assert 90 < found.changed < 100
     assert [cause.now for cause in found.causes] == ["a meter measures it"]
+
+
+def with_the_parser_setting_id(keys: dict, value: int) -> dict:
+    keys = copy.deepcopy(keys)
+    [state] = [each for each in keys["program"]["parsers"][0]["parse_states"] if each["name"] == "ipv4"]
+    parameters = [{"type": "field", "value": ["ipv4", "id"]}, {"type": "hexstr", "value": hex(value)}]
+    state["parser_ops"].append({"op": "set", "parameters": parameters})
+    return keys
+
+
+def test_an_edit_of_the_parser_is_not_blamed_on_a_table():
+    before, after = (with_the_parser_setting_id(FIREWALL, value) for value in (1, 2))
+    [cause] = replay(after, [REQUEST], before).causes
+    assert (cause.source, cause.now) == ("", "parsing sets ipv4.id")
+
+
+def test_unchanged_code_that_reads_another_register_value_is_not_called_different():
+    closed = example()
+    for action in closed["program"]["actions"]:
+        action["primitives"] = [each for each in action["primitives"] if not sets_may_open(each)]
+    [cause] = [each for each in replay(closed, [REQUEST, REPLY]).causes if each.now == "`consult()` runs"]
+    assert cause.before.startswith("the same code meets other values")
+
+
+def sets_may_open(primitive: dict) -> bool:
+    return primitive["op"] == "assign" and "may_open" in str(primitive["parameters"][0]["value"])

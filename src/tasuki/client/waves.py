@@ -35,8 +35,7 @@ class Waves:
         wave: list[str] = []
         while wave := wave or self._first_few():
             plan = self._client.plan_drain(self._free_name(), api.MaintenanceRequest(switches=wave))
-            # A switch with no reason is only waiting for something under way, which the drain will do too.
-            if not (any(each.reasons for each in plan.blocked) or plan.stuck):
+            if not (plan.blocked or plan.stuck):
                 break
             if len(wave) == 1:
                 stuck = tuple(reason for reasons in plan.stuck.values() for reason in reasons)

@@ -126,7 +126,7 @@ class _Schedule:
         waiting = []
         for name, tenant in self._tenants.items():
             has_split = tenant.is_refused and tenant.unplaced
-            if has_split and name not in self._had_last_chance and not tenant.refusal().is_final:
+            if has_split and name not in self._had_last_chance and not tenant.refusal(self._network).is_final:
                 waiting.append(tenant)
         return waiting
 
@@ -353,7 +353,7 @@ class _Schedule:
                 chain, placement = self._bookings.placed[name]
                 placed.append(PlannedDeployment(chain, placement, tenant.placed))
             else:
-                refused[name] = tenant.refusal()
+                refused[name] = tenant.refusal(self._network)
         return Plan(tuple(placed), refused)
 
 

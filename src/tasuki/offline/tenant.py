@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from tasuki.fabric import Refusal
 from tasuki.offline.jobs import Compiled, Done
 from tasuki.offline.workload import Deployment
-from tasuki.place import Attempt, refusal_of
+from tasuki.place import Attempt, Network, refusal_of
 from tasuki.split import Limits
 
 _MOST_FRUITLESS = 8
@@ -98,6 +98,6 @@ class Tenant:
             self.limits = limits
             self.jobs = self.fruitless = 0
 
-    def refusal(self) -> Refusal:
+    def refusal(self, network: Network) -> Refusal:
         """Says why it has no place."""
-        return refusal_of(self.attempts)
+        return refusal_of(network, self.deployment.service, self.attempts)

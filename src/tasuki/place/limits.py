@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 from functools import lru_cache, reduce
 
 from tasuki.fabric import TAG_BYTES, Refusal, Service, StageUse, SwitchModel, free_room, pack
+from tasuki.place.blockers import of_any_program
 from tasuki.place.census import Census, size
 from tasuki.place.model import Chain, Occupancy, Outage
 from tasuki.place.network import FAR, Network
@@ -21,7 +22,7 @@ _SEGMENTS_TO_PLAN_FOR = (2, 6, 16, 48)
 A split for the free room needs that room on this many switches for each copy.
 """
 
-_SHORTAGES_OF_ROOM = frozenset(("stages", "sram", "tcam", "registers", "table_slots", "copies"))
+_SHORTAGES_OF_ROOM = frozenset(("stages", "sram", "tcam", "registers", "table_slots", "copies", "pinned"))
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,12 +76,13 @@ def next_limits(
     return None
 
 
-def refusal_of(attempts: Sequence[Attempt]) -> Refusal:
+def refusal_of(network: Network, service: Service, attempts: Sequence[Attempt]) -> Refusal:
     """Sums up failed attempts: the most telling attempt's reasons, and reasons of other kinds from the rest.
 
     The most telling attempt is the first to get as far as placement, or else the one with the largest model.
     What the splitter proved for fewer segments than the first attempt allowed is no proof for the fabric,
-    and neither is what it proved for models that stand in during a change.
+    and neither is what it proved for models that stand in during a change. A program is not blamed for the
+    few segments that `max_hops` allows, where no program could keep to it.
     """
     placed = [attempt for attempt in attempts if attempt.segments]
     telling = placed[0] if placed else max(attempts, key=lambda attempt: size(attempt.limits.model))
@@ -88,6 +90,9 @@ def refusal_of(attempts: Sequence[Attempt]) -> Refusal:
     had_fewer_segments = not placed and telling.limits.max_segments != attempts[0].limits.max_segments
     if had_fewer_segments or telling.limits.has_interim_models:
         reasons = [replace(reason, proven=False) for reason in reasons]
+    if not placed and (of_the_service := of_any_program(network, service)):
+        is_about_hops = "max_hops" in {each.code for each in reasons} & {each.code for each in of_the_service}
+        reasons = [*of_the_service] if is_about_hops else [*reasons, *of_the_service]
     for attempt in placed:
         known = {reason.code for reason in reasons}
         reasons += [reason for reason in attempt.refusal.reasons if reason.code not in known]

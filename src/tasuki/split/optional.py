@@ -61,7 +61,7 @@ def split_with_what_fits(
             return program, entries, replace(found, warnings=tuple(left_out.values()))
         refusal, reason = found, found.reasons[0]
         name = next((name for name in optional if name not in left_out), None)
-        if name is None or reason.proven:
+        if name is None or any(each.proven for each in found.reasons):
             return found
         is_stash = name == p4.WHOLE_ENVELOPES
         left_out[name] = (

@@ -8,13 +8,15 @@ Lines and p4c's names for nodes shift with every edit, so neither is compared.
 
 import operator
 import re
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 
 from tasuki import p4
 from tasuki.p4.metering.rates import METER_PREFIX
-from tasuki.trial.unsplit import Passes, Unsplit
+from tasuki.trial.unsplit import Passes, Unsplit, few
 
+_MOST_FIELDS = 3
 _METERING = "a meter measures it"
 _TEMPORARY = re.compile(r"(\w+_)?(tmp|key|retval|hasReturned|hasExited)(_\d+)?")
 """p4c numbers its own variables afresh in each compilation."""
@@ -53,22 +55,33 @@ class Comparison:
         places = {mark: at for at, mark in enumerate(old.marks)}
         new_at = next((at for at in reversed(range(len(new.marks))) if new.marks[at] in places), -1)
         old_at = places[new.marks[new_at]] if new_at >= 0 else -1
-        if new_at < 0 and (now := _parsing(new_passes[0])) != (before := _parsing(old_passes[0])):
-            return Parting("", now, before)
+        if in_parsers := self._in_the_parsers(old.passes.get(old_at + 1), new.passes.get(new_at + 1)):
+            return in_parsers
         if new_at >= 0 and _are_branches_swapped(old, old_at, new, new_at):
             return Parting(new.line(new_at), new.told(new_at), "that leads to the other branch")
         if old_at + 1 == len(old.steps) and new_at + 1 == len(new.steps):
-            return None
+            return self._in_the_parsers(old_passes[0], new_passes[0])
         old_at, new_at = old.next_that_matters(old_at, new), new.next_that_matters(new_at, old)
         now, before = new.told(new_at), old.told(old_at)
         if now == before == _METERING:
             before = "it has other rates, or its buckets are at other levels"
         elif now == before:
-            is_same_call = new.steps[new_at].call == old.steps[old_at].call
-            before = "its code is different" if is_same_call else "the action has other arguments"
+            before = _why_unlike(old, old_at, new, new_at)
         elif old.line(old_at) not in ("", new.line(new_at)):
             before += f" at {old.line(old_at)}"
         return Parting(new.line(new_at), now, before)
+
+    def _in_the_parsers(self, old: p4.Outcome | None, new: p4.Outcome | None) -> Parting | None:
+        """Say how two passes differ before their first steps, if they do."""
+        if old is None or new is None:
+            return None
+        if (now := _parsing(new)) != (before := _parsing(old)):
+            return Parting("", now, before)
+        differing = {field for field, value in set(old.parsed) ^ set(new.parsed) if value} & self._shared
+        if not differing:
+            return None
+        names = few(sorted(str(field).removeprefix("scalars.") for field in differing), _MOST_FIELDS)
+        return Parting("", f"parsing sets {names}", "it gives another value")
 
 
 def last_choice_of_port(version: Unsplit, passes: Passes) -> str | None:
@@ -91,7 +104,12 @@ class _Trace:
         self.version = version
         self.steps = [step for outcome in passes for step in outcome.trace]
         self.identities = [_identity(version, step.node) for step in self.steps]
-        self._digests = _digests_of_values(self.steps, shared)
+        self.passes = dict(
+            zip(accumulate((len(each.trace) for each in passes), initial=0), passes, strict=False)
+        )
+        """Each pass, by the place of its first step."""
+        values = [dict(passes[0].parsed), *(step.values for step in self.steps)]
+        self._parsed_digest, *self._digests = _digests_of_values(values, shared)
         self.marks = [
             (identity, step.hit, digest)
             for identity, step, digest in zip(self.identities, self.steps, self._digests, strict=True)
@@ -102,14 +120,17 @@ class _Trace:
         in_both = set(other.identities)
         for at in range(after + 1, len(self.steps)):
             branches = len(self.version.nodes[self.steps[at].node].successors) > 1
-            before = self._digests[at - 1] if at else other.first_digest()
+            before = self._digests[at - 1] if at else self._parsed_digest
             if branches or self._digests[at] != before or self.identities[at] in in_both:
                 return at
         return after + 1
 
-    def first_digest(self) -> int | None:
-        """Stands in for the values that the parser left, which a trace does not keep."""
-        return self._digests[0] if self._digests else None
+    def code(self, at: int) -> str:
+        """Describe the statements that a step ran, without the numbers of p4c's own variables."""
+        step = self.steps[at]
+        node = self.version.nodes[step.node]
+        body = node.action(step.call.action).body if isinstance(node, p4.Table) and step.call else ()
+        return _TEMPORARY.sub("tmp", repr(body))
 
     def line(self, at: int) -> str:
         return self.version.excerpts.get(self.steps[at].node, p4.Excerpt()).line if self.steps[at:] else ""
@@ -122,6 +143,16 @@ class _Trace:
         node = self.version.nodes[self.steps[at].node]
         names = (node.true_next, node.false_next) if isinstance(node, p4.Conditional) else ()
         return [name and _identity(self.version, name) for name in names]
+
+
+def _why_unlike(old: _Trace, old_at: int, new: _Trace, new_at: int) -> str:
+    """Say why two steps that are told alike leave different values."""
+    before, now = old.steps[old_at].call, new.steps[new_at].call
+    if before and now and before.arguments != now.arguments:
+        return "the action has other arguments"
+    if old.code(old_at) != new.code(new_at):
+        return "its code is different"
+    return "the same code meets other values, in a register or a variable, or fields of another width"
 
 
 def _are_branches_swapped(old: _Trace, old_at: int, new: _Trace, new_at: int) -> bool:
@@ -140,11 +171,13 @@ def _own_fields(program: p4.Program) -> frozenset[p4.Field]:
     )
 
 
-def _digests_of_values(steps: Sequence[p4.Step], shared: frozenset[p4.Field]) -> list[int]:
-    """Sum up the shared fields after each step. A field that is 0 counts like one that was never set."""
+def _digests_of_values(
+    all_values: Sequence[Mapping[p4.Field, int]], shared: frozenset[p4.Field]
+) -> list[int]:
+    """Sum up the shared fields of each set of values. A field that is 0 counts as never set."""
     digests, digest, earlier = [], 0, dict[p4.Field, int]()
-    for step in steps:
-        if (values := step.values) != earlier:
+    for values in all_values:
+        if values != earlier:
             for item in earlier.items() ^ values.items():
                 if item[1] and item[0] in shared:
                     digest ^= hash(item)

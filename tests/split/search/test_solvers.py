@@ -145,7 +145,8 @@ def test_a_chain_between_the_users_of_an_array_is_named():
 
 
 def test_a_chain_too_long_for_the_route_is_refused():
-    (reason,) = search(chain(9), max_segments=2).reasons
+    hops, reason = search(chain(9), max_segments=2).reasons
+    assert (hops.code, hops.needed, hops.available) == ("max_hops", 3, 2)
     assert (reason.code, reason.needed, reason.available) == ("stages", 9, 8)
 
 

@@ -52,8 +52,8 @@ _Steps = list[Step] | None
 class Outcome:
     """`port` is None where the program dropped the packet.
 
-    `emitted` gives each deparsed header's size in bytes, in wire order. `trace`, and the parser's `states`
-    and error code, are given only if asked for.
+    `emitted` gives each deparsed header's size in bytes, in wire order. `trace`, and the parser's `states`,
+    error code and `parsed` values, are given only if asked for.
     """
 
     port: int | None
@@ -62,6 +62,7 @@ class Outcome:
     trace: tuple[Step, ...] = ()
     states: tuple[str, ...] = ()
     parser_error: int = 0
+    parsed: tuple[tuple[Field, int], ...] = ()
 
     @property
     def dropped(self) -> bool:
@@ -101,6 +102,7 @@ class Interpreter:
         outcomes = []
         ingress, egress = self.program.ingress, self.program.egress
         arrived = self._arrive(port, frame, now_us)
+        parsed = tuple(arrived.values.items()) if trace else ()
         for packet, steps in self._run(ingress, ingress.start, arrived, [] if trace else None):
             out_port = packet.unsigned(EGRESS_SPEC)
             if out_port == DROP_PORT or packet.get_intrinsic(MCAST_GRP) or packet.get_intrinsic(PRIORITY):
@@ -111,7 +113,10 @@ class Interpreter:
                 outcomes.append(self._leave(leaving, out_port, all_steps))
         if trace:
             states = tuple(arrived.states)
-            return [replace(each, states=states, parser_error=arrived.error_code) for each in outcomes]
+            return [
+                replace(each, states=states, parser_error=arrived.error_code, parsed=parsed)
+                for each in outcomes
+            ]
         return outcomes
 
     def process_passes(self, port: int, frame: bytes, max_passes: int, *, now_us: int = 0) -> list[Outcome]:

@@ -9,7 +9,7 @@ from dataclasses import replace
 from functools import partial
 
 from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
-from tasuki.fabric import Refusal
+from tasuki.fabric import Reason, Refusal
 from tasuki.place import (
     Placement,
 )
@@ -24,7 +24,7 @@ from tasuki.rollout.model.heritage import require_heritage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, until
-from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import intent, tenancy
 from tasuki.rollout.wishes.fairness import quota_of
 
@@ -99,6 +99,7 @@ class Admission:
             outcome = yield from self.fitter.first_split_that_fits(
                 subject, store, fit_draft, make_room=make_room
             )
+            failure = yield from self._failure_to_blame(submission, outcome)
         except GeneratorExit:  # The request has timed out.
             self._note_cut_short(edit, searches)
             raise
@@ -107,12 +108,22 @@ class Admission:
             newcomers[edit.tenant] -= edit.version == 1
         if isinstance(outcome, Refusal):
             require_heritage(self._now().state, name, edit.restores, edit.heritage)
-            failed = self._now().observed.down.keys() - self._now().state.requested()
-            if failed and any(reason.code == "rollout" for reason in outcome.reasons):
-                # The other rollout may be waiting for a failed node, and a failure must not refuse an edit.
-                raise UnavailableError(f"Another rollout must end before that of {name}. Try again shortly.")
+            if failure:
+                raise UnavailableError(f"{failure.message} {failure.remedy}")
             return outcome
         return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
+
+    def _failure_to_blame(self, submission: Submission, outcome: object) -> Procedure[Reason | None]:
+        """Name the failures, if a version that found no place would fit once they have healed."""
+        if not isinstance(outcome, Refusal) or outcome.is_final or not (failed := rest.unhealed(self._now())):
+            return None
+        draft = rest.healed(self._now())
+        if isinstance((yield from Admission(lambda: draft, self._splitters)._propose(submission)), Refusal):
+            return None
+        down = failed & self._now().observed.down.keys()
+        awaited = f"{in_words(down & draft.fabric.switches.keys() or down)} can be reached" if down else ""
+        message = f"{submission.name} fits only once {awaited or 'the fabric has recovered from a failure'}."
+        return Reason("out_of_reach", message, remedy="Try again then.")
 
     def _note_cut_short(self, edit: intent.Edit, searches: SearchLog) -> None:
         situation, found = self._now(), (*searches.begun, *searches.inherited)
@@ -142,6 +153,14 @@ class Admission:
             return (
                 yield from Admission(lambda: draft, self._splitters).dry_run(replace(submission, after=()))
             )
+        outcome = yield from self._propose(submission)
+        if isinstance(outcome, Refusal) and (
+            failure := (yield from self._failure_to_blame(submission, outcome))
+        ):
+            return Refusal((failure, *outcome.reasons))
+        return outcome
+
+    def _propose(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         edit = self._edit(submission)
         self._check_quota(submission)
         subject, tried = _subject(edit, submission), []

@@ -109,7 +109,7 @@ class Fitter:
             is_to_be_sharded = limits and not limits.larger and attempts[-1].needs_larger
             if make_room and is_to_be_sharded and (fitted := (yield from make_room())) is not None:
                 return fitted
-        refusal = refusal_of(kept + attempts)
+        refusal = refusal_of(network, subject.service, kept + attempts)
         fitted = (yield from make_room()) if make_room and not refusal.is_final else None
         return refusal if fitted is None else fitted
 

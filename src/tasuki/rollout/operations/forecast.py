@@ -15,16 +15,20 @@ from tasuki.rollout.admitting.submissions import subject_of
 from tasuki.rollout.background.wanted_moves import wanted_moves
 from tasuki.rollout.draining.claims import claim
 from tasuki.rollout.draining.necessities import needs_by_switch
+from tasuki.rollout.draining.patience import is_overruled
+from tasuki.rollout.draining.rehearsal import granted_switches
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.state import State
+from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.operations.deadlines import STOPPED
 from tasuki.rollout.routing import early_routes, rest
 from tasuki.rollout.routing.phases import phases_of
-from tasuki.rollout.view.jobs import Compiled, Procedure
+from tasuki.rollout.view.jobs import Compiled, Procedure, in_worker
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent, tenancy
+from tasuki.rollout.wishes.walkthrough import Walkthrough
 
 _USUAL_GENERATION_S = 0.15
 """How long it takes to install a generation and flip to it, until some edit has been timed."""
@@ -125,21 +129,49 @@ def forecast_drain(
         asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
         granted = tuple(s for s in names if asked.node(s).admin_state is AdminState.DRAINED)
         return DrainForecast(granted, {s: (STOPPED,) for s in names if s not in granted}, (), (), {}, {})
-    draft, moved, stuck = yield from suppose_vacated(present, name, names, allow_drops=allow_drops)
-    state = (yield from claim(draft)).state
-    drained = tuple(s for s in names if state.node(s).admin_state is not AdminState.IN_SERVICE)
+    draft, moved, stuck = yield from suppose_vacated(
+        _without_deleted(present), name, names, allow_drops=allow_drops
+    )
+    claimed = yield from claim(draft)
+    state = claimed.state
+    blocked = {s: state.node(s).blocked for s in names if claimed.admin_state(s) is AdminState.IN_SERVICE}
+    if waiting := [switch for switch, reasons in blocked.items() if not reasons]:
+        blocked |= yield from in_worker(claimed, partial(_harms_at_rest, waiting, state.maintenance[name]))
+    drained = tuple(switch for switch in names if not blocked.get(switch))
     stranded = {}
     for deployment in state.deployments.values():
         if (pending := state.pending(deployment.id)) and pending.routing.stranded:
             stranded[deployment.name] = pending.routing.stranded
     return DrainForecast(
         drained=drained,
-        blocked={switch: state.node(switch).blocked for switch in names if switch not in drained},
+        blocked={switch: reasons for switch, reasons in blocked.items() if reasons},
         moved=tuple(sorted(moved)),
         detoured=tuple(sorted(deployment.name for deployment in _crossing(present, drained))),
         stuck=stuck,
         stranded=stranded,
     )
+
+
+def _without_deleted(present: Situation) -> Situation:
+    """Return a draft in which the routes of deleted deployments have closed, as a real drain would await."""
+    draft = present.draft()
+    for deployment in unsettled_deployments(present.state):
+        if deployment.target is None:
+            for generation in present.state.generations_of(deployment.id):
+                del draft.state.generations[generation.number]
+            del draft.state.deployments[deployment.id]
+    return draft
+
+
+def _harms_at_rest(switches: list[str], request: Maintenance, claimed: Situation) -> Reasons:
+    """Judge the switches that the planner would try only after rollouts, or after other switches."""
+    calm, harms = rest.at_rest(claimed), {}
+    absent = granted_switches(calm)
+    for switch in switches:
+        reasons = Walkthrough(calm, absent).harm_of_draining(switch)
+        harms[switch] = tuple(reason for reason in reasons if not is_overruled(reason, request))
+        absent |= set() if harms[switch] else {switch}
+    return harms
 
 
 def suppose_vacated(

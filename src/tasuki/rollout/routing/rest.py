@@ -9,6 +9,7 @@ rest.
 from collections.abc import Callable
 from dataclasses import replace
 
+from tasuki.forwarding import NodeReport
 from tasuki.place import Placement
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.generation_records import Generation, Stage
@@ -19,6 +20,8 @@ from tasuki.rollout.model.room import wanted_by, wanted_segments
 from tasuki.rollout.model.state import link_ends
 from tasuki.rollout.routing.schedule import holds_unscheduled_room
 from tasuki.rollout.view.jobs import Outcome, Procedure, until
+from tasuki.rollout.view.memory import Memory
+from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.view.situation import Situation
 
 
@@ -105,6 +108,8 @@ def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
         down = {name: since_s for name, since_s in given.observed.down.items() if name not in returning}
         situation = replace(situation, observed=replace(given.observed, down=down, pipelines=Stamp()))
     state = situation.state
+    if returning or not given.switches_to_avoid() - state.requested():
+        _unblock(situation)
     for deployment in unsettled_deployments(given.state):
         is_rolling_out = deployment.id != stalled and _is_rolling_out(situation, deployment)
         if is_rolling_out or is_between_routes(situation, deployment):
@@ -123,6 +128,37 @@ def at_rest(given: Situation, *, stalled: str | None = None) -> Situation:
         if not node.blocked and not node.segments.issuperset(segments):
             situation.update_node(switch, pipeline=replace(node.pipeline, segments=tuple(segments.values())))
     return situation
+
+
+def _unblock(draft: Situation) -> None:
+    """Forget which switches could not be drained for a rollout. Only a failure causes that, and it passes."""
+    for switch in draft.state.nodes.blocked.keys() - draft.state.requested():
+        draft.update_node(switch, blocked=())
+
+
+def unhealed(situation: Situation) -> set[str]:
+    """Name the nodes that are down or that a failure has left blocked, and the links that are held down.
+
+    A switch under maintenance is away by the operator's wish, and is not expected back.
+    """
+    state = situation.state
+    return {*situation.observed.down, *state.nodes.blocked, *state.hold_downs} - state.requested()
+
+
+def healed(given: Situation) -> Situation:
+    """Return a draft of how things will be at rest once every failure has healed, however old it is."""
+    draft, failed = given.draft(), unhealed(given)
+    state, observed = draft.state, given.observed
+    for link in list(state.hold_downs):
+        del state.hold_downs[link]
+    for deployment in unsettled_deployments(given.state):
+        draft.update_deployment(deployment, stuck=(), stuck_release=None)
+    reports = observed.outlines.copy()
+    for node in failed & observed.down.keys():
+        reports[node] = NodeReport(boot="", sequence=0, pipeline=state.node(node).pipeline.number)
+    down = {node: since_s for node, since_s in observed.down.items() if node not in failed}
+    observed = Observed(reports=reports, outlines=reports, down=down)
+    return at_rest(replace(draft, observed=observed, memory=Memory(faults=given.memory.faults)))
 
 
 def suppose_moved(draft: Situation, deployment: Deployment, old: Release, placed: Release) -> None:

@@ -1,5 +1,6 @@
 """Explains why a program cannot be split, in terms that its author can act on. See also `proofs`."""
 
+import math
 from collections.abc import Iterator, Sequence
 
 from tasuki.fabric import Needs, Reason, SwitchModel, pack
@@ -48,7 +49,14 @@ def too_many_segments(graph: Graph, max_segments: int, found: int | None = None)
     """
     needs = graph.whole_needs
     reasons = list(_shortages(needs, graph.model, max_segments, "The program"))
-    if found and not reasons:
+    if reasons:
+        least = max(math.ceil(max_segments * (each.needed or 0) / (each.available or 1)) for each in reasons)
+        message = (
+            f"The program needs {least} switches or more, and max_hops lets a route visit {max_segments}."
+        )
+        remedy = f"Raise max_hops to {least} or more."
+        reasons.insert(0, Reason("max_hops", message, least, max_segments, remedy=remedy))
+    elif found:
         message = f"The shortest split found has {found} segments, and a route has room for {max_segments}."
         remedy = f"Raise max_hops by {found - max_segments} or more, or shrink the largest tables."
         reasons.append(Reason("max_hops", message, found, max_segments, remedy=remedy))
