@@ -157,6 +157,23 @@ groups:
         annotations:
           summary: "{{ $labels.deployment }} has lacked a copy for a minute, so one more failure may stop it."
           action: "`tasuki status {{ $labels.deployment }}` names the switch. Bring it back, or make room elsewhere."
+      - alert: TasukiDeploymentIsDown
+        expr: max by (deployment, tenant) (tasuki_deployment_down) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.deployment }} has carried no traffic for two minutes."
+          action: "`tasuki status {{ $labels.deployment }}` says why."
+      - alert: TasukiDeploymentIsDegraded
+        # Lost copies and stranded flows have alerts of their own.
+        expr: >-
+          max by (deployment, tenant) (tasuki_deployment_degraded) > 0
+          unless on (deployment) (tasuki_deployment_lost_copies > 0 or tasuki_deployment_stranded_pairs > 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.deployment }} is one failure from an outage, or overloads a link."
+          action: "`tasuki status {{ $labels.deployment }}` names the switches. End a maintenance there, or add room."
       - alert: TasukiLinkIsFull
         expr: max by (from, to) (tasuki_link_reserved_ratio) > 0.9
         for: 10s

@@ -80,3 +80,27 @@ tests:
             exp_annotations:
               summary: Nothing on machine c answers. Its racks have no path, and hold back live_version.
               action: "Bring it back. Or make sure that it is off, and run `tasuki machines off c`."
+
+  - name: a deployment that is degraded or down raises one alert
+    interval: 1m
+    input_series:
+      - {series: 'tasuki_deployment_degraded{deployment="fw"}', values: 1x3}
+      - {series: 'tasuki_deployment_degraded{deployment="lb"}', values: 1x3}
+      - {series: 'tasuki_deployment_lost_copies{deployment="lb"}', values: 1x3}
+      - {series: 'tasuki_deployment_down{deployment="nat"}', values: 1x3}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TasukiDeploymentIsDown, exp_alerts: []}
+      - eval_time: 2m
+        alertname: TasukiDeploymentIsDegraded
+        exp_alerts:
+          - exp_labels: {deployment: fw, severity: warning}
+            exp_annotations:
+              summary: fw is one failure from an outage, or overloads a link.
+              action: "`tasuki status fw` names the switches. End a maintenance there, or add room."
+      - eval_time: 2m
+        alertname: TasukiDeploymentIsDown
+        exp_alerts:
+          - exp_labels: {deployment: nat, severity: critical}
+            exp_annotations:
+              summary: nat has carried no traffic for two minutes.
+              action: "`tasuki status nat` says why."

@@ -96,6 +96,11 @@ class Deployment(Document):
     name: str
     tenant: str | None
     state: Literal["live", "rolling_out", "paused"]
+    """How far its latest version has come. `health` says whether it carries traffic."""
+    health: Literal["healthy", "degraded", "down"] | None = None
+    """It is down if no flow of its demand has a path. Only releases up to 0.6.0 leave this out."""
+    health_reasons: tuple[Reason, ...] = ()
+    """Why it is not healthy."""
     version: int
     """The latest that was acknowledged."""
     live_version: int | None

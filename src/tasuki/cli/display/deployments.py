@@ -69,11 +69,23 @@ def overview(shown: Overview) -> Lines:
         yield "Nothing is deployed. Begin with `tasuki apply FILE`."
         return
     yield table(
-        ("NAME", "STATE", ">VERSION", ">SEGMENTS", ">BYTES", ">MTU", ">DELIVERED", ">DROPPED", ">AGE"),
+        (
+            "NAME",
+            "STATE",
+            "HEALTH",
+            ">VERSION",
+            ">SEGMENTS",
+            ">BYTES",
+            ">MTU",
+            ">DELIVERED",
+            ">DROPPED",
+            ">AGE",
+        ),
         (
             (
                 d.name,
                 _state(d),
+                d.health and state(d.health),
                 _version(d),
                 d.segments,
                 d.metadata_bytes,
@@ -89,12 +101,15 @@ def overview(shown: Overview) -> Lines:
         if each.waiting_for:
             yield plain(f"{each.name} is waiting for {each.waiting_for}.", "yellow")
             yield from reasons(each.blocked)
-        if each.lost_copies:
-            yield plain(f"{each.name} has lost {counted(each.lost_copies, 'copy', 'copies')}.", "red")
+        if each.serving:
+            yield from _ailments(each)
         if each.stale_counts_s or each.count_gaps:
             yield plain(f"The counts of {each.name} are {_soundness(each)}.", "yellow")
-        if each.stranded:
-            yield plain(f"{each.name} has no path for {counted(len(each.stranded), 'pair')} of ports.", "red")
+
+
+def _ailments(shown: api.Deployment) -> Lines:
+    for reason in shown.health_reasons:
+        yield plain(reason.message, "red" if shown.health == "down" else "yellow")
 
 
 def _cluster(cluster: api.Cluster, maintenance: Sequence[api.Maintenance]) -> Lines:
@@ -137,7 +152,8 @@ def _soundness(counts: api.Deployment | api.Drops) -> str:
 
 
 def _state(shown: api.Deployment) -> Text:
-    return state("stopped" if shown.stopped else shown.state)
+    is_stranded = shown.state == "live" and shown.health == "down"
+    return state("stopped" if shown.stopped else "stranded" if is_stranded else shown.state)
 
 
 def _version(shown: api.Deployment) -> str:
@@ -156,6 +172,7 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
         ("name", shown.name),
         ("tenant", shown.tenant),
         ("state", _state(shown)),
+        ("health", shown.health and state(shown.health)),
         ("version", _version(shown)),
         ("out of reach", plain(_reach(shown), "red") if shown.unreachable_ports else None),
         ("waiting for", shown.waiting_for),
@@ -197,6 +214,8 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
         heading = "DETOUR" if routes.detoured else "ROUTE"
         rows = ((f"{r.from_port} → {r.to_port}", f"{r.share:.0%}", _path(r)) for r in carrying)
         yield table(("PORTS", ">SHARE", f"{heading}, WITH [SEGMENTS]"), rows)
+    warned = {each.message for each in shown.warnings}
+    yield from reasons([each for each in shown.health_reasons if each.message not in warned], "yellow")
     yield from reasons(shown.stranded)
     yield from reasons(shown.warnings, "yellow")
 

@@ -15,10 +15,10 @@ Lines = Iterator[RenderableType]
 Cell = Text | str | int | None
 
 _COLOURS = {
-    "green": ("live", "in_service", "ready", "up"),
+    "green": ("live", "in_service", "ready", "up", "healthy"),
     "yellow": ("rolling_out", "draining", "reprogramming", "paused", "degraded"),
     "blue": ("drained", "off"),
-    "red": ("down", "blocked", "silent", "stopped"),
+    "red": ("down", "blocked", "silent", "stopped", "stranded"),
 }
 
 

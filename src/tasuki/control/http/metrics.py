@@ -30,6 +30,8 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
         lambda d: d.acknowledged_s,
     ),
     "paused": ("Whether the rollout is paused.", lambda d: d.state == "paused"),
+    "degraded": ("Whether its health is `degraded`.", lambda d: d.health == "degraded"),
+    "down": ("Whether its health is `down`.", lambda d: d.health == "down"),
     "metadata_bytes": ("The most that is added to a packet, tag included.", lambda d: d.metadata_bytes),
     "segments": ("The parts into which the program is split.", lambda d: d.segments),
     "lost_copies": ("Copies that a failure has taken.", lambda d: d.lost_copies),

@@ -31,6 +31,7 @@ from tasuki.rollout import (
 from tasuki.rollout.counts.accounts import queued_messages
 from tasuki.rollout.hardware.changes import safe_mtu_bytes
 from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
+from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.operations.status import warnings_of_routes
 from tasuki.rollout.view.situation import Counted
 from tasuki.rollout.wishes import tenancy
@@ -116,10 +117,13 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
     if target.chain.limits_frames(mtu_bytes):
         warnings.append(_FRAMES_LIMITED)
     awaited = waiting_for(situation, shown, naming_others=tenant is None)
+    health = health_of(situation, shown)
     return api.Deployment(
         name=shown.name,
         tenant=shown.tenant or None,
         state="paused" if shown.paused else "live" if is_live else "rolling_out",
+        health=health.grade,
+        health_reasons=reasons(health.reasons),
         version=shown.version,
         live_version=shown.live_version,
         reachable_version=shown.reachable_version or shown.live_version,

@@ -33,7 +33,12 @@ def pairs_without_an_endpoint(chain: Chain, down: frozenset[str]) -> Iterator[Re
 def _no_path(chain: Chain, source: Port, target: Port, why: str) -> Reason:
     flow = f"port {source.port} to port {target.port}"
     message = f"{chain.name} has no path from {flow}: {why}."
-    return Reason("no_path", message, subjects=(f"{chain.name}: {flow}",))
+    return Reason("no_path", message, subjects=(subject_of_pair(chain, source.port, target.port),))
+
+
+def subject_of_pair(chain: Chain, from_port: int, to_port: int) -> str:
+    """Names a pair of ports as the reason for its being stranded does."""
+    return f"{chain.name}: port {from_port} to port {to_port}"
 
 
 def _why_stranded(view: View, hosts: Sequence[Hosts], source: str, target: str) -> str:
