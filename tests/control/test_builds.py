@@ -263,7 +263,7 @@ def test_every_bank_is_loaded_as_a_switch_would_before_the_version_is_built():
 
 
 def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again():
-    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",))
+    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, skips=True)
     entries = {"clone_session_entries": [SESSION_TO_PORT_3]}
     document = {**deployment(10), "program": json.loads(source), "entries": entries}
     assert compiled(document).reasons[0].code == "unsupported"
@@ -274,6 +274,8 @@ def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again
     again = compile_version(job, request, {}, Segment)
     assert [each.code for each in again.build.chain.warnings] == ["later_clones_dropped"]
     assert again.build.was_misread and not old.was_misread
+    edit = CompileJob("a@0", "a", 2, request.digest, limits, (again.build,), 0.2)
+    assert compile_version(edit, request, again.blobs, Segment).reasons[0].code == "data_loss"
     assert compiled(document, again).build.programs == again.build.programs
 
 

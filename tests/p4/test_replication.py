@@ -162,8 +162,14 @@ def test_every_kind_of_copy_and_pass_is_what_simple_switch_makes(seed):
 
 @needs_simple_switch
 @pytest.mark.parametrize("seed", [3, 10])
-def test_a_clone_on_a_later_pass_is_parsed_as_simple_switch_parses_it(seed):
-    program = p4.load_program(source := replicating.everything(parser=replicating.steered_parser()))
+@pytest.mark.parametrize("reorders", [False, True])
+def test_a_clone_on_a_later_pass_is_parsed_as_simple_switch_parses_it(seed, reorders):
+    source = (
+        replicating.reordering(seed)
+        if reorders
+        else replicating.everything(parser=replicating.steered_parser())
+    )
+    program = p4.load_program(source)
     entries, packets = draw(program, seed, count=24)
     entries = with_replicas(program, entries, packets, seed)
     expected = interpret(program, entries, packets, max_passes=2 * 4 - 1)

@@ -200,7 +200,9 @@ def test_a_program_whose_envelope_is_too_long_gets_a_stash_and_keeps_it_through_
     assert split_with_what_fits(cloning_wide_fields, partial(split_within, 999), first)[0] == program
 
 
-def cloning_on_a_later_pass(again: int, selecting_by: p4.Field, emitted=("h", "extra")) -> bytes:
+def cloning_on_a_later_pass(
+    again: int, selecting_by: p4.Field, emitted=("h", "extra"), *, skips=False
+) -> bytes:
     """A packet goes round once, and is then cloned in ingress. The parser takes `extra` by one field."""
     first_pass = op("==", p4.INSTANCE_TYPE, 0)
     asks = p4.If(first_pass, (replicating.request(again),), (replicating.request(replicating.CLONE),))
@@ -209,7 +211,7 @@ def cloning_on_a_later_pass(again: int, selecting_by: p4.Field, emitted=("h", "e
         "start": p4.ParserState(
             "start", (p4.Extract("h"), Assign(SCRATCH, selecting_by)), (SCRATCH,), (tagged,)
         ),
-        "extra": p4.ParserState("extra", (p4.Extract("extra"),)),
+        "extra": p4.ParserState("extra", (p4.Extract("extra"), *[p4.Advance(p4.Const(8))] * skips)),
     }
     source = replicating.simple_program([asks], [Assign(B, p4.valid("extra"))])
     source = replace(source, parser=p4.Parser("start", states), deparser=emitted)
@@ -264,7 +266,7 @@ def test_clones_that_are_parsed_again_survive_random_cuts(seed):
 
 
 def cloning_a_frame_that_is_lost() -> p4.Program:
-    return p4.load_program(cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",)))
+    return p4.load_program(cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, skips=True))
 
 
 def test_a_clone_that_cannot_be_parsed_again_is_refused_and_not_misparsed():
@@ -275,7 +277,7 @@ def test_a_clone_that_cannot_be_parsed_again_is_refused_and_not_misparsed():
 @pytest.mark.parametrize("stages", [2, 12])
 def test_a_deployed_version_drops_and_counts_clones_that_cannot_be_parsed_again(stages):
     """An earlier compiler misparsed them, and its split would stay if this one were refused."""
-    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",))
+    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, skips=True)
 
     def load(without):
         program = p4.load_program(source, without=without)
@@ -287,7 +289,9 @@ def test_a_deployed_version_drops_and_counts_clones_that_cannot_be_parsed_again(
     assert not isinstance(split_with_what_fits(load, split_it, None), tuple)
     program, entries, chain = split_with_what_fits(load, split_it, None, is_deployed=True)
     assert [warning.code for warning in chain.warnings] == ["later_clones_dropped"]
-    assert split_with_what_fits(load, split_it, chain)[0] == program
+    assert split_with_what_fits(load, split_it, chain).reasons[0].code == "data_loss"
+    assert split_with_what_fits(load, split_it, chain, accepts_loss=True)[0] == program
+    assert split_with_what_fits(load, split_it, chain, is_deployed=True)[0] == program
     segments = [(Segment(part), bank) for part, bank in loaded(program, chain, entries)]
     runners = [segment.bind(segment.load_bank(bank)) for segment, bank in segments]
     left = [(1, frame())]
@@ -305,9 +309,20 @@ def test_a_later_pass_is_counted_without_its_envelope():
 
 
 @pytest.mark.xfail(
-    reason="The frame that came is gone, so the clone cannot be parsed again.",
+    reason="The bytes that the parser skipped are gone, so the clone cannot be parsed again.",
     raises=AssertionError,
     strict=True,
 )
-def test_a_clone_on_a_later_pass_is_supported_where_the_deparser_leaves_a_header_out():
+def test_a_clone_on_a_later_pass_is_supported_where_the_parser_skips_bytes():
     assert isinstance(split_within(46, cloning_a_frame_that_is_lost()), Split)
+
+
+def test_a_clone_on_a_later_pass_is_supported_where_the_deparser_leaves_a_header_out():
+    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",))
+    found = split_within(46, p4.load_program(source))
+    assert found.parses_clones_again and not found.warnings
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_clones_whose_frame_the_deparser_would_change_survive_random_cuts(seed):
+    check_random_split(p4.load_program(replicating.reordering(seed)), seed)

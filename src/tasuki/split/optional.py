@@ -11,6 +11,7 @@ from dataclasses import replace
 
 from tasuki import p4
 from tasuki.fabric import Reason, Refusal
+from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.split.result import Split
 from tasuki.split.verifier import clones_parsed_otherwise
 
@@ -25,6 +26,7 @@ def split_with_what_fits(
     needed: Container[str] = (),
     *,
     is_deployed: bool = False,
+    accepts_loss: bool = False,
 ) -> tuple[p4.Program, p4.Entries, Split] | Refusal:
     """Split a program, leaving out optional parts until it fits.
 
@@ -35,7 +37,8 @@ def split_with_what_fits(
     are never left out: writes have filled them.
 
     A version that `is_deployed` cannot be refused for clones that cannot be parsed again: it would go on with
-    an earlier compiler's split, which misparses them. It drops and counts those clones instead.
+    an earlier compiler's split, which misparses them. It drops and counts those clones instead. A later
+    version of that source goes on dropping them only if it must, and `accepts_loss`.
     """
     program, entries = load(())
     tables = program.tables()
@@ -45,8 +48,12 @@ def split_with_what_fits(
         optional += [name for name in sessions if name not in needed]
     earlier = _warnings_by_subject(previous.warnings if previous else ())
     left_out = {name: earlier[name] for name in optional if name in earlier}
-    if is_deployed or p4.LATER_CLONES in earlier:
+    if is_deployed and p4.LATER_CLONES in earlier:
+        left_out[p4.LATER_CLONES] = earlier[p4.LATER_CLONES]
+    elif is_deployed or p4.LATER_CLONES in earlier:
         for misparsing in clones_parsed_otherwise(program):
+            if not (is_deployed or accepts_loss):
+                return Refusal((_loss(misparsing),))
             left_out[p4.LATER_CLONES] = _drop_warning(misparsing)
     refusal: Refusal | None = None
     while True:
@@ -76,6 +83,12 @@ def tables_left_out(warnings: Iterable[Reason]) -> tuple[str, ...]:
 
 def _warnings_by_subject(warnings: Iterable[Reason]) -> dict[str, Reason]:
     return {each.subjects[0]: each for each in warnings if each.code in (_LEFT_OUT, _STASHED, _DROPPED)}
+
+
+def _loss(refusal: Reason) -> Reason:
+    message = f"Its ingress clones of later passes would be dropped. {refusal.message}"
+    remedy = f"{refusal.remedy} Or give them up with `accept_loss: true` or `tasuki apply --accept-loss`."
+    return replace(refusal, code=DATA_LOSS, message=message, remedy=remedy)
 
 
 def _drop_warning(refusal: Reason) -> Reason:

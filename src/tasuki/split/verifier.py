@@ -71,7 +71,7 @@ def clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
     An ingress clone takes the headers of the pass that made it. simple_switch instead parses it anew, with
     the port by which the packet first came, and without the fields that a later pass has preserved. The
     results differ only if the parser depends on that port or those fields. Then the loader gives the clone a
-    pass of its own, unless the deparser cannot rebuild the original frame.
+    pass of its own, unless the original frame cannot be rebuilt.
     """
     sessions = program.tables().get(p4.INGRESS_SESSIONS)
     if sessions is None or p4.parses_clones_again(program) or p4.drops_later_clones(program):
@@ -89,7 +89,7 @@ def clones_parsed_otherwise(program: p4.Program) -> Iterator[Reason]:
             "unsupported",
             f"A packet that is resubmitted or recirculated cannot be cloned in ingress ({sessions.source}),"
             f" since parser state {steered} goes by its port, its instance type or a preserved field,"
-            " and the deparser does not emit all that the parser takes, as it came.",
+            " and the parser skips bytes, changes a header, or takes headers in more than one order.",
             subjects=(steered,),
             remedy="Clone in egress, or make that choice in a control.",
         )

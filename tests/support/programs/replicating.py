@@ -74,8 +74,24 @@ def steered_parser() -> p4.Parser:
     return p4.Parser("start", {"start": start, "extra": p4.ParserState("extra", (p4.Extract("extra"),))})
 
 
-def everything(kept_too: Sequence[Field] = (), parser: p4.Parser | None = None) -> bytes:
-    """Each pipeline has three tables that may ask for anything. The frame shows all that a copy can see."""
+def reordering(seed: int) -> bytes:
+    """As `everything`, with a steered parser whose headers the deparser reverses, or does not all emit."""
+    steered, emitted = steered_parser(), simple_program([], []).deparser
+    labelled = p4.ParserState(
+        "extra", (p4.Extract("extra"), p4.ExtractNext("label"), p4.ExtractNext("label"))
+    )
+    parser = replace(steered, states={**steered.states, "extra": labelled})
+    deparser = tuple(name for name in emitted if name != "extra") if seed % 2 else emitted[::-1]
+    return everything(parser=parser, deparser=deparser)
+
+
+def everything(
+    kept_too: Sequence[Field] = (), parser: p4.Parser | None = None, deparser: tuple[str, ...] | None = None
+) -> bytes:
+    """Each pipeline has three tables that may ask for anything. The frame shows all that a copy can see.
+
+    With a `deparser` of its own it does not resubmit.
+    """
     colour, x, hidden = Field("m", "colour"), Field("extra", "x"), Field("saved[0]", "value")
     seen = [p4.INSTANCE_TYPE, p4.INGRESS_PORT, p4.PACKET_LENGTH, SCRATCH, colour, samples.PARSER_ERROR]
     seen += [
@@ -98,7 +114,7 @@ def everything(kept_too: Sequence[Field] = (), parser: p4.Parser | None = None) 
     in_ingress = {
         "forward": (Assign(p4.EGRESS_SPEC, Param(0)),),
         "multicast": (Assign(GROUP, op("&", Param(0), 3)),),
-        "resubmit": (_bounded(RESUBMIT, 2),),
+        **({} if deparser else {"resubmit": (_bounded(RESUBMIT, 2),)}),
     }
     in_egress = {"recirculate": (_bounded(RECIRCULATE, 1),), "recirculate_too": (_bounded(RECIRCULATE, 2),)}
 
@@ -122,7 +138,7 @@ def everything(kept_too: Sequence[Field] = (), parser: p4.Parser | None = None) 
         egress=nodes("out", common | in_egress, [*seen, p4.EGRESS_PORT, RID, GROUP]),
         checksums=(checksum,),
     )
-    program = replace(program, parser=parser or program.parser)
+    program = replace(program, parser=parser or program.parser, deparser=deparser or program.deparser)
     return document(program, [SCRATCH, *kept_too], [p4.INGRESS_PORT, colour])
 
 

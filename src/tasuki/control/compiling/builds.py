@@ -25,6 +25,7 @@ from tasuki.p4 import (
     EGRESS_SESSIONS,
     FAN_OUT_TABLES,
     INGRESS_SESSIONS,
+    LATER_CLONES,
     MEMORY_FOR_A_BYTE_OF_CODE,
     RATES_PREFIX,
     Entries,
@@ -36,6 +37,7 @@ from tasuki.p4 import (
     load_externs,
     load_profiles,
     load_segment,
+    parses_clones_again,
     read_settings,
     signature_of,
     unused_rows,
@@ -144,6 +146,7 @@ def compile_version(
             previous if _is_up_to_date(job, source) else None,
             kept.clones if kept else (),
             is_deployed=job.own_build is not None,
+            accepts_loss=job.accepts_loss or job.heritage.amends,
         )
         entries = loader.all_entries()
     except UnsupportedError as error:
@@ -334,7 +337,8 @@ def _split(
 ) -> Split | Refusal:
     if previous and job.may_keep_split and not job.improve and _is_up_to_date(job, source):
         held = {name for segment in previous.segments for name in segment.tables}
-        if held.intersection(FAN_OUT_TABLES) == program.tables().keys() & FAN_OUT_TABLES:
+        drops_alike = drops_later_clones(program) == (LATER_CLONES in tables_left_out(previous.warnings))
+        if drops_alike and held.intersection(FAN_OUT_TABLES) == program.tables().keys() & FAN_OUT_TABLES:
             return previous
     if job.room_left and (reasons := memory_faults(program, copies, *job.room_left)):
         return Refusal(reasons)
@@ -355,7 +359,7 @@ def _split(
 
 def _was_misread(program: Program, sharding: Sharding) -> bool:
     """Say whether earlier compilers are known to give a program another meaning than it has."""
-    if checks_assertions(program):
+    if checks_assertions(program) or parses_clones_again(program):
         return True
     for table in program.tables().values():
         has_odd_prefixes = any(key.kind == "lpm" and program.bits(key.field) % 8 for key in table.keys)

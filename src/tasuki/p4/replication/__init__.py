@@ -12,6 +12,7 @@ requests     the metadata in which an action asks for a copy or a pass
 groups       the tables that fan out, and their rows
 unused       those tables for a program that has no use for them
 envelopes    what a packet takes along to its next pass
+frames       how to get back the frame that came, so that it can be parsed again
 stash        where an egress clone leaves that instead, if it is too much
 rewriting    what simple_switch does at the end of each pipeline, as nodes of that pipeline
 ```

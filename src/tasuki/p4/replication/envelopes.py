@@ -12,12 +12,9 @@ has had. So in such a program every later pass is followed by one for its clones
 spends idle. A first byte in front of the envelope says so, and an idle pass takes all the rest for payload.
 """
 
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
-from tasuki.errors import UnsupportedError
-from tasuki.p4.access import writes
 from tasuki.p4.entries import Masked
 from tasuki.p4.expressions import Const, Expression, Field, Lookahead, op, valid
 from tasuki.p4.program import (
@@ -28,17 +25,14 @@ from tasuki.p4.program import (
     OUTGOING_ENVELOPE,
     PACKET_LENGTH,
     PASS_PORT,
-    Advance,
     Case,
     Extract,
-    ExtractNext,
     FieldType,
     Header,
     Parser,
     ParserState,
     ParserStep,
     Program,
-    Verify,
 )
 from tasuki.p4.replication.requests import FIRST_PORT, IS_LATER_PASS, Instance
 from tasuki.p4.statements import Assign, SetInvalid, SetValid, Statement
@@ -220,52 +214,6 @@ def drops_later_clones(program: Program) -> bool:
     """Say whether it was loaded without `LATER_CLONES`."""
     own = program.headers.get(IS_LATER_PASS.header)
     return own is not None and IS_LATER_PASS.name in own.fields and not parses_clones_again(program)
-
-
-def check_frame_can_be_rebuilt(program: Program) -> None:
-    """Refuse to resubmit unless deparsing a packet that has only been parsed gives the frame as it came."""
-    # A header that is emitted twice has no place, so the parser may not extract it.
-    emitted = program.deparser
-    places = {name: place for place, name in enumerate(emitted) if emitted.count(name) == 1}
-    # For each state, the latest place in the deparser of any header that is extracted on the way there.
-    latest: defaultdict[str | None, int] = defaultdict(lambda: -2, {program.parser.start: -1})
-    pending = [program.parser.start]
-    while pending:
-        state = program.parser.states[pending.pop()]
-        reached = latest[state.name]
-        for step in state.steps:
-            reached = _place_after(step, reached, places, program)
-        for following in {state.default, *(case.next for case in state.cases)}:
-            if following is not None and latest[following] < reached:
-                latest[following] = reached
-                pending.append(following)
-
-
-def _place_after(step: ParserStep, reached: int, places: dict[str, int], program: Program) -> int:
-    """A stack's elements are extracted in order, so the whole stack takes the place of its last."""
-    match step:
-        case Extract(header) if places.get(header, -1) > reached:
-            return places[header]
-        case ExtractNext(stack) if _is_emitted_from(reached, program.stacks[stack], places):
-            return places[program.stacks[stack][-1]]
-        case Extract(name) | ExtractNext(name):
-            fault = f"the deparser does not emit {name} just once, where the parser finds it"
-        case Advance():
-            fault = "the parser skips bytes"
-        case Verify():
-            return reached
-        case _:
-            changed = set(program.deparser) & {field.header for field in writes(step, program)}
-            if not changed:
-                return reached
-            fault = f"the parser changes {min(changed)}"
-    raise UnsupportedError(f"resubmit is not supported here, since {fault}")
-
-
-def _is_emitted_from(reached: int, elements: Sequence[str], places: dict[str, int]) -> bool:
-    """Say whether a stack is emitted whole and in order, and after all that has been extracted before it."""
-    own = [places.get(name, -1) for name in elements]
-    return own[0] >= 0 and own == sorted(own) and (own[0] > reached or own[-1] == reached)
 
 
 def _slot(position: int) -> str:

@@ -43,7 +43,8 @@ from tasuki.p4.program import (
 )
 from tasuki.p4.replication import groups, usage
 from tasuki.p4.replication.editing import PipelineEditor
-from tasuki.p4.replication.envelopes import Envelopes, Way, check_frame_can_be_rebuilt
+from tasuki.p4.replication.envelopes import Envelopes, Way
+from tasuki.p4.replication.frames import check_frame_can_be_rebuilt, headers_of_the_frame
 from tasuki.p4.replication.requests import (
     CLONE,
     COPY,
@@ -143,12 +144,19 @@ class _Rewriter:
         kept = {field for number in self._recirculations for field in lists[number - 1]}
         self._read_in_egress = usage.live_at_the_queue(program, kept & self._read_anywhere)
 
-        self._parses_clones = self._must_parse_clones_again()
+        must_parse_clones = LATER_CLONES not in without and self._must_parse_clones_again()
+        frame = headers_of_the_frame(program) if must_parse_clones else None
+        self._parses_clones = frame is not None
+        # Where the deparser would not give an unparsed clone its frame, twins of the headers do.
+        self._reframes = frame not in (None, program.deparser)
+        self._twins = {name: f"{ADDED_PREFIX}frame.{name}" for name in frame or () if self._reframes}
         self._always_kept = (FIRST_PORT,) if self._parses_clones else ()
         if self._parses_clones:
             program = self._program = _with_first_port(program)
 
-        self._added_headers: dict[str, Header] = {}
+        self._added_headers = {
+            twin: Header(twin, program.headers[name].fields) for name, twin in self._twins.items()
+        }
         self._spare_fields: dict[str, FieldType] = {}
         self._drops_later_clones = LATER_CLONES in without and bool(self._ingress_clones)
         if self._drops_later_clones:
@@ -183,7 +191,7 @@ class _Rewriter:
             parser=envelopes.parser(fix_length=PACKET_LENGTH in self._read_anywhere),
             ingress=ingress,
             egress=egress,
-            deparser=(*envelopes.emitted(), *program.deparser),
+            deparser=(*envelopes.emitted(), *self._twins.values(), *program.deparser),
             checksums=checksums,
             aliases={**program.aliases, MCAST_GRP: _NO_GROUP},
         )
@@ -195,22 +203,13 @@ class _Rewriter:
     # What each way keeps
 
     def _must_parse_clones_again(self) -> bool:
-        """Say whether clones must be parsed again.
-
-        The splitter refuses them if the frame cannot be rebuilt.
-        """
+        """Say whether clones must be parsed again. The splitter refuses them if the frame is lost."""
         program, ways_back = self._program, (*self._resubmissions, *self._recirculations)
         if not self._ingress_clones or not ways_back:
             return False
         differing = {INGRESS_PORT, INSTANCE_TYPE}.union(*(self._lists[number - 1] for number in ways_back))
         states = list(program.parser.states.values())
-        if usage.state_steered_by(differing - {PACKET_LENGTH}, states, program) is None:
-            return False
-        try:
-            check_frame_can_be_rebuilt(program)
-        except UnsupportedError:
-            return False
-        return True
+        return usage.state_steered_by(differing - {PACKET_LENGTH}, states, program) is not None
 
     def _ways(self) -> Iterator[Way]:
         yield from (self._way_back(Instance.RESUBMITTED, number) for number in self._resubmissions)
@@ -438,7 +437,9 @@ class _Rewriter:
             way = self._unparsed_clone_way(number)
             values = [field if field.header == COPY else self._spare("kept", field) for field in way.fields]
             start = editor.do_if(op("==", CLONE, number), self._envelopes.pack(way, values), start)
-        return editor.do([Assign(_SKIPS_CHECKSUMS, Const(1))], start)
+        framing: list[Statement] = [CopyHeader(twin, name) for name, twin in self._twins.items()]
+        framing += map(SetInvalid, dict.fromkeys(self._program.deparser if self._reframes else ()))
+        return editor.do([Assign(_SKIPS_CHECKSUMS, Const(1)), *framing], start)
 
     def _pack_resubmitted(self, editor: PipelineEditor) -> str | None:
         start = None
