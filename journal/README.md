@@ -44,7 +44,7 @@ One that is *superseded in part* says at its top by what.
 - [Choosing hosts](decisions/choosing-hosts.md), *superseded in part*
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
 - [Spare copies in place of pins](decisions/spare-copies-for-pins.md)
-- [No failure refuses an edit](decisions/no-failure-refuses-an-edit.md)
+- [No program is blamed for a failure](decisions/no-program-is-blamed-for-a-failure.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)

@@ -44,3 +44,4 @@ at any cost in bytes. For other programs a lower MTU would be harm without gain,
 One kind of program could not be split again at all: it clones in ingress on a later pass, and its frame cannot be rebuilt to parse the
 clone. Carrying the whole frame twice is the only right way, and was not built. Leaving all its clones out would end sessions that work.
 So it keeps the clones of its first pass, and those of later passes are dropped and counted as `clone_lost`.
+That now holds only where the parser itself loses the frame. Where only the deparser would change it, twins of the parsed headers are emitted instead (`p4/replication/frames.py`).

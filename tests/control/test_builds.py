@@ -274,8 +274,7 @@ def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again
     again = compile_version(job, request, {}, Segment)
     assert [each.code for each in again.build.chain.warnings] == ["later_clones_dropped"]
     assert again.build.was_misread and not old.was_misread
-    edit = CompileJob("a@0", "a", 2, request.digest, limits, (again.build,), 0.2)
-    assert compile_version(edit, request, again.blobs, Segment).reasons[0].code == "data_loss"
+    assert compiled(document, again, accepts_loss=False).reasons[0].code == "data_loss"
     assert compiled(document, again).build.programs == again.build.programs
 
 

@@ -1,9 +1,8 @@
-"""No failure refuses an edit, and a drain's dry run gives the real drain's answer beside work under way."""
+"""No program is blamed for a failure, and a drain's dry run sees past the work that is under way."""
 
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.fabric import Refusal
 from tasuki.rollout import Receipt, reconciler
 from tasuki.rollout.admitting.submissions import Caller, Submission
 from tasuki.rollout.operations.forecast import DrainForecast, forecast_drain
@@ -54,17 +53,17 @@ def beside_a_long_failure() -> Scenario:
 
 
 @pytest.mark.parametrize("name", ["a", "b"])
-def test_a_version_that_fits_once_a_long_failure_has_healed_is_not_refused(name):
+def test_a_version_that_needs_the_room_of_a_switch_long_lost_is_told_so(name):
     cluster = beside_a_long_failure()
-    answer = send(cluster, name, "y")
-    assert isinstance(answer, UnavailableError)
-    assert "once f can be reached" in str(answer)
+    reason = send(cluster, name, "y").reasons[0]
+    assert (reason.code, reason.message) == ("out_of_reach", f"{name} fits only once f can be reached.")
     cluster.wait(5)
     cluster.deploy(name, "y", **TINY)
 
 
-def test_a_version_that_would_not_fit_after_the_healing_either_is_refused():
-    assert isinstance(send(beside_a_long_failure(), "b", "y", blocks=10), Refusal)
+def test_a_version_that_would_not_fit_after_the_healing_either_does_not_blame_the_failure():
+    refusal = send(beside_a_long_failure(), "b", "y", blocks=10)
+    assert "out_of_reach" not in {reason.code for reason in refusal.reasons}
 
 
 def test_a_plan_says_that_only_a_failure_is_in_the_way():

@@ -12,6 +12,7 @@ from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import (
     Placement,
+    lacks_room,
 )
 from tasuki.rollout.admitting.drafts import Unfinished
 from tasuki.rollout.admitting.fitting import Fitter, worth_making_room_for
@@ -108,9 +109,7 @@ class Admission:
             newcomers[edit.tenant] -= edit.version == 1
         if isinstance(outcome, Refusal):
             require_heritage(self._now().state, name, edit.restores, edit.heritage)
-            if failure:
-                raise UnavailableError(f"{failure.message} {failure.remedy}")
-            return outcome
+            return _unless_passing(self._now(), name, outcome, failure)
         return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
 
     def _failure_to_blame(self, submission: Submission, outcome: object) -> Procedure[Reason | None]:
@@ -251,6 +250,19 @@ class Admission:
             return True
 
         yield from until(is_decided)
+
+
+def _unless_passing(situation: Situation, name: str, refusal: Refusal, failure: Reason | None) -> Refusal:
+    """Raise UnavailableError if a failure is to blame. Only the room of switches long lost counts as gone."""
+    requested = situation.state.requested()
+    if situation.observed.down.keys() - requested and any(each.code == "rollout" for each in refusal.reasons):
+        raise UnavailableError(f"Another rollout must end before that of {name}. Try again shortly.")
+    if failure is None:
+        return refusal
+    is_short_of_room = lacks_room(refusal) or refusal.reasons[0].code == "link_capacity"
+    if is_short_of_room and situation.switches_to_avoid() - requested:
+        return Refusal((failure, *refusal.reasons))
+    raise UnavailableError(f"{failure.message} {failure.remedy}")
 
 
 def _subject(edit: intent.Edit, submission: Submission) -> Subject:
