@@ -63,6 +63,51 @@ def test_containerlab_hosts_become_racks_and_parallel_links_add_up(tmp_path):
     assert {name: e.switches for name, e in fabric.endpoints.items()} == {"server": ("leaf1", "leaf2")}
 
 
+def imported(file, text):
+    """Return the fabric, and what the command has said of it."""
+    file.write_text(text)
+    result = CliRunner().invoke(app, ["fabric", "import", str(file)], catch_exceptions=False)
+    return load_fabric(result.stdout_bytes), result.stderr
+
+
+@pytest.mark.parametrize("middle", ["{kind: bridge}", "{image: example/forwarder}"])
+def test_linux_nodes_that_join_others_are_switches_whatever_their_image(tmp_path, middle):
+    wires = ["left west", "west east", "west middle", "east middle", "east right"]
+    links = ", ".join("endpoints: ['{}:eth1', '{}:eth2']".format(*wire.split()) for wire in wires)
+    lab = f"""
+    topology:
+      defaults: {{kind: linux, image: example/forwarder}}
+      nodes: {{west: , east: , middle: {middle}, left: , right: }}
+      links: [{links}]
+    """
+    fabric, said = imported(tmp_path / "ring.clab.yml", lab)
+    assert (sorted(fabric.switches), len(fabric.links)) == (["east", "middle", "west"], 3)
+    assert {name: e.switches for name, e in fabric.endpoints.items()} == {
+        "left": ("west",),
+        "right": ("east",),
+    }
+    assert "hosts: left, right." in said and "switches: west, east" in said and "tasuki-role" in said
+
+
+def test_every_link_and_host_that_is_left_out_is_named(tmp_path):
+    links = [["h1", "s1"], ["h1", "h2"], ["s1-p2", "s1-p3"]]
+    topology = {"hosts": ["h1", "h2", "h3"], "switches": ["s1"], "links": links}
+    fabric, said = imported(tmp_path / "topology.json", json.dumps(topology))
+    assert list(fabric.endpoints) == ["h1"]
+    assert said.splitlines() == [
+        "Links between two hosts are left out: h1 to h2.",
+        "Links from a node to itself are left out: s1.",
+        "Hosts with no link to a switch are left out: h2, h3.",
+    ]
+    assert "Links that leave the lab are left out: 1." in imported(tmp_path / "lab.clab.yml", LAB)[1]
+
+
+def test_a_labs_keys_may_have_no_value(tmp_path):
+    lab = "topology: {defaults: , kinds: {srl: }, groups: , nodes: {leaf: {kind: srl, labels: }}, links: }"
+    fabric, said = imported(tmp_path / "lab.clab.yml", lab)
+    assert (list(fabric.switches), said) == (["leaf"], "")
+
+
 def test_graphml_keeps_speeds_and_tells_equal_labels_apart(tmp_path):
     (tmp_path / "zoo.graphml").write_text(GRAPHML)
     fabric = made("import", tmp_path / "zoo.graphml")
@@ -134,7 +179,10 @@ def test_topohub_gives_each_city_a_rack():
             '{"hosts": [], "switches": ["s1"], "links": [["s1-p1", "s2-p1"]]}',
             r"links.0.: .*switch 's2'",
         ),
-        ("a.yml", "topology: {nodes: {h: {kind: linux}}}", "fabric.switches"),
+        ("a.yml", "topology: {nodes: {h: {kind: linux}}}", "has no switch. .*hosts: h. .*tasuki-role"),
+        ("a.yml", "topology: {nodes: {h: {labels: {tasuki-role: server}}}}", "node 'h': .*host or switch"),
+        ("a.yml", "topology: {nodes: {leaf: }, links: [endpoints: [leaf:1, laef:1]]}", "no node 'laef'"),
+        ("a.yml", "topology:\n  nodes:\n{{- range $n := seq 3 }}\n    leaf{{ $n }}:", "Line 3 is of a Go"),
     ],
 )
 def test_a_bad_file_gets_an_error_that_names_the_fault(tmp_path, name, text, complaint):

@@ -356,9 +356,10 @@ def _read_fabric(file: Path) -> "Fabric":
     document = parse_document(file.read_bytes(), "The fabric")
     if not is_foreign_topology(document):
         return load_fabric(document)
-    from tasuki.workload import RMT, read_topology
+    from tasuki.cli.generate import imported
+    from tasuki.workload import RMT
 
-    return read_topology(str(file)).to_fabric(RMT, LINK_MBPS)
+    return imported(str(file), RMT, LINK_MBPS)
 
 
 def _hosts(options: list[str]) -> dict[str, str]:

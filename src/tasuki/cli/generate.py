@@ -107,18 +107,29 @@ def import_topology(
 ) -> None:
     """Write a fabric with another tool's topology. Hosts become racks; with none, each switch gets one.
 
-    In containerlab, a host is a node of kind `linux` whose image is no router's or switch's, and the label
-    `tasuki-role: host` or `switch` overrules that. In GraphML, a node may have a `label`, a `domain` and
-    the `role` host, and an edge its `mbps` or `LinkSpeedRaw`.
+    It says what it guesses, and what it leaves out. In containerlab, a node of kind `linux` is a switch if
+    its image is a router's, or if it joins another Linux node to anything else. The label `tasuki-role: host`
+    or `switch` overrules that. In GraphML, a node may have a `label`, a `domain` and the `role` host, and an
+    edge its `mbps` or `LinkSpeedRaw`.
 
     Examples:
       tasuki fabric import pod-topo/topology.json --out fabric.json
       tasuki fabric import lab.clab.yml --out fabric.json
       tasuki fabric import topohub:topozoo/Abilene --out abilene.json
     """
+    _write(imported(source, _model(stages, reprogram_ms), mbps), out)
+
+
+def imported(source: str, model: "SwitchModel", mbps: float) -> "Fabric":
+    """Make a fabric of another tool's topology, and say what is guessed and what is left out."""
+    from tasuki.printable import printable
     from tasuki.workload import read_topology
 
-    _write(read_topology(source).to_fabric(_model(stages, reprogram_ms), mbps), out)
+    topology = read_topology(source)
+    fabric = topology.to_fabric(model, mbps)
+    for note in topology.notes:
+        typer.echo(printable(note), err=True)
+    return fabric
 
 
 def _model(stages: int, reprogram_ms: int) -> "SwitchModel":

@@ -6,7 +6,7 @@ given, every link one speed. Where a topology has no hosts, every switch gets a 
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated, Any
@@ -26,12 +26,13 @@ from tasuki.fabric import (
     parse_document,
 )
 from tasuki.p4.faults import Place, find
+from tasuki.workload.containerlab import read_lab
 from tasuki.workload.fabrics import BUDGET_BYTES, MTU_BYTES
 
 TOPOHUB = "topohub:"
 _LONGEST_NAME = 80
 _CPU_BRIDGE = "sw-cpu"
-_SWITCH_IMAGES = re.compile(r"frr|bird|bmv2|p4|stratum|sonic|cumulus|switch|router")
+_GO_TEMPLATE = re.compile(rb"^[^#\n]*?\{\{.*\}\}", re.MULTILINE)
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,9 +44,27 @@ class Topology:
     links: tuple[tuple[str, str, float | None], ...]
     hosts: frozenset[str] = frozenset()
     domains: Mapping[str, str] = field(default_factory=dict)
+    guesses: tuple[str, ...] = ()
+
+    @property
+    def notes(self) -> list[str]:
+        """Say what was guessed, and what `to_fabric` leaves out."""
+        labels, between = self.labels, [(a, b) for a, b, _ in self.links]
+        attached = {a for pair in between for a, b in (pair, pair[::-1]) if b not in self.hosts}
+        left_out = {
+            "Links between two hosts": [
+                f"{labels[a]} to {labels[b]}" for a, b in between if a != b and self.hosts >= {a, b}
+            ],
+            "Links from a node to itself": [labels[a] for a, b in between if a == b],
+            "Hosts with no link to a switch": [labels[node] for node in sorted(self.hosts - attached)],
+        }
+        lists = (f"{kind} are left out: {', '.join(names)}." for kind, names in left_out.items() if names)
+        return [*self.guesses, *lists]
 
     def to_fabric(self, model: SwitchModel, mbps: float) -> Fabric:
         """Parallel links become one, of their joint capacity."""
+        if self.hosts >= self.labels.keys():
+            raise InputError(" ".join([f"The topology {self.name} has no switch.", *self.guesses]))
         names = _legal_names(self.labels)
         switches = {
             name: Switch(name, model, self.domains.get(node, name))
@@ -78,13 +97,23 @@ def read_topology(source: str) -> Topology:
         raise InputError(
             f"There is no file {source}. For topohub's, write {TOPOHUB}topozoo/Abilene or the like."
         )
-    if path.suffix in (".graphml", ".xml"):
+    if path.suffix.lower() in (".graphml", ".xml"):
         return _from_graphml(path)
-    document = parse_document(path.read_bytes(), str(path))
+    text = path.read_bytes()
+    try:
+        return _from_document(parse_document(text, str(path)), path)
+    except InputError as error:
+        if not (action := _GO_TEMPLATE.search(text)):
+            raise
+        line = text.count(b"\n", 0, action.end()) + 1
+        raise InputError(f"{error} Line {line} is of a Go template, which must be filled in first.") from None
+
+
+def _from_document(document: Mapping[str, Any], path: Path) -> Topology:
     try:
         match document:
             case {"topology": {"nodes": _} as lab}:
-                return _from_containerlab(str(document.get("name", path.stem)), msgspec.convert(lab, _Lab))
+                return _from_containerlab(str(document.get("name", path.stem)), lab)
             case {"topology": {"links": _} as network} | ({"hosts": _} as network):
                 return _from_mininet(path.stem, msgspec.convert(network, _Mininet, strict=False))
             case {"nodes": _}:
@@ -120,7 +149,7 @@ def _from_graphml(path: Path) -> Topology:
         path.stem,
         {key: str(node.get("label") or node["id"]) for key, node in nodes.items()},
         tuple((str(a), str(b), _speed_mbps(edge)) for a, b, edge in graph.weighted_edge_list()),
-        frozenset(key for key, node in nodes.items() if node.get("role") == "host"),
+        frozenset(key for key, node in nodes.items() if str(node.get("role")).lower() == "host"),
         {key: str(node["domain"]) for key, node in nodes.items() if node.get("domain")},
     )
 
@@ -132,52 +161,10 @@ def _speed_mbps(edge: Mapping[str, Any]) -> float | None:
         raise InputError(f"A link's speed is not a number: {error}.") from error
 
 
-class _Node(msgspec.Struct):
-    kind: str | None = None
-    image: str | None = None
-    group: str | None = None
-    labels: dict[str, Any] = {}
-
-
-class _End(msgspec.Struct):
-    node: str
-
-
-class _Wire(msgspec.Struct):
-    endpoints: list[str | _End] = []
-
-
-class _Lab(msgspec.Struct):
-    nodes: dict[str, _Node | None]
-    links: list[_Wire] = []
-    defaults: _Node = msgspec.field(default_factory=_Node)
-    kinds: dict[str, _Node] = {}
-    groups: dict[str, _Node] = {}
-
-
-def _from_containerlab(name: str, lab: _Lab) -> Topology:
-    """Links to the machine itself, or to its management network, are left out."""
-    wires = [[e.partition(":")[0] if isinstance(e, str) else e.node for e in w.endpoints] for w in lab.links]
-    return Topology(
-        name,
-        {name: name for name in lab.nodes},
-        tuple((ends[0], ends[1], None) for ends in wires if len(ends) == 2 and set(ends) <= lab.nodes.keys()),
-        frozenset(name for name, node in lab.nodes.items() if _is_host(node or _Node(), lab)),
-    )
-
-
-def _is_host(node: _Node, lab: _Lab) -> bool:
-    """Say whether a node is a host: by its `tasuki-role` label, or else if it is plain Linux."""
-    layers = [node, lab.groups.get(node.group or "", _Node())]
-    kind = _first(layer.kind for layer in [*layers, lab.defaults])
-    layers += [lab.kinds.get(kind, _Node()), lab.defaults]
-    if role := _first(layer.labels.get("tasuki-role") for layer in layers):
-        return role == "host"
-    return kind == "linux" and not _SWITCH_IMAGES.search(_first(layer.image for layer in layers))
-
-
-def _first(values: Iterable[str | None]) -> str:
-    return next(filter(None, values), "")
+def _from_containerlab(name: str, topology: object) -> Topology:
+    lab = read_lab(topology)
+    links = tuple((a, b, None) for a, b in lab.links)
+    return Topology(name, {node: node for node in lab.nodes}, links, lab.hosts, guesses=lab.notes)
 
 
 class _LinkOptions(msgspec.Struct):
