@@ -298,7 +298,7 @@ def test_values_that_are_too_wide_for_a_double_are_shown_exactly(page, visit, ri
     keys["program"] = json.loads(json.dumps(keys["program"]).replace('"bitwidth": 16', '"bitwidth": 64'))
     rig.deploy("wide", rig.vni(), **keys)
     visit(view="entries", deployment="wide", table="routes")
-    expect(page.get_by_text("route(value=0xfffffffffffffffd)")).to_be_visible()
+    expect(page.get_by_text("route value=0xfffffffffffffffd")).to_be_visible()
 
 
 def test_a_tenant_sees_its_entries_and_traces_a_packet(page, visit, rig):
@@ -306,7 +306,7 @@ def test_a_tenant_sees_its_entries_and_traces_a_packet(page, visit, rig):
     rig.deploy("acme.app", vni)
     visit(view="entries", token=token)
     page.get_by_role("link", name="step1").click()
-    expect(page.get_by_text("set(to=1002)")).to_be_visible()
+    expect(page.get_by_text("set to=1002")).to_be_visible()
     page.get_by_role("button", name="Trace").click()
     expect(page.get_by_role("status").last).to_contain_text("Version 1 sends it out of port 2")
     page.get_by_label("To", exact=True).fill("nowhere")

@@ -207,3 +207,79 @@ def test_a_tenant_sees_that_the_cluster_is_stopped(page, visit, rig):
         assert "acme.app stopped" in command(rig, "status", "--token", token)
     finally:
         rig.client.start_cluster()
+
+
+def test_while_an_edit_waits_programs_also_shows_the_switches_that_serve(page, visit, rig):
+    rig.deploy("app", vni := rig.vni())
+    rig.client.pause("app")
+    rig.client.apply("app", body(vni, size=2048))
+    serving, waiting = (
+        [
+            host.switch
+            for segment in rig.client.explain("app", version=version).segments
+            for host in segment.hosts
+        ]
+        for version in (1, 2)
+    )
+    visit(view="programs")
+    shown = page.locator("section").filter(has_text="Version 1 serves on")
+    expect(shown.locator(".chip")).to_have_text(serving)
+    expect(page.locator("section").filter(has_text="Tables, by segment").locator("a.chip")).to_have_text(
+        waiting
+    )
+    rig.client.resume("app")
+    expect(shown).to_have_count(0)
+
+
+# Polls as often as it can, and reports the page's age whenever it gets a notice. Each poll sets the title.
+WATCH_NOTICES = """addEventListener("DOMContentLoaded", () => {
+  let shownMs = performance.now();
+  const [notices, view] = ["notices", "view"].map((id) => document.getElementById(id));
+  const watch = (root, act) => new MutationObserver(act).observe(root, {subtree: true, childList: true});
+  watch(document.head, () => (shownMs = performance.now()));
+  watch(notices, () => notices.textContent && noteAge(performance.now() - shownMs));
+  setInterval(() => view.ariaBusy === "true" || dispatchEvent(new Event("hashchange")), 20);
+})"""
+
+
+def test_fabric_shows_a_drained_link_and_a_short_gap_between_terms_is_no_outage(page, visit, rig):
+    rig.deploy("app", rig.vni())
+    statuses, ages_ms = set(), []
+    page.on("response", lambda response: statuses.add(response.status))
+    page.expose_function("noteAge", lambda age_ms: ages_ms.append(age_ms))
+    page.add_init_script(WATCH_NOTICES)
+    visit()
+    expect(page.locator(".panel")).to_contain_text("In service")
+    line = page.locator(".map .under-maintenance")
+    links = page.locator(".panel section", has_text="Links under maintenance")
+
+    def drain_and_meet_a_gap() -> bool:
+        rig.client.drain("optics", api.MaintenanceRequest(links=[api.LinkEnds(a=RACKS[0], b=LEAVES[0])]))
+        expect(links).to_contain_text(re.compile(f"(?=.*{RACKS[0]})(?=.*{LEAVES[0]}).*drained"))
+        expect(line).to_have_attribute("d", re.compile("^M[^M]+$"))
+        rig.client.undrain("optics")
+        expect(line).to_have_attribute("d", "")
+        expect(links).to_have_count(0)
+        return 503 in statuses
+
+    eventually(drain_and_meet_a_gap)
+    assert min(ages_ms, default=3000) > 2900
+
+
+def test_fabric_shows_a_lost_copy_to_the_operator_and_to_its_tenant(page, visit, rig):
+    token = rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("acme.app", vni)
+    hosts = [host.switch for segment in rig.client.explain("acme.app").segments for host in segment.hosts]
+    host = min(hosts, key=hosts.count)
+    lost = f"acme.app.*{hosts.count(host)} cop(y|ies) lost"
+    visit()
+    expect(page.locator(".panel")).to_contain_text("In service")
+    rig.cluster.stop(host)
+    try:
+        expect(page.locator(".panel section", has_text="Lost copies")).to_contain_text(re.compile(lost))
+        visit(token=token)
+        expect(page.locator(".panel")).to_contain_text(re.compile(f"^acme{lost}"))
+    finally:
+        rig.cluster.start(host)
+    expect(page.locator(".panel .badge", has_text="lost")).to_have_count(0)
+    eventually(lambda: not rig.client.cluster().failures)

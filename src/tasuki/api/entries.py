@@ -71,3 +71,26 @@ class TableSummary(Document):
     """Each action's parameters, with their widths in bits."""
     entries: int
     max_size: int
+    has_const_entries: bool = False
+    """Whether its rows are the program's own, and cannot be written."""
+
+
+class RowInWords(Document):
+    """A row, or a default action, in the words of `tasuki entries list`."""
+
+    match: dict[str, str] | None
+    """Each key's text, which is empty if it matches anything. A default action has no match."""
+    priority: int | None
+    action: str
+
+
+class RowsInWords(Document):
+    """What was found among a table's rows from position `start` up to `end`."""
+
+    version: int
+    revision: int
+    start: int
+    end: int
+    """If this is below `entries`, give it as the next request's `start`."""
+    entries: int
+    rows: tuple[RowInWords, ...]

@@ -326,12 +326,12 @@ class Client:
         path = _path("deployments", name, "entries")
         return self._ask(api.Entries, Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
 
-    def stream_entries(self, name: str, *, table: str | None = None) -> tuple[api.Entries, Iterator[api.Row]]:
-        """Return `entries` with no rows yet, and the rows as they come."""
-        path = _path("deployments", name, "entries")
-        lines = chain.from_iterable(
-            self._transport.lines(Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
-        )
+    def stream_entries(
+        self, name: str, *, table: str | None = None, const: bool = False
+    ) -> tuple[api.Entries, Iterator[api.Row]]:
+        """Return `entries` with no rows yet, and the rows as they come. `const` adds const entries."""
+        path, query = _path("deployments", name, "entries"), {"table": table, "const": const or None}
+        lines = chain.from_iterable(self._transport.lines(Request("GET", path, SOLVE_TIMEOUT_S, query=query)))
         head = api.Entries.model_validate_json(next(lines) + b"]}")
         return head, (msgspec.json.decode(line.removesuffix(b",")) for line in lines if line != b"]}")
 

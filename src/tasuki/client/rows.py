@@ -1,22 +1,14 @@
-"""Table entries as people write and read them: `dstAddr=10.0.9.0/24 forward port=2`."""
+"""Table entries as people write them: `dstAddr=10.0.9.0/24 forward port=2`."""
 
-import functools
-import ipaddress
-import re
-import socket
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable
 from typing import Any
 
 from tasuki import api
+from tasuki.api.wording import SEPARATORS
 from tasuki.errors import InputError
 from tasuki.p4.faults import names_ending_in, unknown
 
 _MOST_LISTED = 24
-_SEPARATORS = {"lpm": "/", "ternary": "&&&", "range": ".."}
-_IPV4_NAME = re.compile(
-    r"addr|src|dst|source|dest|hop|gateway|subnet|target|(?<![a-z])[a-z]?ip(v4|4)?(?![a-z])|ip$", re.I
-)
-_NO_ADDRESS_NAME = re.compile(r"port|time|count|index|hash|label|(_|\b)id$", re.I)
 
 
 def resolve(wanted: str, names: Collection[str], kind: str) -> str:
@@ -68,7 +60,7 @@ def _parse_match(text: str, key: api.TableKey) -> object:
     """A lone value matches only itself, whatever the kind of key."""
     if key.kind == "exact":
         return text
-    first, separator, second = text.partition(_SEPARATORS[key.kind])
+    first, separator, second = text.partition(SEPARATORS[key.kind])
     if key.kind == "range":
         return [first, second or first]
     if key.kind == "lpm":
@@ -84,48 +76,3 @@ def _prefix_length(text: str) -> int:
     if not text.isdecimal():
         raise InputError(f"{text!r} is not a prefix length.")
     return int(text)
-
-
-def show_match(match: Mapping[str, Any], table: api.TableSummary) -> str:
-    """Word a match as `parse_row` reads it. Keys that match anything are left out."""
-    words = []
-    for key in table.keys:
-        given = match[key.name]
-        if key.kind == "exact":
-            text = show_value(given, key.name, key.bits)
-        elif given in ([0, 0], [0, (1 << key.bits) - 1]) and (key.kind == "range") == (given[1] != 0):
-            continue
-        else:
-            second = str(given[1]) if key.kind == "lpm" else show_value(given[1], key.name, key.bits)
-            if key.kind == "ternary" and second.isdecimal():
-                second = hex(int(second))
-            text = show_value(given[0], key.name, key.bits) + _SEPARATORS[key.kind] + second
-        words.append(f"{key.name}={text}")
-    return " ".join(words)
-
-
-def show_call(call: Mapping[str, Any], table: api.TableSummary) -> str:
-    widths = table.actions[call["action_name"]]
-    arguments = [
-        f"{name}={show_value(value, name, widths[name])}" for name, value in call["action_params"].items()
-    ]
-    return " ".join([call["action_name"], *arguments])
-
-
-def show_value(value: int | str, name: str, bits: int) -> str:
-    """Word a value as an address if it looks like one. BMv2 keeps no types, so width and name must tell."""
-    return value if isinstance(value, str) else _wording(name, bits)(value)
-
-
-@functools.lru_cache(maxsize=4096)
-def _wording(name: str, bits: int) -> Callable[[int], str]:
-    short_name = name.rpartition(".")[2]
-    if _NO_ADDRESS_NAME.search(short_name):
-        return str
-    if bits == 48:
-        return lambda value: value.to_bytes(6).hex(":")
-    if bits == 128:
-        return lambda value: str(ipaddress.IPv6Address(value))
-    if bits == 32 and _IPV4_NAME.search(short_name):
-        return lambda value: socket.inet_ntoa(value.to_bytes(4))
-    return str if bits <= 32 else hex

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import itemgetter
 
 from tasuki import api
+from tasuki.api.wording import show_row
 from tasuki.cli.display.words import Lines, counted, few, table
-from tasuki.client import rows
 
 
 def entries(
@@ -19,18 +19,8 @@ def entries(
     yield f"Version {head.version} has {count} at revision {head.revision}."
     for name, held in itertools.groupby(found, key=itemgetter("table")):
         if name in signatures:
-            yield f"\n{name}"
-            yield from (f"  {_entry(row, signatures[name])}" for row in held)
-
-
-def _entry(row: api.Row, signature: api.TableSummary) -> str:
-    calls = " | ".join(rows.show_call(call, signature) for call in row.get("actions", [row]))
-    if row.get("default_action"):
-        return f"default  ->  {calls}"
-    priority = f"  (priority {row['priority']})" if "priority" in row else ""
-    return (
-        f"{rows.show_match(row['match'], signature) or 'anything'}  ->  {calls or 'an empty group'}{priority}"
-    )
+            yield f"\n{name}{'  (const entries)' * signatures[name].has_const_entries}"
+            yield from (f"  {show_row(row, signatures[name])}" for row in held)
 
 
 def tables(found: Sequence[api.TableSummary]) -> Lines:

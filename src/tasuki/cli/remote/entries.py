@@ -43,7 +43,7 @@ RowsFile = Annotated[
 @app.command("list")
 @remote
 def list_entries(session: "Session", name: Name, table: TableName = None) -> None:
-    """List entries, with every write so far. JSON has them as a deployment's entries file does.
+    """List entries, with every write so far. JSON is an entries file, so it leaves const entries out.
 
     Example:
       tasuki entries list firewall
@@ -53,7 +53,7 @@ def list_entries(session: "Session", name: Name, table: TableName = None) -> Non
 
     tables = {each.name: each for each in session.client.tables(name)}
     head, found = session.client.stream_entries(
-        name, table=rows.resolve(table, tables, "table") if table else None
+        name, table=rows.resolve(table, tables, "table") if table else None, const=not session.as_json
     )
     lines = _as_json(head, found) if session.as_json else display.entries(head, found, tables)
     printed, total = 0, sum(head.counts.values())

@@ -5,10 +5,11 @@ conditions. So the unsplit program is run by the reference interpreter, with the
 """
 
 from collections.abc import Container, Iterator, Mapping, Sequence
-from ipaddress import IPv4Address
 
 from tasuki import api, p4
+from tasuki.api.wording import show_key
 from tasuki.control.compiling.request import Request
+from tasuki.control.inspection.rows import summary_of
 from tasuki.control.inspection.sources import SourceNames
 from tasuki.p4.rekeying import with_key_changes
 
@@ -76,14 +77,14 @@ class Narrator:
 
     def _lookup(self, table: p4.Table, step: p4.Step) -> api.Lookup:
         parameters = [each.name for each in table.action(step.call.action).parameters] if step.call else []
-        keys, entry = p4.signature_of(table, self.program).keys, {}
+        signature, entry = p4.signature_of(table, self.program), {}
         if step.entry:
-            for key, match in zip(keys, step.entry.match, strict=True):
-                entry[key.name] = _match_in_words(key, match, key.bits)
+            match = p4.dump_entry(step.entry, signature)["match"]
+            entry = {key.name: show_key(match[key.name], key) or "_" for key in summary_of(signature).keys}
         return api.Lookup(
             table=table.name,
             hit=step.hit,
-            key={key.name: value for key, value in zip(keys, step.key, strict=True)},
+            key={key.name: value for key, value in zip(signature.keys, step.key, strict=True)},
             entry=entry,
             priority=step.entry.priority if step.entry and table.has_priorities else None,
             action=step.call.action if step.call else None,
@@ -99,23 +100,6 @@ def _copies(table: p4.Table, step: p4.Step) -> api.TraceStep:
     else:
         followed = "following the packet itself" if step.hit else "there is none"
     return api.TraceStep(kind="replication", text=f"{kind} {step.key[0]}: {followed}")
-
-
-def _match_in_words(key: p4.KeySignature, match: p4.Match, bits: int) -> str:
-    """Write one key of an entry as P4 would. BMv2 keeps no types, so only a name marks an address."""
-
-    def number(value: int) -> str:
-        if bits == 32 and "ipv4." in key.name:
-            return str(IPv4Address(value))
-        return str(value) if bits <= 16 else f"{value:#x}"
-
-    if isinstance(match, p4.Range):
-        return f"{number(match.low)}..{number(match.high)}"
-    if key.kind == "lpm":
-        return f"{number(match.value)}/{match.mask.bit_count()}"
-    if match.mask.bit_count() == bits:
-        return number(match.value)
-    return f"{number(match.value)} &&& {number(match.mask)}" if match.mask else "_"
 
 
 def _in_words(expression: p4.Expression, *, is_nested: bool = False) -> str:

@@ -7,6 +7,7 @@ import { addressOf, chosen } from "./lib/address.js";
 import { ApiError, Status, addressAt, adoptToken, carryTokenTo, get, token } from "./lib/api.js";
 import { h, patch } from "./lib/dom.js";
 import { clock } from "./lib/format.js";
+import { LATE_MS, patiently } from "./lib/patience.js";
 import { DropsView } from "./views/drops.js";
 import { EntriesView } from "./views/entries.js";
 import { FabricView } from "./views/fabric.js";
@@ -20,8 +21,7 @@ const POLL_MS = 1000;
 const LONGEST_POLL_MS = 5000;
 // A leader that answers slowly is busy, and is then left alone for this many times as long as it took.
 const REST_PER_WAIT = 4;
-// What is shown is marked as old once a poll takes this long, or once it has this age.
-const LATE_MS = 3000;
+// What is shown is marked as old once a poll is late, or once it has this age.
 const OLD_MS = LONGEST_POLL_MS + LATE_MS;
 
 const VIEWS = [
@@ -62,7 +62,8 @@ class Session {
     const warn = () => this.#fail(new ApiError(Status.NO_ANSWER, "The orchestrator does not answer yet."));
     this.#timer = setTimeout(warn, lateInMs);
     try {
-      const answers = await this.#load();
+      const isWorthWaiting = () => round === this.#round && !document.body.classList.contains("stale");
+      const answers = await patiently(() => this.#load(), isWorthWaiting);
       if (round === this.#round) this.#show(answers);
     } catch (error) {
       if (round === this.#round) this.#fail(error);

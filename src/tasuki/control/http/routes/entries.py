@@ -4,9 +4,9 @@ import asyncio
 import itertools
 import re
 from collections import Counter, deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from functools import partial
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from fastapi import APIRouter, Query, Request, Response
@@ -16,6 +16,7 @@ from tasuki import api, p4
 from tasuki.control.http.access import Context, RequestContext, SubmissionRoute
 from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
+from tasuki.control.inspection.rows import MOST_SEARCHED_ROWS, search, summary_of
 from tasuki.control.pacing import Pace
 from tasuki.control.tenants.entries import Reading
 from tasuki.entries import (
@@ -37,6 +38,7 @@ router = APIRouter(prefix="/v1/deployments", tags=["entries"], route_class=Submi
 
 _MOST_BYTES_LISTED_INLINE = 8 << 10
 _PAGES_AT_ONCE = 2
+_Result = TypeVar("_Result")
 _Listing = tuple[Schema, list[Columns]]
 _REASONS = {
     Code.ALREADY_EXISTS: "entry_exists",
@@ -99,27 +101,27 @@ async def list_entries(
     context: Context,
     table: Annotated[str | None, Query(description="Only this table's.")] = None,
     limit: Annotated[int | None, Query(ge=0, le=1 << 31, description="Only the first so many.")] = None,
+    const: Annotated[bool, Query(description="Also const entries, which no entries file may have.")] = False,
 ) -> Response:
-    """The latest version's entries with every write that has been answered, but not its const entries.
+    """The latest version's entries with every write that has been answered.
 
     Each row has a line of its own, so a reader can take them as they come.
     """
 
     def pick(view: View) -> _Listing:
         tables = view.schema.tables
-        if table is not None and table not in tables:
-            raise NotFoundError(f"In {name} {unknown('table', table, tables)}")
+        if table is not None:
+            _require_table(view, name, table)
         spaces = []
         for each in sorted(itertools.filterfalse(p4.is_added, tables)) if table is None else [table]:
             spaces.append(Space(Kind.DEFAULT, each))
-            if not tables[each].has_const_entries:
+            if not tables[each].has_const_entries or (const and tables[each].is_declared):
                 spaces.append(Space(Kind.ROW, each))
         listed, left = [], limit
         for space in spaces:
             listed.append(view.columns(space, left))
             left = None if left is None else left - len(listed[-1].keys)
-        charged = 1 + view.listed // ROWS_OF_A_RUN_FOR_AN_UPDATE  # Workers decode them.
-        view.listed = min(charged, MOST_CHARGED_FOR_A_LISTING)
+        _charge_as_runs(view)
         return view.schema, listed
 
     reading = await context.leader.entries.read(context.full_name(name), pick)
@@ -132,13 +134,7 @@ async def list_tables(name: str, context: Context) -> list[api.TableSummary]:
 
     def pick(view: View) -> list[api.TableSummary]:
         return [
-            api.TableSummary(
-                name=table.name,
-                keys=tuple(api.TableKey(name=key.name, kind=key.kind, bits=key.bits) for key in table.keys),
-                actions={action: {p.name: p.bits for p in given} for action, given in table.actions.items()},
-                entries=view.count(Space(Kind.ROW, table.name)),
-                max_size=table.max_size,
-            )
+            summary_of(table, view.count(Space(Kind.ROW, table.name)))
             for table in view.schema.tables.values()
             if table.is_declared
         ]
@@ -146,21 +142,69 @@ async def list_tables(name: str, context: Context) -> list[api.TableSummary]:
     return (await context.leader.entries.read(context.full_name(name), pick)).found
 
 
+@router.get("/{name}/rows")
+async def find_rows(
+    name: str,
+    context: Context,
+    table: str,
+    words: Annotated[str, Query(max_length=200, description="Only rows whose line has all of these.")] = "",
+    start: Annotated[int, Query(ge=0, le=1 << 31, description="Skip this many of the table's rows.")] = 0,
+    limit: Annotated[int, Query(ge=1, le=1000)] = 200,
+) -> api.RowsInWords:
+    """Some of a table's rows, const or not, in the words of `tasuki entries list`.
+
+    One request searches 20,000 rows at most. A default action that has been set comes before the first row.
+    """
+
+    def pick(view: View) -> tuple[Schema, Columns, Columns, int]:
+        _require_table(view, name, table)
+        space = Space(Kind.ROW, table)
+        rows = view.columns(space, start + (MOST_SEARCHED_ROWS if words.strip() else limit))
+        rows = rows._replace(keys=rows.keys[start:], values=rows.values[start:])
+        default = view.columns(Space(Kind.DEFAULT, table), 0 if start else None)
+        _charge_as_runs(view)
+        return view.schema, default, rows, view.count(space)
+
+    reading = await context.leader.entries.read(context.full_name(name), pick)
+    schema, default, rows, count = reading.found
+    found_default, _ = await _run(partial(search, default, schema.encoded, words, 1), default, context)
+    found, searched = await _run(partial(search, rows, schema.encoded, words, limit), rows, context)
+    return api.RowsInWords(
+        version=reading.version,
+        revision=reading.revision,
+        start=start,
+        end=start + searched,
+        entries=count,
+        rows=(*found_default, *found),
+    )
+
+
+def _require_table(view: View, deployment: str, table: str) -> None:
+    if table not in view.schema.tables:
+        raise NotFoundError(f"In {deployment} {unknown('table', table, view.schema.tables)}")
+
+
+def _charge_as_runs(view: View) -> None:
+    """Workers decode what was listed, so a row costs the leader no more than one in a run of a write."""
+    view.listed = min(1 + view.listed // ROWS_OF_A_RUN_FOR_AN_UPDATE, MOST_CHARGED_FOR_A_LISTING)
+
+
+async def _run(work: Callable[[], _Result], items: Columns, context: RequestContext) -> _Result:
+    """Do some work on items, in a worker unless they are few."""
+    if items.size_bytes > _MOST_BYTES_LISTED_INLINE:
+        return await context.leader.workers.run(work, context.tenant)
+    return work()
+
+
 async def _as_json(reading: Reading[_Listing], context: RequestContext) -> AsyncIterator[bytes]:
     """Have workers write a page at a time, so that a million rows neither stall the leader nor fill it."""
     (schema, listed), pace, counts = reading.found, Pace(), Counter[str]()
-
-    async def write_page(page: Columns) -> bytes:
-        if page.size_bytes > _MOST_BYTES_LISTED_INLINE:
-            return await context.leader.workers.run(partial(dump_rows, page, schema.encoded), context.tenant)
-        return dump_rows(page, schema.encoded)
-
     for each in listed:
         counts[each.space.name] += len(each.keys)
     head = {"version": reading.version, "revision": reading.revision, "counts": +counts}
     yield msgspec.json.encode(head)[:-1] + b',"table_entries":['
     pages = (
-        asyncio.create_task(write_page(page))
+        asyncio.create_task(_run(partial(dump_rows, page, schema.encoded), page, context))
         for each in listed
         for page in each.pages(schema.tables[each.space.name])
     )

@@ -1,6 +1,6 @@
 // The pieces that every view is made of.
 
-import { addressOf } from "./address.js";
+import { addressOf, addressWith } from "./address.js";
 import { h } from "./dom.js";
 import { clock, count, number, sum, words } from "./format.js";
 
@@ -40,6 +40,9 @@ export const badge = (state) => h("span.badge", { class: TONES.get(state) }, wor
 
 export const stateOf = ({ state, stopped }) => (stopped ? "stopped" : state);
 
+export const lostCopiesBadge = ({ lost_copies: lost }) =>
+  lost > 0 && h("span.badge.warn", `${number(lost)} ${lost === 1 ? "copy" : "copies"} lost`);
+
 /** As `tasuki status` has it: the live version, and then the latest if that is another. */
 export const versionsOf = ({ version, live_version }) =>
   live_version === version ? `${version}` : `${live_version ?? "none"} → ${version}`;
@@ -53,6 +56,8 @@ export function versionNote({ live_version }, version, what) {
 export const section = (title, ...children) => h("section", h("h2", title), children);
 
 export const heading = (title, ...beside) => h("div.heading", h("h1", title), beside);
+
+export const field = (label, attributes) => h("label", label, h("input", attributes));
 
 export const empty = (title, ...advice) => h("div.empty", h("h2", title), h("p", advice));
 
@@ -177,14 +182,21 @@ function eventLine(run, named) {
   );
 }
 
+const namedIn = (choices) => choices.deployment || choices.first;
+
 /** The deployment that the address names, and the first only if it names none. */
 export const chosenDeployment = ({ deployments, choices }) =>
-  choices.deployment ? deployments.find(({ name }) => name === choices.deployment) : deployments[0];
+  namedIn(choices) ? deployments.find(({ name }) => name === namedIn(choices)) : deployments[0];
+
+/** Notes in the address which deployment came first, so that no other takes its place. Tabs do not pass it on. */
+export function stayOn(deployment, { choices }) {
+  if (deployment && !namedIn(choices)) history.replaceState(null, "", addressWith({ first: deployment.name }));
+}
 
 export const noSuchDeployment = () => empty("No such deployment", "It may have been deleted.");
 
 /** What stands in the place of a `chosenDeployment` that does not exist. */
-export const noneChosen = ({ choices }) => (choices.deployment ? noSuchDeployment() : noDeployments());
+export const noneChosen = ({ choices }) => (namedIn(choices) ? noSuchDeployment() : noDeployments());
 
 export const noDeployments = () =>
   empty(

@@ -68,7 +68,7 @@ export class FabricMap {
   }
 
   /** `lookOf(node)` gives `{state, level}`. Each walk is a route, as `walksOf` gives it. */
-  paint({ lookOf, walks, loads, brokenLinks, selected }) {
+  paint({ lookOf, walks, loads, brokenLinks, drainedLinks, selected }) {
     const crossed = new Set(walks.flatMap(({ nodes }) => nodes));
     const marks = [];
     for (const [name, element] of this.#cells) {
@@ -78,7 +78,8 @@ export class FabricMap {
       if (state) marks.push({ name, state });
     }
     patch(this.#layers.loads, this.#loads(walks.length ? [] : loads));
-    patch(this.#layers.routes, this.#routes(walks), this.#lines("broken", brokenLinks));
+    const outOfUse = [this.#lines("under-maintenance", drainedLinks), this.#lines("broken", brokenLinks)];
+    patch(this.#layers.routes, this.#routes(walks), outOfUse);
     patch(this.#layers.marks, this.#stops(walks, new Set(marks.map(({ name }) => name))), this.#marks(marks));
     patch(this.#layers.selection, this.#outline(selected, { withLinks: !walks.length }));
     const newlySelected = selected !== this.#selected && this.places.get(selected);

@@ -9,6 +9,7 @@ import {
   deploymentLink,
   eventList,
   facts,
+  lostCopiesBadge,
   meter,
   reason,
   section,
@@ -118,6 +119,7 @@ function badges({ deployment, detoured }) {
     badge(stateOf(deployment)),
     detoured && badge("detoured"),
     deployment.stranded.length > 0 && badge("stranded"),
+    lostCopiesBadge(deployment),
   ];
 }
 
@@ -187,9 +189,10 @@ function pairLines(pair, walks, current) {
   );
 }
 
-export function overviewPanel({ status, events }, { cluster, deployments }) {
+export function overviewPanel({ status, maintenance, events }, { cluster, deployments }) {
   const [total, serving] = [sum(Object.values(cluster.switches)), cluster.switches.in_service];
   const unsettled = deployments.filter((each) => stateOf(each) !== "live" || each.stranded.length);
+  const weakened = deployments.filter(({ lost_copies }) => lost_copies > 0);
   const widest = Math.max(0, ...deployments.map(({ metadata_bytes }) => metadata_bytes));
   const down = Object.keys(status.states).filter((name) => status.states[name] === "down");
   const names = (title, all) =>
@@ -207,9 +210,23 @@ export function overviewPanel({ status, events }, { cluster, deployments }) {
         "Broken links",
         chips(status.broken_links.map(({ a, b }) => h("span.chip.bad", `${a} – ${b}`))),
       ),
+    status.drained_links.length > 0 && section("Links under maintenance", maintenance.map(linkLines)),
     unsettled.length > 0 && section("Not fully live", unsettled.map(unsettledLines)),
+    weakened.length > 0 &&
+      section(
+        "Lost copies",
+        weakened.map((each) => h("p.line", deploymentLink(each.name), lostCopiesBadge(each))),
+      ),
     section("Latest events", eventList(events)),
   ];
+}
+
+/** A request's links are drained all together, or not at all. */
+function linkLines({ links, drained_links, links_blocked }) {
+  const state = drained_links.length ? "drained" : links_blocked.length ? "blocked" : "draining";
+  return links.map(({ a, b }) =>
+    h("p.line", h("a.name", { href: addressOf({ view: "maintenance" }) }, `${a} – ${b}`), badge(state)),
+  );
 }
 
 function unsettledLines(deployment) {

@@ -16,7 +16,7 @@ const MOST_DEPLOYMENTS_ROUTED = 16;
 const EVENTS_SHOWN = 100;
 // A stage counts as used once it holds one table, so stages would make nearly every host look full.
 const FILLING = Object.keys(RESOURCES).filter((resource) => resource !== "stages");
-const NO_STATUS = { states: {}, blocked: [], broken_links: [], loads: [], used: {} };
+const NO_STATUS = { states: {}, blocked: [], broken_links: [], drained_links: [], loads: [], used: {} };
 
 export class FabricView {
   #fabric = null;
@@ -88,7 +88,9 @@ export class FabricView {
     const { key, topology } = cluster ? await this.#loadFabric(status) : crossedBy(routed);
     const node = topology.nodes.get(choices.node);
     const detail = node?.limits ? await get(["switches", node.name]) : null;
-    return { status, events, routed, unrouted: wanted.length - routed.length, key, topology, node, detail };
+    const maintenance = status.drained_links.length ? await get(["maintenance"]) : [];
+    const unrouted = wanted.length - routed.length;
+    return { status, maintenance, events, routed, unrouted, key, topology, node, detail };
   }
 
   async #loadFabric({ nodes, links, revision }) {
@@ -109,7 +111,7 @@ export class FabricView {
     patch(this.#panel, this.#details(loaded, context));
     patch(
       this.#legend,
-      legend(this.#states, { withStates: Boolean(cluster), withRoutes: routed.length > 0 }),
+      legend(this.#states, status, { withStates: Boolean(cluster), withRoutes: routed.length > 0 }),
     );
     patch(
       this.#blank,
@@ -129,6 +131,7 @@ export class FabricView {
         .filter((walk) => !choices.pair || pairOf(walk) === choices.pair),
       loads: status.loads,
       brokenLinks: status.broken_links.map(({ a, b }) => [a, b]),
+      drainedLinks: status.drained_links.map(({ a, b }) => [a, b]),
       selected: choices.node,
     });
   }
@@ -221,7 +224,7 @@ function crossedBy(routed) {
   return { key: JSON.stringify(walks.map(({ nodes }) => nodes)), topology: Topology.ofWalks(walks) };
 }
 
-function legend(states, { withStates, withRoutes }) {
+function legend(states, { broken_links, drained_links }, { withStates, withRoutes }) {
   const key = (width, ...shapes) =>
     svg("svg.key", { viewBox: `-6 -6 ${width} 12`, width, height: 12, "aria-hidden": "true" }, shapes);
   const box = (kind, x = 0) =>
@@ -241,6 +244,8 @@ function legend(states, { withStates, withRoutes }) {
           counts.has(state) && h("b", number(counts.get(state).length)),
         ),
       ),
+    broken_links.length > 0 && h("span", line("broken"), "broken link"),
+    drained_links.length > 0 && h("span", line("under-maintenance"), "link under maintenance"),
     withStates &&
       !withRoutes &&
       h(

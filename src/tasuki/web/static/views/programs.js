@@ -1,9 +1,9 @@
 // One deployment: what it adds to a packet, how it is cut, and where its segments run.
 
 import { addressOf } from "../lib/address.js";
-import { find } from "../lib/api.js";
 import { h, patch } from "../lib/dom.js";
 import { count, number } from "../lib/format.js";
+import { LastAnswer } from "../lib/last-answer.js";
 import {
   badge,
   choiceLinks,
@@ -11,11 +11,13 @@ import {
   facts,
   factsOfCounts,
   heading,
+  lostCopiesBadge,
   meter,
   noneChosen,
   reason,
   section,
   stateOf,
+  stayOn,
   switchLink,
   table,
   versionNote,
@@ -29,7 +31,8 @@ const EXPLANATION_LASTS_MS = 5000;
 const GRAPH_PATIENCE_MS = 250;
 
 export class ProgramsView {
-  #explanations = new LastAnswer();
+  #latest = new LastAnswer();
+  #serving = new LastAnswer();
   #graphs = new LastAnswer();
   #graph = new ProgramGraph();
   #list = h("nav", { "aria-label": "Deployments" });
@@ -42,16 +45,15 @@ export class ProgramsView {
 
   async load(context) {
     const deployment = chosenDeployment(context);
-    const explanation = deployment && (await this.#explanationOf(deployment));
-    return { deployment, explanation, graph: explanation && (await this.#graphOf(deployment, explanation)) };
-  }
-
-  #explanationOf({ name, acknowledged_s, state, hosts }) {
-    const period = Math.floor(performance.now() / EXPLANATION_LASTS_MS);
-    return this.#explanations.ask(
-      [name, acknowledged_s, state, hosts, period],
-      ["deployments", name, "explanation"],
-    );
+    if (!deployment) return {};
+    const servingVersion = deployment.reachable_version ?? deployment.live_version;
+    const isBehind = servingVersion != null && servingVersion < deployment.version;
+    const [explanation, serving] = await Promise.all([
+      explanationOf(deployment, this.#latest),
+      isBehind && explanationOf(deployment, this.#serving, servingVersion),
+    ]);
+    const graph = explanation && (await this.#graphOf(deployment, explanation));
+    return { deployment, explanation, serving, graph };
   }
 
   /** The graph waits for a solver's turn. It is asked for once for each split, and the rest is shown meanwhile. */
@@ -61,13 +63,14 @@ export class ProgramsView {
     return Promise.race([this.#graphs.ask(split, ["deployments", name, "graph"]), patience]);
   }
 
-  show({ deployment, explanation, graph }, context) {
+  show({ deployment, explanation, serving, graph }, context) {
     const { deployments } = context;
+    stayOn(deployment, context);
     patch(
       this.#list,
       choiceLinks(deployments.map((each) => listItem(each, each === deployment, explanation?.budget_bytes))),
     );
-    patch(this.#above, explanation ? summary(deployment, explanation) : noneChosen(context));
+    patch(this.#above, explanation ? summary(deployment, explanation, serving) : noneChosen(context));
     patch(
       this.#below,
       explanation?.savings.length > 0 && section("What would save bytes", savings(explanation)),
@@ -83,18 +86,10 @@ export class ProgramsView {
   }
 }
 
-/** Keeps the last answer for as long as the question's key stays the same. A failure is not kept. */
-class LastAnswer {
-  #last = null;
-
-  ask(key, parts) {
-    const text = JSON.stringify(key);
-    if (this.#last?.text !== text) {
-      const asked = (this.#last = { text, answer: find(parts) });
-      asked.answer.catch(() => (asked.text = null));
-    }
-    return this.#last.answer;
-  }
+function explanationOf({ name, acknowledged_s, state, hosts, lost_copies }, answers, version) {
+  const period = Math.floor(performance.now() / EXPLANATION_LASTS_MS);
+  const basis = [name, version, acknowledged_s, state, hosts, lost_copies, period];
+  return answers.ask(basis, ["deployments", name, "explanation"], { version });
 }
 
 function listItem(deployment, current, budgetBytes) {
@@ -110,13 +105,20 @@ function listItem(deployment, current, budgetBytes) {
   };
 }
 
-function summary(deployment, explanation) {
+function summary(deployment, explanation, serving) {
   const { name, tenant_mtu_bytes, delivered, waiting_for, stranded, warnings } = deployment;
   const state = stateOf(deployment);
   const link = (view, title) => h("a", { href: addressOf({ view, deployment: name }) }, title);
   return [
-    heading(h("span.name", name), badge(state), link("fabric", "Routes"), link("rollouts", "Rollouts")),
+    heading(
+      h("span.name", name),
+      badge(state),
+      lostCopiesBadge(deployment),
+      link("fabric", "Routes"),
+      link("rollouts", "Rollouts"),
+    ),
     waiting_for && h("p.muted", `Waiting for ${waiting_for}.`),
+    serving && section(`Version ${serving.version} serves on`, hostList(serving)),
     versionNote(deployment, explanation.version, "The segments and bytes below are of"),
     facts(
       ["Version", versionsOf(deployment)],
@@ -132,6 +134,24 @@ function summary(deployment, explanation) {
   ];
 }
 
+function hostChips(hosts) {
+  return h(
+    "span.chips",
+    hosts.map((host) => switchLink(host.switch, !(host.loaded && host.in_service) && "warn")),
+  );
+}
+
+function hostList({ segments }) {
+  return table(
+    [
+      { title: "Segment", kind: "number", cell: ({ index }) => index },
+      { title: "Tables", kind: "number", cell: ({ tables }) => tables.length },
+      { title: "Switches", kind: "wide", cell: ({ hosts }) => hostChips(hosts) },
+    ],
+    segments,
+  );
+}
+
 function captions(segment, { segments }) {
   const { index, tables, sram_blocks, tcam_blocks, registers, hosts } = segment;
   const holds = [
@@ -144,10 +164,7 @@ function captions(segment, { segments }) {
     above: [
       h("b", `Segment ${index}`),
       h("span.muted", holds.filter(Boolean).join(" · ")),
-      h(
-        "span.chips",
-        hosts.map((host) => switchLink(host.switch, !(host.loaded && host.in_service) && "warn")),
-      ),
+      hostChips(hosts),
     ],
     below: index + 1 < segments.length && cutCaption(segment),
   };
