@@ -8,7 +8,6 @@ from finsy.proto import p4r
 from google.protobuf import text_format
 
 from tasuki import api, p4
-from tasuki.p4.limits import MAX_EXPRESSION_DEPTH
 from tasuki.p4runtime.p4info import read_p4info
 from tests.p4runtime.test_keeping import write
 from tests.support.p4runtime import IDS, INSERT, P4INFO_TEXT, PROGRAM, action, exact, frame
@@ -105,11 +104,11 @@ def test_where_weights_are_disallowed_a_members_weight_is_0_and_counts_as_1(with
     assert without_weights.mark_of(frame(1)) in (35, 45)
 
 
-def test_the_longest_sum_runs_and_is_traced(new_switch):
+def test_a_sum_of_512_terms_runs_and_is_traced(new_switch):
     def operation(op: str, left: dict, right: dict) -> dict:
         return {"type": "expression", "value": {"op": op, "left": left, "right": right}}
 
-    program, terms = json.loads(PROGRAM), MAX_EXPRESSION_DEPTH // 2
+    program, terms = json.loads(PROGRAM), 512
     total = mark = {"type": "field", "value": ["frame", "mark"]}
     for _ in range(terms - 1):
         total = operation("&", operation("+", total, mark), {"type": "hexstr", "value": "0xffff"})

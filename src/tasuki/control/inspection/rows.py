@@ -7,7 +7,7 @@ from tasuki.entries.contents import Columns
 from tasuki.entries.documents import dump_row
 
 MOST_SEARCHED_ROWS = 20_000
-"""In one request. Wording them takes a worker a third of a second."""
+"""In one request. Wording them takes a worker about 0.6 s."""
 _MOST_SEARCHED_LETTERS = 16 << 20
 _MOST_FOUND_LETTERS = 1 << 20
 

@@ -121,6 +121,7 @@ function pager({ name }, { start, end, entries, rows }, words) {
 function rowList({ keys }, rows) {
   const keyColumns = keys.map(({ name }) => ({
     title: name,
+    kind: "verbatim",
     cell: ({ match }) =>
       match?.[name] ? h("span.name", match[name]) : h("span.muted", match ? "anything" : "default"),
   }));
