@@ -192,6 +192,7 @@ class Admission:
             document=submission.document,
             idempotency_key=submission.idempotency_key,
             restores=submission.restores,
+            rejects=submission.rejects,
             arrived_s=submission.arrived_s,
             message=submission.message,
             sent=submission.sent,
@@ -222,7 +223,7 @@ class Admission:
 
         def is_decided() -> bool:
             try:
-                intent.check_ports(self._now().state, edit.deployment, submission.service)
+                intent.check_ports(self._now(), edit.deployment, submission.service)
             except UnavailableError:
                 if self._now().now_s > deadline_s:
                     raise

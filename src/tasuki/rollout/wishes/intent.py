@@ -17,6 +17,7 @@ from tasuki.rollout.model.deployment_records import (
 )
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, require_heritage, settle_kept_rows
+from tasuki.rollout.model.history import forget_versions, pass_over
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import plans_of, users_of_releases
@@ -24,6 +25,7 @@ from tasuki.rollout.model.records import MOVE, RESTART, RETIREMENT
 from tasuki.rollout.model.retention import name_prefix, to_forget
 from tasuki.rollout.model.state import Maintenance, State, Tenant, version_key
 from tasuki.rollout.model.vni_transfers import note_owner
+from tasuki.rollout.routing.vnis import require_released_vnis
 from tasuki.rollout.view.giving_up import with_the_word
 from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
 from tasuki.rollout.view.occupancies import occupancy_on
@@ -32,7 +34,6 @@ from tasuki.rollout.wishes.growth import reserve_faults
 from tasuki.rollout.wishes.tenancy import tenant_of
 from tasuki.rollout.wishes.walkthrough import Obstacle
 
-KEPT_VERSIONS = 10
 KEPT_RECEIPTS = 4096
 
 
@@ -63,6 +64,7 @@ class Edit:
     pauses: bool = False
     clears_arrays: bool = False
     heritage: Heritage | None = None
+    rejects: bool = False
 
     @property
     def request(self) -> str:
@@ -122,10 +124,11 @@ def _releases_by_vni(release: Release) -> Mapping[int, bool]:
     return dict.fromkeys(release.vnis, True)
 
 
-def check_ports(state: State, deployment: str, service: Service) -> None:
+def check_ports(situation: Situation, deployment: str, service: Service) -> None:
     """Raise unless a service's ports can be opened. An UnavailableError passes by itself."""
-    check_vnis(state, deployment, service)
-    require_settled_racks(state, service)
+    check_vnis(situation.state, deployment, service)
+    require_settled_racks(situation.state, service)
+    require_released_vnis(situation, deployment, service)
 
 
 def check_vnis(state: State, deployment: str, service: Service) -> None:
@@ -167,7 +170,7 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
     require_heritage(state, edit.name, edit.restores, edit.heritage)
     if edit.entries.merged_strings not in (None, state.strings.get(edit.deployment, {})):
         raise HeritageChangedError(f"{edit.name} got new strings during this edit. Send it again.")
-    check_ports(state, edit.deployment, build.chain.service)
+    check_ports(situation, edit.deployment, build.chain.service)
     if conflicts := conflicts_of_edit(state, build.chain, situation.fabric):
         return Obstacle(conflicts)
     if reasons := reserve_faults(given, edit.deployment, build.chain):
@@ -195,15 +198,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
 
 
 def _without_the_saved_config(situation: Situation, edit: Edit, heritage: Heritage) -> State:
-    """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts.
-
-    The versions that it passes over have discarded no row after all, so an undo must bring none back.
-    """
-    versions, epochs = situation.state.versions, set()
-    for key, passed_over in versions.of(edit.deployment).items():
-        if heritage.entries_of < passed_over.number < edit.version:
-            versions[key] = replace(passed_over, set_aside="")
-            epochs.add(passed_over.counter_epoch)
+    """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts."""
+    epochs = {each.counter_epoch for each in pass_over(situation.state, edit.deployment, heritage.entries_of)}
     if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
     saved = sorted(epoch for epoch in epochs if epoch > heritage.counter_epoch)
@@ -273,16 +269,6 @@ def _fabrics_passed_on(_chain: Chain, _placement: Placement, _after: Release | N
     return []
 
 
-def _forget_versions(state: State, deployment: Deployment) -> None:
-    """Keep the latest versions, and any that packets may still meet, as they do during a pause."""
-    generations = state.generations_of(deployment.id)
-    running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
-    in_use = {release.version for release in running if release}
-    for key, version in state.versions.of(deployment.id).items():
-        if version.number <= deployment.version - KEPT_VERSIONS and version.number not in in_use:
-            del state.versions[key]
-
-
 def _remember(situation: Situation, edit: Edit, build: Build) -> None:
     state, metadata_bytes = situation.state, build.chain.metadata_bytes
     state.versions[version_key(edit.deployment, edit.version)] = Version(
@@ -309,7 +295,10 @@ def _remember(situation: Situation, edit: Edit, build: Build) -> None:
         strands_writes=edit.entries.strands_writes,
         disputed=edit.entries.disputed,
     )
-    _forget_versions(state, state.deployments[edit.deployment])
+    if edit.rejects:
+        undone = version_key(edit.deployment, edit.version - 1)
+        state.versions[undone] = replace(state.versions[undone], is_rejected=True)
+    forget_versions(state, state.deployments[edit.deployment])
     if edit.idempotency_key is not None:
         receipt = edit.receipt(state.target(state.deployments[edit.deployment]), state.next_serial())
         state.receipts[receipt_key(edit.name, edit.idempotency_key)] = receipt
