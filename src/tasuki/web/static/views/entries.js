@@ -17,7 +17,7 @@ import {
   table,
   versionNote,
 } from "../lib/parts.js";
-import { TraceForm } from "./trace.js";
+import { TraceForm } from "./tracing.js";
 
 export class EntriesView {
   #searched = {};
