@@ -317,7 +317,7 @@ def test_a_detour_round_a_drain_keeps_its_room_although_it_also_avoids_something
     world.change(intent.request_maintenance, "m", ["m"], "operator", allow_drops=False)
     world.until(lambda: progress_of(world, "m") == "ready")
     interruption(world)
-    world.submit("b", "x", racks=(1, -1), copies=1)
+    world.answer(world.send_version("b", world.build("b", "x", racks=(1, -1), copies=1)))
     start(world)
     world.wait(15)  # The links of each stored state have been checked.
     assert version_met(world, "a") == 1

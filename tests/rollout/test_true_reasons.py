@@ -1,5 +1,7 @@
 """No program is blamed for a failure, and a drain's dry run sees past the work that is under way."""
 
+from dataclasses import replace
+
 import pytest
 
 from tasuki.errors import UnavailableError
@@ -10,6 +12,7 @@ from tasuki.rollout.view.jobs import run_here
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_only_copies import TINY, spines
+from tests.simulator.tenants import MODEL
 
 
 def send(cluster: Scenario, name: str, segments: str, **options) -> object:
@@ -21,7 +24,7 @@ def deploy_on(cluster: Scenario, name: str, segments: str, hosts: str) -> None:
     cluster.acknowledge(
         name,
         build,
-        cluster.propose(name, build, frozenset(cluster.fabric.switches) & set("fgh") - set(hosts)),
+        cluster.propose(name, build, frozenset("fgh") - set(hosts)),
     )
 
 
@@ -77,11 +80,16 @@ def test_a_plan_says_that_only_a_failure_is_in_the_way():
 
 
 def test_an_edit_is_not_refused_as_no_path_for_the_copy_that_a_silent_switch_never_loaded():
-    cluster = spines("fg")
-    deploy_on(cluster, "b", "x", "fg")
+    cluster = spines("fgh", h=replace(MODEL, name="slight", sram_blocks_per_stage=2))
+    build = cluster.build("b", "x", blocks=3, pps=10)
+    placement = cluster.propose("b", build)
     cluster.fail_node("f", "pause", 60)
+    cluster.until(lambda: "f" in cluster.situation.observed.down)
+    cluster.acknowledge("b", build, placement)
     cluster.until(lambda: cluster.deployment("b").stuck and cluster.deployment("b").serving)
-    assert isinstance(send(cluster, "a", "x", copies=1, blocks=6), UnavailableError)
+    answer = send(cluster, "a", "x")
+    assert isinstance(answer, UnavailableError), answer
+    assert "once f can be reached" in str(answer)
 
 
 def dry_run(cluster: Scenario, *switches: str, allow_drops: bool = False) -> DrainForecast:
