@@ -12,6 +12,7 @@ from pathlib import Path
 import httpx
 from playwright.sync_api import Browser, Page, sync_playwright
 
+from tasuki.client import Client
 from tasuki.cluster import StateFolder
 
 VISITS = 5
@@ -56,12 +57,12 @@ def report(what: str, times_ms: list[float], note: str = "") -> None:
     print(f"{what:28} median {statistics.median(times_ms):7.1f} ms   worst {max(times_ms):7.1f} ms   {note}")
 
 
-def time_browser(address: str) -> None:
+def time_browser(client: Client) -> None:
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
         first_ms, frames_ms = [], []
         for _ in range(VISITS):
-            page, painted_ms = visit(browser, address)
+            page, painted_ms = visit(browser, client.page_link())
             first_ms.append(painted_ms)
             frames_ms += page.evaluate(ZOOMING)
             page.close()
@@ -84,7 +85,8 @@ def time_requests(leader: str, token: str) -> None:
 def main(state: Path) -> None:
     info = StateFolder(state).read_info()
     leader = httpx.get(info.api[0], follow_redirects=True, verify=False, trust_env=False).url
-    time_browser(f"{leader}#token={info.token}")
+    with Client.from_state(state) as client:
+        time_browser(client)
     time_requests(str(leader), info.token)
 
 

@@ -28,7 +28,11 @@ def test_the_demo_loses_nothing_stays_up_and_leaves_nothing_behind(tmp_path):
             shown = ""
             while "status --state" not in shown and (line := demo.stdout.readline()):
                 shown += line
-            url, token = re.findall(r"(http://\S+)/#token=(\S+)", shown)[-1]
+            url, code = re.findall(r"(http://\S+)/#code=(\S+)", shown)[-1]
+            signed_in = httpx.post(
+                f"{url}/session", headers={"Authorization": f"Bearer {code}"}, trust_env=False
+            )
+            token = signed_in.json()
             answer = httpx.get(
                 f"{url}/v1/deployments", headers={"Authorization": f"Bearer {token}"}, trust_env=False
             )

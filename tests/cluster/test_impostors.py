@@ -25,9 +25,10 @@ from tasuki.cluster.layout.blueprint import LOCAL_MACHINE, Blueprint, Machine, P
 from tasuki.cluster.layout.ports import LOOPBACK
 from tasuki.cluster.service import http_client
 from tasuki.cluster.state import Role, StateFolder
+from tasuki.control.http.operator_tokens import is_refused_by_leader
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.private_files import replace_file
-from tasuki.store import Backup, open_store, restore, write_backup
+from tasuki.store import Backup, campaign, open_store, restore, write_backup
 from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.keyring import Keyring, Keys
 from tasuki.wire.p4runtime import relay
@@ -73,6 +74,17 @@ async def test_a_supervisor_sends_a_stranger_nothing(tmp_path):
         async with http_client(blank, StateFolder(tmp_path)) as client:
             while not waiting_at(port):  # On a starved machine, an attempt may end before it connects.
                 await ask_leader(client, blank, "PUT", "/", api.TenantRequest())
+    assert not any(heard)
+
+
+async def test_a_follower_sends_no_token_to_a_stranger_at_the_last_leaders_address(tmp_path):
+    with impostor() as (port, heard):
+        async with open_store(f"sqlite:{tmp_path / 'store.db'}") as store:
+            term = await campaign(store, "last", f"{LOOPBACK}:{port}")
+            directory = Directory({}, {}, {}, Keyring(Keys((b"secret",))))
+            while not waiting_at(port):
+                assert await is_refused_by_leader("token", store, directory) is None
+            await term.resign()
     assert not any(heard)
 
 

@@ -50,7 +50,9 @@ def page(browser, rig):
 
 @pytest.fixture
 def visit(page, rig):
-    def visit(*, at=None, **choices):
-        page.goto(f"{at or rig.leader}/#{urlencode({'token': rig.cluster.token} | choices)}")
+    def visit(*, at=None, token=None, **choices):
+        with rig.http(token) as http:
+            code = http.post("/v1/caller/sign-in-code").json()
+        page.goto(f"{at or rig.leader}/#{urlencode(code | choices)}")
 
     return visit

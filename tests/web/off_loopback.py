@@ -33,7 +33,12 @@ def watch_a_loss(page: Page, machines: Machines) -> None:
     lost = next(name for name, host in HOSTS.items() if not leader.startswith(host))
     follower = next(url for url in cluster.api if HOSTS[lost] in url)
     eventually(lambda: answers(page, follower))
-    page.goto(f"{follower}/#token={cluster.token}")
+    page.goto(follower)
+    page.get_by_label("Token").fill("wrong")
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("alert")).to_contain_text("is unknown")
+    page.get_by_label("Token").fill(cluster.token)
+    page.keyboard.press("Enter")
     expect(page.locator(".identity")).to_contain_text("led by")
     assert page.url.startswith("https://198.51.100.") and cluster.token not in page.url
 

@@ -34,20 +34,30 @@ def open_tab(page, title):
     expect(page).to_have_title(re.compile(f"^{title}"))
 
 
-def test_a_token_is_typed_in_and_a_wrong_token_is_reported(page, rig):
-    page.goto(rig.leader)
-    page.get_by_label("Token").fill("wrong")
-    page.keyboard.press("Enter")
-    expect(page.get_by_role("alert")).to_contain_text("does not know that token")
-    page.get_by_label("Token").fill(rig.cluster.token)
-    page.keyboard.press("Enter")
+def test_a_link_signs_in_once(page, rig):
+    link = rig.client.page_link()
+    page.goto(link)
     expect(page.locator(".map .node")).to_have_count(NODES)
     page.get_by_role("button", name="Sign out").click()
     page.reload()
-    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.get_by_text("tasuki page")).to_be_visible()
+    page.goto(link)
+    expect(page.get_by_role("alert")).to_contain_text("has been used")
 
 
-def test_a_follower_sends_the_browser_on_and_the_token_leaves_the_address(page, visit, rig):
+def test_without_tls_the_page_takes_no_token_and_sends_none(page, visit, rig):
+    sent = []
+    page.on("request", lambda request: sent.append(request.headers.get("authorization", "")))
+    page.goto(f"{rig.leader}/#token={rig.cluster.token}")
+    expect(page.get_by_text("tasuki page")).to_be_visible()
+    expect(page.get_by_label("Token")).to_be_hidden()
+    assert rig.cluster.token not in page.url
+    visit()
+    expect(page.locator(".map .node")).to_have_count(NODES)
+    assert any(sent) and not any(rig.cluster.token in each for each in sent)
+
+
+def test_a_follower_sends_the_browser_on_and_the_code_leaves_the_address(page, visit, rig):
     (follower,) = set(rig.cluster.api) - {rig.leader}
     visit(at=follower, view="programs")
     expect(page.get_by_text("Nothing is deployed yet")).to_be_visible()
@@ -227,13 +237,12 @@ def test_when_the_leader_goes_the_page_says_so_and_then_follows_the_next(page, v
 
 
 @pytest.mark.parametrize("by_link", [False, True])
-def test_a_typed_token_reaches_the_next_leader_and_is_in_no_address(page, rig, by_link):
+def test_a_session_reaches_the_next_leader_and_is_in_no_address(page, visit, rig, by_link):
     old, addresses = rig.client.cluster().leader, []
     page.on("framenavigated", lambda frame: addresses.append(frame.url))
-    page.goto(rig.leader)
-    page.get_by_label("Token").fill(rig.cluster.token)
-    page.keyboard.press("Enter")
+    visit()
     expect(page.locator(".identity")).to_contain_text(f"led by {old}")
+    session = page.evaluate("sessionStorage['tasuki-token']")
     rig.cluster.stop(old)
     try:
         link = page.get_by_role("link", name="Go to")
@@ -245,7 +254,7 @@ def test_a_typed_token_reaches_the_next_leader_and_is_in_no_address(page, rig, b
         rig.cluster.start(old)
     expect(page.locator(".identity")).to_contain_text(f"led by {new}")
     eventually(lambda: old in rig.client.cluster().orchestrators and rig.http().get("/readyz").is_success)
-    assert not any(rig.cluster.token in each for each in addresses)
+    assert not any(session in each or rig.cluster.token in each for each in addresses)
     assert page.evaluate("window.name") == ""
 
 

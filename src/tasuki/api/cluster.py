@@ -138,6 +138,10 @@ class NewTenant(Tenant):
     """Shown only this once. Only its hash is stored."""
 
 
+class SignInCode(Document):
+    code: str
+
+
 class Caller(Document):
     """Whom a token belongs to. The operator is no tenant."""
 

@@ -1,13 +1,16 @@
 """Commands that run a cluster: `up`, `upgrade`, `node` and `cluster`."""
 
 import sys
+from contextlib import suppress
 from pathlib import Path
+from threading import Thread
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.options import Timeout, remote
+from tasuki.errors import TasukiError
 
 if TYPE_CHECKING:
     from tasuki import api
@@ -385,6 +388,14 @@ def _say_waiting(blueprint: "Blueprint", machine: str | None) -> None:
 def _say_ready(blueprint: "Blueprint", info_file: Path) -> None:
     typer.echo(f"The cluster is up: {_census(blueprint)}.")
     typer.echo(f"API: {' '.join(blueprint.api_urls())}")
-    sign_in = f"#token={blueprint.operator_token}" if sys.stdout.isatty() else ""  # Never into a log.
-    typer.echo(f"The page: {blueprint.api_urls()[0]}/{sign_in}")
+    typer.echo(f"For a link to the page, run: tasuki page --state {info_file.parent}")
     typer.echo(f"The operator's token is in {info_file}. Ctrl-C stops everything on this machine.")
+    if sys.stdout.isatty():  # Whoever reads a log could use the link.
+        Thread(target=_say_link, args=[info_file.parent], daemon=True).start()
+
+
+def _say_link(state: Path) -> None:
+    from tasuki.client import Client
+
+    with suppress(TasukiError), Client.from_state(state) as client:
+        typer.echo(f"The page: {client.page_link()}")

@@ -474,6 +474,12 @@ class Client:
     def caller(self) -> api.Caller:
         return self._get(api.Caller, "caller")
 
+    def page_link(self) -> str:
+        """Return an address that signs one browser tab in to the web page, within ten minutes."""
+        asked = Request("POST", _path("caller", "sign-in-code"), READ_TIMEOUT_S)
+        code = self._ask(api.SignInCode, asked).code
+        return f"{self._transport.leader}/#code={code}"
+
     def events(
         self, *, deployment: str | None = None, after: int = 0, limit: int = 200, audited: bool = False
     ) -> list[api.Event]:

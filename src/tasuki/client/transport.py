@@ -105,6 +105,11 @@ class Transport:
             headers=headers, transport=connections, trust_env=False, event_hooks=checking_listeners(users)
         )
 
+    @property
+    def leader(self) -> str:
+        """The address of the orchestrator that answered last."""
+        return str(self._leader)
+
     def close(self) -> None:
         self._http.close()
 

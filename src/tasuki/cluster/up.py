@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
+from secrets import token_hex
 
 import msgspec
 import structlog
@@ -47,7 +48,7 @@ def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choi
                 fabric = kept
         else:
             blueprint = drafting.blank({LOCAL_MACHINE: Machine(LOOPBACK)}, choices.store or "sqlite")
-        blueprint = replace(blueprint, clock_origin_us=clock_origin.of_a_folder(state))
+        blueprint = replace(blueprint, clock_origin_us=clock_origin.of_a_folder(state), start=token_hex(16))
         if blueprint.store == "etcd":
             blueprint = with_store_tls(blueprint, ports)
         blueprint = _as_chosen(blueprint, choices)

@@ -21,6 +21,8 @@ class Keys:
     """For each operator's token, the number of the secrets that it came with."""
     cluster: str = ""
     """The id of the cluster whose rotations the numbers count."""
+    start: str = ""
+    """Without TLS, a name that is new each time the cluster starts."""
 
 
 @dataclass(frozen=True, slots=True)

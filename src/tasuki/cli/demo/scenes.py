@@ -32,8 +32,8 @@ def fabric(given: Fabric) -> Text:
     )
 
 
-def page(url: str, token: str) -> Text:
-    return Text.assemble("  Watch it at ", (f"{url}/#token={token}", "underline"))
+def page(link: str) -> Text:
+    return Text.assemble("  Watch it at ", (link, "underline"))
 
 
 def invitation(state: Path) -> Text:

@@ -31,9 +31,8 @@ def give_tour(examples: Path, state: Path, *, pause_s: float, stay: bool) -> boo
         console.print(scenes.heading("Starting a fabric"), scenes.fabric(fabric), sep="\n")
         with console.status("A process for each switch"):
             cluster = stack.enter_context(running_cluster(fabric, state))
-        page = scenes.page(cluster.api[0], cluster.token)
-        console.print(page, soft_wrap=True)
         exercise = stack.enter_context(Exercise(examples, state))
+        console.print(scenes.page(exercise.client.page_link()), soft_wrap=True)
         tour = _Tour(console, cluster, exercise, pause_s)
         tour.deploy()
         traffic = stack.enter_context(exercise.traffic(exercise.demand_pps))
@@ -47,6 +46,7 @@ def give_tour(examples: Path, state: Path, *, pause_s: float, stay: bool) -> boo
         console.print(scenes.heading("The account"))
         console.print(scenes.account(account, exercise.client.deployments(), fabric.metadata_budget_bytes))
         if stay:
+            page = scenes.page(exercise.client.page_link())
             console.print(scenes.heading("Staying up, until Ctrl-C"), page, sep="\n", soft_wrap=True)
             console.print(scenes.invitation(state), soft_wrap=True)
             traffic.set_scale(1)

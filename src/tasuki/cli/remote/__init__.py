@@ -9,6 +9,7 @@ from tasuki.cli.remote import (
     entries,
     fabric,
     machines,
+    page,
     programs,
     rollout,
     tenants,
@@ -17,6 +18,7 @@ from tasuki.cli.remote import (
 app = typer.Typer()
 app.add_typer(deployments.app)
 app.add_typer(connect.app)
+app.add_typer(page.app)
 app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
 app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)

@@ -112,6 +112,8 @@ class Blueprint:
     removed_machines: tuple[str, ...] = ()
     former_peers: tuple[str, ...] = ()
     """Where store members have listened for their peers, before they moved."""
+    start: str = ""
+    """As in `Keys`. The web page's sessions depend on it: see `page_sessions.py`."""
     former_seats: tuple[Seat, ...] = ()
     """The same moves in full, oldest first, but for any that Tasuki 0.5.0 made."""
 
@@ -163,7 +165,7 @@ class Blueprint:
         tokens = tuple(each.operator_token for each in accepted)
         # After `rotation.end_old_token`, the old secrets have the new token too.
         numbers = (max(each.number for each in accepted if each.operator_token == token) for token in tokens)
-        return Keys(tuple(each.secret for each in accepted), tokens, tuple(numbers), self.id)
+        return Keys(tuple(each.secret for each in accepted), tokens, tuple(numbers), self.id, self.start)
 
     def authorities(self) -> str:
         """Return the certificates of the authorities that are trusted, as one PEM file."""

@@ -20,7 +20,7 @@ from starlette.requests import ClientDisconnect
 from starlette.types import Message, Receive, Scope, Send
 
 from tasuki.control.callers import require_token
-from tasuki.control.http import operator_tokens
+from tasuki.control.http import operator_tokens, page_sessions
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
@@ -100,6 +100,8 @@ class RequestContext:
         return self.snapshot.situation or self.leader.situation()
 
     def has_valid_token(self, state: State) -> bool:
+        if page_sessions.is_session(self.token):
+            return page_sessions.caller_with(self.token, state, self.directory.keyring) is not None
         if self.caller.rights is None:
             return operator_tokens.is_good(self.token, state, self.directory.keyring.keys)
         tenant = state.tenants.get(self.caller.name)
@@ -181,12 +183,19 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
     server: ServerContext = request.app.state.server
     began_s = request.scope.setdefault("began_s", time.monotonic())
     token = bearer_token(request.headers.get("Authorization", ""))
-    if not may_be_known(server, token):
+    is_session, keyring = page_sessions.is_session(token), server.settings.directory.keyring
+    if not (is_session or may_be_known(server, token)):
         raise _unknown_token()
     leader = (None if confirm else server.leader) or await confirmed_leader(request)
-    await operator_tokens.store_ends(leader, server.settings.directory.keyring.keys)
+    await operator_tokens.store_ends(leader, keyring.keys)
     situation = leader.situation()
-    if (caller := caller_with(server, situation.state, token)) is None:
+    if not is_session:
+        caller = caller_with(server, situation.state, token)
+    elif page_sessions.may_ask(request.method, request.scope["path"]):
+        caller = page_sessions.caller_with(token, situation.state, keyring)
+    else:
+        raise ForbiddenError("The web page's session may only read.")
+    if caller is None:
         if not confirm:
             await leader.term.confirm()  # A later leader may have made the token.
         if is_operator(request):

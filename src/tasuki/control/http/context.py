@@ -7,6 +7,7 @@ from tasuki.control import views
 from tasuki.control.callers import OpenCalls
 from tasuki.control.health import Health
 from tasuki.control.http.metrics import RequestMetrics
+from tasuki.control.http.page_sessions import SignInCodes
 from tasuki.control.http.polls import Polls
 from tasuki.control.http.queues import TenantQueues
 from tasuki.control.leading.leader import Leader
@@ -30,6 +31,7 @@ class ServerContext:
         self._refusals: dict[str | None, deque[api.Refusal]] = defaultdict(
             lambda: deque(maxlen=KEPT_REFUSALS)
         )
+        self.sign_in_codes = SignInCodes()
         self.polls = Polls()
         self.queues = TenantQueues()
         self.open_calls = OpenCalls()

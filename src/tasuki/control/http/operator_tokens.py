@@ -22,6 +22,7 @@ from tasuki.rollout.model.records import OperatorToken
 from tasuki.store import Store, current_leader
 from tasuki.wire.directory import Directory
 from tasuki.wire.keyring import Keys
+from tasuki.wire.plain_http import checking_listeners_async
 
 _BEFORE_ANY_ROTATION = OperatorToken(number=1, sha256="")
 _ASK_LEADER_WITHIN_S = 1.0
@@ -33,11 +34,14 @@ def stored_oldest(state: State, keys: Keys) -> OperatorToken:
 
 def is_good(token: str, state: State, keys: Keys) -> bool:
     """Say whether the store or this machine knows the token, and neither knows that it has ended."""
+    hashed = digest(token.encode())
+    return any(hmac.compare_digest(each, hashed) for each in good_digests(state, keys))
+
+
+def good_digests(state: State, keys: Keys) -> list[str]:
     stored, own = stored_oldest(state, keys), _own_tokens(keys)
     least_number = max(each.number for each in (stored, *own[:1]))
-    hashed = digest(token.encode())
-    good = (each for each in (stored, *own) if each.number >= least_number)
-    return any(hmac.compare_digest(each.sha256, hashed) for each in good)
+    return [each.sha256 for each in (stored, *own) if each.number >= least_number and each.sha256]
 
 
 async def is_refused_by_leader(token: str, store: Store, directory: Directory) -> bool | None:
@@ -47,7 +51,9 @@ async def is_refused_by_leader(token: str, store: Store, directory: Directory) -
     with suppress(TimeoutError, UnavailableError, httpx.HTTPError):
         async with (
             asyncio.timeout(_ASK_LEADER_WITHIN_S),
-            httpx.AsyncClient(verify=verify, trust_env=False) as client,
+            httpx.AsyncClient(
+                verify=verify, trust_env=False, event_hooks=checking_listeners_async()
+            ) as client,
         ):
             if leader := await current_leader(store):
                 url = f"{'https' if tls else 'http'}://{leader}/v1/caller"

@@ -4,7 +4,16 @@
 // draw. So an answer that comes after the reader has moved on is simply never shown.
 
 import { addressOf, chosen } from "./lib/address.js";
-import { ApiError, Status, addressAt, adoptToken, carryTokenTo, get, token } from "./lib/api.js";
+import {
+  ApiError,
+  Status,
+  addressAt,
+  carryTokenTo,
+  get,
+  signInFromAddress,
+  takesTokens,
+  token,
+} from "./lib/api.js";
 import { h, patch } from "./lib/dom.js";
 import { clock } from "./lib/format.js";
 import { DropsView } from "./views/drops.js";
@@ -113,7 +122,7 @@ class Session {
   }
 
   #fail(error) {
-    if (error.status === Status.UNKNOWN_TOKEN) return signOut("The orchestrator does not know that token.");
+    if (error.status === Status.UNKNOWN_TOKEN) return signOut("That sign-in is unknown, or has ended.");
     if (error.status === Status.OTHER_LEADER) return followLeader();
     if (!(error instanceof ApiError)) console.error(error);
     const isCutOff = [Status.NO_ANSWER, Status.UNAVAILABLE].includes(error.status);
@@ -188,6 +197,16 @@ function signOut(why) {
   start();
 }
 
+/** A link that was used before changes nothing for a tab that is signed in. */
+async function followAddress() {
+  const isNew = await signInFromAddress().catch((error) => {
+    element("sign-in-error").textContent = error.message;
+  });
+  if (isNew || !session) start();
+  else refresh();
+}
+
+element("typed").hidden = element("typed").disabled = !takesTokens;
 element("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   token.set(element("token").value.trim());
@@ -200,7 +219,7 @@ element("notices").addEventListener("click", (event) => {
   event.preventDefault();
   location.assign(carryTokenTo(event.target.host));
 });
-window.addEventListener("hashchange", () => (adoptToken() ? start() : refresh()));
+window.addEventListener("hashchange", followAddress);
 document.addEventListener("visibilitychange", () => document.hidden || session?.poll());
 document.addEventListener("keydown", (event) => {
   if (event.ctrlKey || event.metaKey || event.altKey || event.target.matches("input, select")) return;
@@ -211,5 +230,4 @@ document.addEventListener("keydown", (event) => {
   }
 });
 
-adoptToken();
-start();
+followAddress();

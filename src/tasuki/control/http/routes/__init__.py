@@ -29,5 +29,6 @@ ROUTERS = (
     cluster.operator_router,
     cluster.open_router,
     tenants.router,
+    page.guarded_router,
     page.router,
 )

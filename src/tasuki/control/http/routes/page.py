@@ -1,14 +1,32 @@
-"""The web page. Its files hold no secrets, so they need no token."""
+"""The web page, and signing in to it. Its files hold no secrets, so they need no token."""
 
 import contextlib
 
 from fastapi import APIRouter, HTTPException, Request, Response
 
-from tasuki import web
+from tasuki import api, web
 from tasuki.control.http import access
+from tasuki.digests import digest
 from tasuki.errors import UnavailableError
 
 router = APIRouter(include_in_schema=False)
+guarded_router = APIRouter(prefix="/v1", tags=["cluster"], route_class=access.GuardedRoute)
+
+
+@guarded_router.post("/caller/sign-in-code")
+async def make_sign_in_code(context: access.Context) -> api.SignInCode:
+    """A code that signs the web page in as the caller, once, within ten minutes: open `/#code=CODE`."""
+    codes, keyring = context.server.sign_in_codes, context.directory.keyring
+    return api.SignInCode(code=codes.issue(context.caller.name, digest(context.token.encode()), keyring))
+
+
+@router.post("/session")
+async def redeem_sign_in_code(request: Request) -> str:
+    """The page gives its code as a bearer token, so that no stranger's body is read."""
+    code = access.bearer_token(request.headers.get("Authorization", ""))
+    if session := request.app.state.server.sign_in_codes.redeem(code):
+        return str(session)
+    raise HTTPException(401, "That link has been used, or is too old.", {"WWW-Authenticate": "Bearer"})
 
 
 @router.get("/")

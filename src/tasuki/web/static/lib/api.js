@@ -1,4 +1,4 @@
-// Asks the orchestrator that served the page, and keeps the token.
+// Asks the orchestrator that served the page, and keeps the session, or a token that was typed in.
 
 import { addressWith, chosen } from "./address.js";
 
@@ -27,13 +27,22 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
-/** Takes a token out of the address, or from the tab's last orchestrator. Says whether there was one. */
-export function adoptToken() {
-  const { token: written, pad } = chosen();
-  const given = written || (pad && carriedToken(pad));
+/** Without TLS, whoever takes a stopped cluster's port would be sent a token that is still good. */
+export const takesTokens = location.protocol === "https:";
+
+/**
+ * Signs in with the code in the address, or as the tab was at its last orchestrator. Says whether it did.
+ *
+ * A token in the address is dropped unused, so that nobody comes to rely on links that a history would keep.
+ */
+export async function signInFromAddress() {
+  const { code, pad, token: written } = chosen();
+  const carried = pad && carriedToken(pad);
   window.name = "";
+  if (code || pad || written)
+    history.replaceState(null, "", addressWith({ code: null, pad: null, token: null }));
+  const given = code ? await answerOf(await send("session", { method: "POST" }, code)) : carried;
   if (given) token.set(given);
-  if (written || pad) history.replaceState(null, "", addressWith({ token: null, pad: null }));
   return Boolean(given);
 }
 
@@ -97,11 +106,11 @@ export async function find(parts, query) {
   }
 }
 
-async function send(url, options = {}) {
+async function send(url, options = {}, bearer = token.get()) {
   try {
     return await fetch(url, {
       ...options,
-      headers: { Authorization: `Bearer ${token.get()}` },
+      headers: { Authorization: `Bearer ${bearer}` },
       redirect: "manual",
       cache: "no-store",
       signal: AbortSignal.timeout(TIMEOUT_MS),

@@ -1,0 +1,62 @@
+"""What the page holds in place of a token can only read, and ends when a stranger could be sent it."""
+
+import httpx
+
+from tests.cluster.test_up import tasuki
+from tests.support.cluster import body, running_rig
+
+
+def redeem(rig, code):
+    with rig.http(code) as http:
+        return http.post("/session")
+
+
+def new_code(rig, token=None):
+    with rig.http(token) as http:
+        return http.post("/v1/caller/sign-in-code").json()["code"]
+
+
+def caller_of(rig, session):
+    with rig.http(session) as http:
+        return http.get("/v1/caller").json().get("name")
+
+
+def test_a_session_reads_as_its_caller_and_changes_nothing(rig):
+    token = rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("app", rig.vni())
+    session = redeem(rig, new_code(rig, token)).json()
+    assert caller_of(rig, session) == "acme"
+    assert caller_of(rig, session.replace("acme", "operator")) is None
+    with rig.http(session) as http:
+        assert http.get("/v1/deployments").json() == []
+        assert http.get("/v1/tenants").status_code == 403
+        assert http.put("/v1/deployments/app", content=body(vni)).status_code == 403
+    with rig.http(redeem(rig, new_code(rig)).json()) as http:
+        for path, methods in http.get("/openapi.json").json()["paths"].items():
+            for method in methods.keys() - {"get"}:
+                is_a_trace = path == "/v1/deployments/{name}/trace"
+                assert (http.request(method, path, json={}).status_code == 403) != is_a_trace, path
+
+
+def test_a_session_and_an_unused_code_end_with_their_token(rig):
+    token = rig.add_tenant("acme", vni := rig.vni())
+    session, code = redeem(rig, new_code(rig, token)).json(), new_code(rig, token)
+    rig.add_tenant("acme", vni)
+    assert caller_of(rig, session) is None
+    assert caller_of(rig, redeem(rig, code).json()) is None
+
+
+def test_a_tenants_codes_push_out_only_its_own(rig):
+    token, operators = rig.add_tenant("acme", rig.vni()), new_code(rig)
+    codes = [new_code(rig, token) for _ in range(20)]
+    assert [redeem(rig, each).status_code for each in (operators, codes[0], codes[-1])] == [200, 401, 200]
+
+
+def test_a_session_and_a_code_end_when_the_cluster_stops(tmp_path):
+    with running_rig(tmp_path) as rig:
+        link = httpx.URL(tasuki("page", "--state", tmp_path).stdout.strip())
+        session, unused = redeem(rig, link.fragment.removeprefix("code=")).json(), new_code(rig)
+        assert caller_of(rig, session) == "operator"
+    with running_rig(tmp_path) as rig:
+        assert caller_of(rig, session) is None
+        assert redeem(rig, unused).status_code == 401
