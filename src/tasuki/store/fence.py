@@ -19,7 +19,7 @@ from typing import NoReturn, Self, TypeVar
 import msgspec
 
 from tasuki.errors import DeposedError, UnavailableError
-from tasuki.store.backends.interface import KeyRange, Store, Write
+from tasuki.store.backends.interface import KeyRange, Store, Usage, Write
 
 T = TypeVar("T")
 
@@ -78,6 +78,9 @@ class Fence:
 
     async def scan_several(self, ranges: Sequence[KeyRange]) -> dict[str, bytes]:
         return await self._persist(lambda: self._store.scan_several(ranges))
+
+    async def usage(self) -> Usage:
+        return await self._persist(self._store.usage)
 
     async def confirm(self) -> None:
         value = await self._persist(lambda: self._store.get(HEAD_KEY))

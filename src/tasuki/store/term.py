@@ -1,7 +1,6 @@
 """One leader's term, and the store operations that are available during it."""
 
 import asyncio
-import math
 import time
 from collections.abc import Callable, Coroutine, Iterable, Set
 from contextlib import suppress
@@ -34,15 +33,15 @@ class Term:
 
     A method returns only if it took effect. Otherwise it raises `DeposedError`, as will all later calls.
 
-    Cancelling a caller does not cancel its write. `usage` is the store's use about a second ago, if known.
+    Cancelling a caller does not cancel its write. `usage` is the store's use about a second ago.
     """
 
+    usage: Usage
     _ledger: Ledger
     _blobs: Blobs
 
     def __init__(self, store: Store, fence: Fence) -> None:
         self.epoch = fence.epoch
-        self.usage: Usage | None = None
         self._store = store
         self._fence = fence
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -54,16 +53,17 @@ class Term:
     async def begin(self, *, heartbeat_s: float) -> None:
         """Read what earlier terms left. The heartbeat starts first, since reading may take a while."""
         self._start(self._beat(heartbeat_s))
+        measuring = self._start(self._fence.usage())
         try:
             self._ledger = await Ledger.read(self._fence)
             self._blobs = await Blobs.read(self._fence)
+            self._note_usage(await measuring)  # Without it, no limit on the store's room would hold.
         except BaseException:
             self._fence.end("it could not read the store")
             raise
         self._start(self._repeat(_CHECKPOINT_PERIOD_S, self._checkpoint_if_due))
         self._start(self._repeat(COMPACT_PERIOD_S, self._compact))
         self._start(self._repeat(COMPACT_PERIOD_S, self._measure))
-        self._start(self._measure())
         self._start(self._blobs.measure_inherited())
 
     @property
@@ -128,7 +128,7 @@ class Term:
         """
         needed_bytes = self._ledger.checkpoint_bytes
         is_recent = time.monotonic() < self._ledger.checkpointed_s + _COMPACTED_AND_MEASURED_WITHIN_S
-        if not (self.usage and is_recent):
+        if not is_recent:
             return needed_bytes
         replaced_bytes = self.usage.used_bytes - self._blobs.total_bytes - needed_bytes
         return max(0, needed_bytes - replaced_bytes)
@@ -136,8 +136,7 @@ class Term:
     @property
     def used_bytes(self) -> int:
         """The store's use, with the commits that `usage` does not show yet."""
-        measured_bytes = self.usage.used_bytes if self.usage else 0
-        return max(measured_bytes, self._blobs.total_bytes + self._ledger.stored_bytes)
+        return max(self.usage.used_bytes, self._blobs.total_bytes + self._ledger.stored_bytes)
 
     @property
     def live_bytes(self) -> int:
@@ -147,7 +146,7 @@ class Term:
     @property
     def peak_bytes(self) -> int:
         """The store's use during the next checkpoint, with the commits that `usage` does not show yet."""
-        measured_bytes = self.usage.used_bytes + self.checkpoint_bytes if self.usage else 0
+        measured_bytes = self.usage.used_bytes + self.checkpoint_bytes
         ledger_bytes = self._ledger.stored_bytes + self._ledger.checkpoint_bytes
         return max(measured_bytes, self._blobs.total_bytes + ledger_bytes)
 
@@ -210,7 +209,7 @@ class Term:
                 await self._fence.write(Write())
 
     async def _checkpoint_if_due(self) -> None:
-        capacity_bytes = self.usage.capacity_bytes if self.usage else math.inf
+        capacity_bytes = self.usage.capacity_bytes
         free_bytes = capacity_bytes - self._blobs.total_bytes - self._ledger.stored_bytes
         await self._ledger.checkpoint_if_due(
             most_garbage_bytes=_GARBAGE_SHARE * capacity_bytes, free_bytes=free_bytes
@@ -224,8 +223,11 @@ class Term:
 
     async def _measure(self) -> None:
         with suppress(UnavailableError):
-            self.usage = await self._store.usage()
-            self._ledger.room_bytes = self.usage.capacity_bytes - self._blobs.total_bytes
+            self._note_usage(await self._store.usage())
+
+    def _note_usage(self, usage: Usage) -> None:
+        self.usage = usage
+        self._ledger.room_bytes = usage.capacity_bytes - self._blobs.total_bytes
 
     async def _repeat(self, period_s: float, chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
         while not self._fence.ended.is_set():

@@ -54,9 +54,7 @@ class CellRoom:
         return self._admit(state, found, self._term.used_bytes, lambda new, _: new)[0]
 
     def _admit(self, state: State, found: Readings, used_bytes: int, cost: _Cost) -> tuple[Readings, int]:
-        if (usage := self._term.usage) is None:
-            return found, 0
-        room_bytes = _SHARE_WITH_CELLS * usage.capacity_bytes - used_bytes - self._reserved_bytes
+        room_bytes = _SHARE_WITH_CELLS * self._term.usage.capacity_bytes - used_bytes - self._reserved_bytes
         admitted, taken_bytes = dict(found), 0
         for register in sorted(found, key=lambda each: _size_bytes(found[each].pages)):
             new, old = found[register].pages, state.saved_cells.get(register, ())

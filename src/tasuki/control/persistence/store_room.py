@@ -29,8 +29,6 @@ def require_room(
     What is added `in_the_ledger` needs as much again at each checkpoint.
     """
     usage, share = term.usage, _TENANTS_SHARE if tenant else _OPERATORS_SHARE
-    if usage is None:
-        return
     checkpoint_bytes = term.checkpoint_bytes + in_the_ledger * added_bytes
     beside_a_checkpoint = _SHARE_WITH_A_CHECKPOINT * usage.capacity_bytes - checkpoint_bytes
     if usage.used_bytes + added_bytes > min(share * usage.capacity_bytes, beside_a_checkpoint):
@@ -45,7 +43,7 @@ def require_room_for_version(
     added_bytes = sum(len(blob) for digest, blob in blobs.items() if not term.holds_blob(digest))
     if added_bytes:
         require_room(term, tenant, added_bytes)
-    if not (tenant and term.usage) or added_bytes <= _SMALL_SHARE * term.usage.capacity_bytes:
+    if not tenant or added_bytes <= _SMALL_SHARE * term.usage.capacity_bytes:
         return
     held_bytes = term.stored_bytes(named_by_tenant(state, tenant))
     most_bytes = int(_ONE_TENANTS_SHARE * term.usage.capacity_bytes)

@@ -1,7 +1,8 @@
 """The store on etcd, under the key prefix `tasuki/`.
 
 A call that etcd took just before its leader failed hangs for many seconds. So deadlines are short, and
-a call moves on to the next member. That is safe because every call here can be repeated.
+a call moves on to the next member. That is safe because every call here can be repeated. A scan's answer may
+have any size, so its deadline is for a silence, and it takes as long as its bytes keep coming.
 
 etcd does not notice a flipped bit in a member's database, and each member decides a transaction on its own
 copy. So a read is accepted only if two members agree on it. A swap's result is read back in the same way,
@@ -16,15 +17,16 @@ cleared. The client that meets the alarm compacts the history, defragments each 
 """
 
 import asyncio
-import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, NamedTuple
 
 import structlog
 
 from tasuki.errors import UnavailableError
 from tasuki.store.backends import etcd_sums
+from tasuki.store.backends.etcd_quota import Quota
 from tasuki.store.backends.etcd_rpc import EtcdConnection, messages
 from tasuki.store.backends.interface import KeyRange, TlsFiles, Usage, Write
 
@@ -35,9 +37,6 @@ _SLOWEST_BYTES_PER_S = 1 << 20
 _PAGE_KEYS = 256
 _FEWEST_TO_OUTVOTE_ONE = 3
 _PAGE_ALLOWANCE_S = 1.0
-_DEFAULT_QUOTA_BYTES = 2 << 30
-_QUOTA_LASTS_S = 5.0
-"""The operator may restart etcd with another quota. Reading it costs a page of metrics."""
 _NO_SPACE = "database space exceeded"
 _SHRINKING_TAKES_S = 600.0
 _SHRINK_AGAIN_AFTER_S = 5.0
@@ -69,8 +68,7 @@ class EtcdStore:
         self._deadline_s = _SHORTEST_DEADLINE_S
         self._revision_to_compact = 0
         self._scans_under_way = 0
-        self._quota_bytes: int | None = None
-        self._quota_asked_s = 0.0
+        self._quota = Quota(self._call)
         self._recovery: asyncio.Task[None] | None = None
 
     async def get(self, key: str) -> bytes | None:
@@ -90,7 +88,7 @@ class EtcdStore:
         found: dict[str, bytes] = {}
         revision = 0
         while True:
-            page = await self._read([request], revision=revision, allowance_s=_PAGE_ALLOWANCE_S)
+            page = await self._read([request], revision=revision, is_a_scan=True)
             found.update(page.by_name())
             if not page.rest:
                 return found
@@ -100,7 +98,7 @@ class EtcdStore:
         scans = [
             messages.RangeRequest(key=_encode(keys.start), range_end=_encode(keys.end)) for keys in ranges
         ]
-        return (await self._read(scans, allowance_s=_PAGE_ALLOWANCE_S)).by_name()
+        return (await self._read(scans, is_a_scan=True)).by_name()
 
     async def swap(self, key: str, old: bytes | None, new: bytes, write: Write) -> bytes | None:
         request = messages.TxnRequest(compare=[_holds(key, old)])
@@ -125,11 +123,7 @@ class EtcdStore:
 
     async def usage(self) -> Usage:
         status = await self._call("Maintenance/Status", messages.StatusRequest())
-        if self._quota_bytes is None or time.monotonic() > self._quota_asked_s + _QUOTA_LASTS_S:
-            self._quota_asked_s = time.monotonic()
-            quota_bytes = await self._by_preference[0].quota_bytes(timeout_s=_LONGEST_DEADLINE_S)
-            self._quota_bytes = quota_bytes or _DEFAULT_QUOTA_BYTES
-        return Usage(status.dbSizeInUse, self._quota_bytes)
+        return Usage(status.dbSizeInUse, await self._quota.capacity_bytes(status, self._by_preference[0]))
 
     async def compact(self) -> None:
         """Forget the history from before the last call, unless a scan of ours may still be reading it."""
@@ -143,6 +137,14 @@ class EtcdStore:
     async def _recover_from_alarm(self) -> None:
         """Free unused space and clear the alarm. If too little is freed, a write raises the alarm again."""
         log.warning("etcd is full, and is being compacted and defragmented")
+        sizes_bytes = []
+        for member in self._members:
+            with suppress(UnavailableError):
+                asking = messages.StatusRequest()
+                status = await member.call("Maintenance/Status", asking, timeout_s=_LONGEST_DEADLINE_S)
+                sizes_bytes.append(status.dbSize)
+        with suppress(UnavailableError):
+            await self._quota.give_up_reserve(full_at_bytes=max(sizes_bytes, default=0))
         with suppress(UnavailableError):  # The history may already be compacted this far.
             now = (await self._call("KV/Range", messages.RangeRequest(key=_PREFIX))).header.revision
             compaction = messages.CompactionRequest(revision=now, physical=True)
@@ -179,13 +181,14 @@ class EtcdStore:
                 return reply
         raise self._note_failure(deadline_s, failures)
 
-    async def _read(self, ranges: Sequence[Any], *, revision: int = 0, allowance_s: float = 0.0) -> _Found:
+    async def _read(self, ranges: Sequence[Any], *, revision: int = 0, is_a_scan: bool = False) -> _Found:
         """Try pairs of members until one agrees, starting with the last that did."""
         order, deadline_s, failures = self._by_preference, self._deadline_s, []
         needed = 2 if len(order) >= _FEWEST_TO_OUTVOTE_ONE else 1
+        ask = partial(_ask_each, ranges, deadline_s + is_a_scan * _PAGE_ALLOWANCE_S, is_a_scan)
         for _ in self._members:
-            asked, timeout_s = order[:needed], deadline_s + allowance_s
-            answers = await _ask_each(asked, ranges, revision, timeout_s)
+            asked = order[:needed]
+            answers = await ask(asked, revision)
             found = [answer for answer in answers if isinstance(answer, _Found)]
             if len(found) < needed:
                 silent = 1 if found and answers[0] is found[0] else 0
@@ -194,11 +197,11 @@ class EtcdStore:
                 continue
             if not revision and not _agree(*found):
                 # A write may have come between the two. The later revision is no older than the sound one's.
-                answers = await _ask_each(asked, ranges, max(each.revision for each in found), timeout_s)
+                answers = await ask(asked, max(each.revision for each in found))
                 found = [answer for answer in answers if isinstance(answer, _Found)]
             if len(found) == needed and _agree(*found):
                 if all(each.fails_a_sum for each in found):
-                    await _require_agreement(order[needed:], ranges, found, timeout_s)
+                    _require_agreement(found[0], await ask(order[needed:], found[0].revision))
                 self._note_answer(order if failures else self._by_preference)
                 return found[0]
             failures.append("Two members of etcd did not give the same answer.")
@@ -224,7 +227,7 @@ def _put_last(order: list[EtcdConnection], member: EtcdConnection) -> list[EtcdC
 
 
 async def _ask_each(
-    members: Sequence[EtcdConnection], ranges: Sequence[Any], revision: int, timeout_s: float
+    ranges: Sequence[Any], timeout_s: float, is_a_scan: bool, members: Sequence[EtcdConnection], revision: int
 ) -> list[_Found | UnavailableError]:
     """Read these ranges from each member, at `revision` or else at its latest."""
     request = messages.TxnRequest()
@@ -234,12 +237,13 @@ async def _ask_each(
         scan.revision = revision
 
     async def ask(member: EtcdConnection) -> _Found | UnavailableError:
+        call = partial(member.call, timeout_s=timeout_s, is_bulk=is_a_scan)
         try:
             if len(ranges) == 1:  # A full etcd refuses even a transaction that only reads.
-                reply = await member.call("KV/Range", request.success[0].request_range, timeout_s=timeout_s)
+                reply = await call("KV/Range", request.success[0].request_range)
                 parts = [reply]
             else:
-                reply = await member.call("KV/Txn", request, timeout_s=timeout_s)
+                reply = await call("KV/Txn", request)
                 parts = [answer.response_range for answer in reply.responses]
         except UnavailableError as error:
             return error
@@ -254,12 +258,10 @@ async def _ask_each(
     return await asyncio.gather(*map(ask, members))
 
 
-async def _require_agreement(
-    others: Sequence[EtcdConnection], ranges: Sequence[Any], found: Sequence[_Found], timeout_s: float
-) -> None:
+def _require_agreement(damaged: _Found, others: Sequence[_Found | UnavailableError]) -> None:
     """Raise unless all other members give this damaged answer too."""
-    for answer in await _ask_each(others, ranges, found[0].revision, timeout_s):
-        if not isinstance(answer, _Found) or not _agree(found[0], answer):
+    for answer in others:
+        if not isinstance(answer, _Found) or not _agree(damaged, answer):
             raise UnavailableError("Two members of etcd hold damaged data, which another may hold intact.")
 
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import re
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 import httpx
@@ -20,21 +20,25 @@ from tasuki.store.backends.interface import TlsFiles
 
 messages: Any = rpc_pb2
 
-_QUOTA = re.compile(r"^etcd_server_quota_backend_bytes (\d\S*)$", re.MULTILINE)
+_QUOTA = re.compile(r"^etcd_server_quota_backend_bytes (-?\d\S*)$", re.MULTILINE)
 _LISTEN_S = 0.05
 
 
 @contextlib.asynccontextmanager
-async def _timeout_while_listening(timeout_s: float) -> AsyncIterator[None]:
+async def _timeout_while_listening(timeout_s: float, progress: Callable[[], float]) -> AsyncIterator[None]:
     """Time out as `asyncio.timeout` does, but do not count the time by which this event loop runs late.
 
     A busy leader would otherwise close the connection to a member whose answer it has only not read yet.
+    The time begins again whenever `progress()` has changed.
     """
     loop = asyncio.get_running_loop()
     timer: asyncio.Handle
+    seen = progress()
 
     def count_down(left_s: float) -> None:
-        nonlocal timer
+        nonlocal timer, seen
+        if seen != progress():
+            seen, left_s = progress(), timeout_s
         if left_s > 0:
             timer = loop.call_later(min(left_s, _LISTEN_S), count_down, left_s - _LISTEN_S)
         else:
@@ -49,43 +53,46 @@ async def _timeout_while_listening(timeout_s: float) -> AsyncIterator[None]:
 
 
 class EtcdConnection:
-    """Connects when first used, and afresh after a failure, since a dead peer may never say goodbye."""
+    """Connects when first used, and afresh after a failure, since a dead peer may never say goodbye.
+
+    Bulk calls have a connection of their own, so that no heartbeat waits behind megabytes on a slow link.
+    """
 
     def __init__(self, address: str, tls: TlsFiles | None) -> None:
         host, port = host_and_port(address, "The etcd member")
         self._address = address
         self._tls = tls
         self._channel = _RotatingChannel(host, port, tls)
+        self._bulk_channel = _RotatingChannel(host, port, tls)
 
-    async def call(self, method: str, request: Any, *, timeout_s: float) -> Any:
-        """`method` is as in `KV/Range`."""
+    async def call(self, method: str, request: Any, *, timeout_s: float, is_bulk: bool = False) -> Any:
+        """`method` is as in `KV/Range`. A call that `is_bulk` times out only once no more data arrives."""
+        channel = self._bulk_channel if is_bulk else self._channel
         reply_type = getattr(messages, type(request).__name__.replace("Request", "Response"))
-        stub = UnaryUnaryMethod(self._channel, f"/etcdserverpb.{method}", type(request), reply_type)
+        stub = UnaryUnaryMethod(channel, f"/etcdserverpb.{method}", type(request), reply_type)
         try:
-            async with _timeout_while_listening(timeout_s):
+            async with _timeout_while_listening(timeout_s, lambda: channel.busy_s if is_bulk else 0.0):
                 return await stub(request)
         except GRPCError as error:
             raise UnavailableError(f"etcd at {self._address} answered: {error.message}.") from error
         except CONNECTION_FAILURES as error:
-            self.close()
+            channel.close()
             raise UnavailableError(f"etcd at {self._address} did not answer: {error!r}.") from error
 
     async def quota_bytes(self, *, timeout_s: float) -> int | None:
-        """Read the member's quota from its metrics, since no call reports it.
-
-        None if the metric is missing.
-        """
+        """Read the member's quota from its metrics, if it gives them. It is negative if there is none."""
         url = f"{'https' if self._tls else 'http'}://{self._address}/metrics"
         try:
             verify = _context(self._tls, "http/1.1") if self._tls else False
             async with httpx.AsyncClient(verify=verify, trust_env=False, timeout=timeout_s) as client:
                 found = _QUOTA.search((await client.get(url)).text)
-        except (httpx.HTTPError, OSError) as error:
-            raise UnavailableError(f"etcd at {self._address} did not answer: {error!r}.") from error
+        except (httpx.HTTPError, OSError):
+            return None
         return int(float(found[1])) if found else None
 
     def close(self) -> None:
         self._channel.close()
+        self._bulk_channel.close()
 
 
 class _RotatingChannel(GrpcChannel):

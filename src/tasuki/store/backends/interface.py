@@ -51,7 +51,7 @@ class Usage:
 
 
 class Store(Protocol):
-    """Every call is linearizable, and ends within seconds.
+    """Every call is linearizable, and ends within seconds unless a scan's answer is still arriving.
 
     After `UnavailableError` the outcome is unknown, and a write may yet take effect at any later time.
     """
