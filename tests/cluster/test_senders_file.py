@@ -1,11 +1,13 @@
 """The supervisor tells its running endpoints from which addresses the cluster's machines send."""
 
-import json
 from dataclasses import replace
+
+import msgspec
 
 from tasuki.cluster.layout import drafting
 from tasuki.cluster.layout.blueprint import Machine
 from tasuki.cluster.state import StateFolder
+from tasuki.wire.directory import DefaultSenders
 
 ALONE = drafting.blank({"a": Machine("198.18.0.1")}, "etcd")
 
@@ -13,8 +15,11 @@ ALONE = drafting.blank({"a": Machine("198.18.0.1")}, "etcd")
 def senders_of(blueprint, folder):
     blueprint.install(state := StateFolder(folder), "a")
     directory = blueprint.directory(state)
-    assert json.loads(directory.senders_file.read_text()) == list(directory.default_senders)
-    return set(directory.default_senders)
+    assert (
+        msgspec.json.decode(directory.senders_file.read_bytes(), type=DefaultSenders)
+        == directory.default_senders
+    )
+    return set(directory.default_senders.machines)
 
 
 def test_a_machine_may_send_from_its_addition_until_its_removal(tmp_path):

@@ -13,6 +13,7 @@ from tasuki import api
 from tasuki.addresses import host_and_port
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.errors import ConflictError
 from tests.support import cluster
 from tests.support.hosts import FABRIC_IP, UP_OPTIONS, prepare_machine
 from tests.support.network import datagram
@@ -20,22 +21,41 @@ from tests.support.waiting import PATIENCE_S
 
 OWN_HOST, OTHER_HOST, STRANGER = "198.18.0.11", "198.18.0.12", "198.19.0.1"
 SOURCES = STRANGER, OTHER_HOST, FABRIC_IP, OWN_HOST
-TENANTS_VNI, OPERATORS_VNI = 10, 20
+TENANTS_VNI, OPERATORS_VNI, SECOND_TENANTS_VNI = 10, 20, 30
 
 
-def delivered_sources(client: Client, name: str, vni: int) -> list[str]:
-    """All packets are of one flow, so none can follow that of `OWN_HOST`, which is sent last."""
+def delivered_sources(client: Client, name: str, vni: int, last: str = OWN_HOST) -> list[str]:
+    """All packets are of one flow, so none can follow the one that is sent `last`."""
     with socket.socket(type=socket.SOCK_DGRAM) as receiver:
         receiver.bind((OWN_HOST, 0))
         receiver.settimeout(PATIENCE_S)
         request = cluster.deployment(vni, deliver_to="{}:{}".format(*receiver.getsockname()))
         client.wait_until_live(name, client.apply(name, json.dumps(request).encode()).version)
         endpoint = host_and_port(client.endpoint(request["ports"][0]["endpoint"]).vxlan)
-        for source in SOURCES:
+        for source in sorted(SOURCES, key=last.__eq__):
             with socket.socket(type=socket.SOCK_DGRAM) as sender:
                 sender.bind((source, 0))
                 sender.sendto(datagram(vni, bytes(200) + socket.inet_aton(source)), endpoint)
-        return [*iter(lambda: socket.inet_ntoa(receiver.recv(2048)[-4:]), OWN_HOST), OWN_HOST]
+        return [*iter(lambda: socket.inet_ntoa(receiver.recv(2048)[-4:]), last), last]
+
+
+def as_tenants_are_added(operator: Client) -> dict[str, object]:
+    def add(name: str, vni: int) -> api.NewTenant:
+        return operator.put_tenant(name, api.TenantRequest(vnis=[api.VniRange(first=vni, last=vni + 9)]))
+
+    add("acme", TENANTS_VNI)
+    vnis = {"acme.app": TENANTS_VNI, "app": OPERATORS_VNI}
+    seen: dict[str, object] = {name: delivered_sources(operator, name, vni) for name, vni in vnis.items()}
+    operator.delete("app")
+    try:
+        add("beta", SECOND_TENANTS_VNI)
+    except ConflictError as error:
+        seen["refusal"] = str(error)
+    operator.change_tenant("acme", api.TenantRequest(senders=[f"{OWN_HOST}/32"]))
+    seen["warnings"] = add("beta", SECOND_TENANTS_VNI).warnings
+    seen["beta.app"] = delivered_sources(operator, "beta.app", SECOND_TENANTS_VNI, last=FABRIC_IP)
+    seen["acme.app beside beta"] = delivered_sources(operator, "acme.app", TENANTS_VNI)
+    return seen
 
 
 if __name__ == "__main__":
@@ -47,6 +67,4 @@ if __name__ == "__main__":
         running_cluster(cluster.FABRIC, Path(state), options=UP_OPTIONS),
         Client.from_state(Path(state)) as operator,
     ):
-        operator.put_tenant("acme", api.TenantRequest(vnis=[api.VniRange(first=10, last=19)]))
-        vnis = {"acme.app": TENANTS_VNI, "app": OPERATORS_VNI}
-        print(json.dumps({name: delivered_sources(operator, name, vni) for name, vni in vnis.items()}))
+        print(json.dumps(as_tenants_are_added(operator)))

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from tests.live.default_senders import OTHER_HOST, OWN_HOST, STRANGER
+from tests.live.default_senders import OWN_HOST, STRANGER
 from tests.support.hosts import FABRIC_IP, ISOLATED, run_isolated
 
 pytestmark = pytest.mark.skipif(
@@ -25,6 +25,10 @@ def test_a_host_outside_the_clusters_networks_can_send_on_no_vni(delivered):
         assert STRANGER not in delivered[deployment]
 
 
-@pytest.mark.xfail(reason="Only `senders` says whose a host is.", raises=AssertionError, strict=True)
-def test_another_host_in_the_clusters_networks_cannot_send_on_a_tenants_vni(delivered):
-    assert OTHER_HOST not in delivered["acme.app"]
+def test_with_two_tenants_a_host_can_send_only_where_senders_name_it(delivered):
+    assert (delivered["acme.app beside beta"], delivered["beta.app"]) == ([OWN_HOST], [FABRIC_IP])
+    assert "tasuki tenant set beta --sender" in delivered["warnings"][0]
+
+
+def test_a_second_tenant_shuts_out_no_deployed_ports_hosts(delivered):
+    assert "First give `senders` to acme" in delivered["refusal"]

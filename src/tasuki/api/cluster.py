@@ -131,6 +131,7 @@ class Tenant(Document):
     deployments: int
     senders: tuple[str, ...] | None = None
     receivers: tuple[str, ...] | None = None
+    warnings: tuple[str, ...] = ()
 
 
 class NewTenant(Tenant):

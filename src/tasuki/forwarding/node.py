@@ -84,10 +84,14 @@ class Binding:
 
 @dataclass(frozen=True, slots=True)
 class SenderRule:
-    """Only hosts in these networks may send on these VNIs. A range includes both its ends."""
+    """Only hosts in these networks may send on these VNIs. A range includes both its ends.
+
+    While any rule `closes_the_rest`, a VNI that no rule names is open only to the cluster's own machines.
+    """
 
     vni_ranges: tuple[tuple[int, int], ...]
     networks: tuple[str, ...]
+    closes_the_rest: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -13,6 +13,20 @@ LOOPBACK_ONLY = ("127.0.0.0/8",)
 
 
 @dataclass(frozen=True, slots=True)
+class DefaultSenders:
+    """The networks that may send VXLAN on a VNI for which no tenant has `senders`.
+
+    The cluster's own `machines` always may, and so may loopback. Other `hosts` may until there are two tenants.
+    """
+
+    machines: tuple[str, ...] = LOOPBACK_ONLY
+    hosts: tuple[str, ...] = ()
+
+
+ONLY_LOOPBACK = DefaultSenders()
+
+
+@dataclass(frozen=True, slots=True)
 class Address:
     host: str
     port: int
@@ -55,8 +69,7 @@ class Directory:
     orchestrators: Mapping[str, Address]
     keyring: Keyring
     tls: Tls | None = None
-    default_senders: tuple[str, ...] = LOOPBACK_ONLY
-    """The networks whose hosts may send VXLAN on a VNI for which no tenant has `senders`."""
+    default_senders: DefaultSenders = ONLY_LOOPBACK
     senders_file: Path | None = None
     """Where the supervisor keeps the `default_senders` current, as machines are added and removed."""
 

@@ -14,7 +14,7 @@ from tasuki.emulator.engine import Segment
 from tasuki.emulator.node import Node
 from tasuki.fabric import CARRIED_HEADER_PREFIX
 from tasuki.forwarding import Phase
-from tasuki.wire.directory import Address, Directory, NodeAddresses
+from tasuki.wire.directory import Address, DefaultSenders, Directory, NodeAddresses
 from tests.support.graphs import COUNT, VNI
 from tests.support.keyrings import keyring
 from tests.support.network import datagram
@@ -36,7 +36,9 @@ def directory_of(fabric, *, one_machine, keys=None):
         nodes[name] = NodeAddresses(
             i, Address(host, 20000 + i), Address(host, 21000 + i), vxlan, process_probe
         )
-    return Directory(nodes, {}, {}, keys or keyring(), default_senders=("127.0.0.0/8", "198.18.0.0/24"))
+    return Directory(
+        nodes, {}, {}, keys or keyring(), default_senders=DefaultSenders(hosts=("198.18.0.0/24",))
+    )
 
 
 class Packet(NamedTuple):

@@ -21,6 +21,7 @@ from tasuki.emulator.node.intake import MOST_STEERED_PORTS, Intake
 from tasuki.forwarding import NO_DEPLOYMENT, Phase, SenderRule
 from tasuki.forwarding.packets import record
 from tasuki.private_files import replace_file
+from tasuki.wire.directory import DefaultSenders
 from tasuki.wire.socket_keeper import SocketKeeper
 from tests.emulator.node.rig import Packet, directory_of
 from tests.support.graphs import TENANT_MTU_BYTES, VNI, square, stateless
@@ -311,7 +312,8 @@ def test_a_forbidden_sender_takes_no_room_in_a_tenants_socket():
 @pytest.mark.parametrize("other_networks", [0, 200])
 def test_a_vni_without_senders_takes_only_the_default_senders(other_networks):
     address = directory_of(square(), one_machine=True).nodes["west"].vxlan
-    default_senders = [*(f"127.2.{n}.0/24" for n in range(other_networks)), "127.0.0.2/32"]
+    machines = tuple(f"127.2.{n}.1/32" for n in range(other_networks))
+    default_senders = DefaultSenders((*machines, "127.0.0.4/32"), hosts=("127.0.0.2/32",))
     with contextlib.closing(Intake(address, default_senders=default_senders)) as intake:
 
         def arrival(source, vni):
@@ -327,6 +329,9 @@ def test_a_vni_without_senders_takes_only_the_default_senders(other_networks):
         intake.restrict_senders((SenderRule(((9, 9),), ("127.0.0.3/32",)),))
         assert [arrival("127.0.0.2", vni) for vni in (5, 9)] == [(1, True), (0, False)]
         assert [arrival("127.0.0.3", vni) for vni in (5, 9)] == [(0, False), (2, True)]
+        intake.restrict_senders((*intake.sender_rules, SenderRule((), (), closes_the_rest=True)))
+        assert [arrival(f"127.0.0.{host}", 5) for host in (2, 3, 4)] == [(0, False), (0, False), (1, True)]
+        assert arrival("127.0.0.3", 9) == (2, True)
 
 
 async def test_a_running_endpoint_follows_the_default_senders(start_rig, tmp_path):
@@ -343,7 +348,7 @@ async def test_a_running_endpoint_follows_the_default_senders(start_rig, tmp_pat
         return len(rig.received) > delivered
 
     for added, removed in (("127.0.0.2", "127.0.0.3"), ("127.0.0.3", "127.0.0.2")):
-        replace_file(tmp_path / "senders", f'["{added}/32"]'.encode())
+        replace_file(tmp_path / "senders", f'{{"machines": ["{added}/32"]}}'.encode())
         async with asyncio.timeout(PATIENCE_S):
             while await gets_in(removed):
                 pass

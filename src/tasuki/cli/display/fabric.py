@@ -148,3 +148,4 @@ def tenants(found: Sequence[api.Tenant]) -> Lines:
     ]
     headings = ("TENANT", ">DEPLOYMENTS", ">LINKS / ROOM", "VNIS", "ENDPOINTS", "SENDERS", "RECEIVERS")
     yield table(headings, rows) if rows else "There are no tenants."
+    yield from (warning for each in found for warning in each.warnings)

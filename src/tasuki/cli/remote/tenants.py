@@ -61,7 +61,8 @@ def add(
     """Add a tenant, and show its token this once.
 
     By default it may have 16 deployments at any endpoint, 2,048 pairs of ports, 25% of any link
-    and 40% of the fabric's room. Anyone may send on its VNIs, and it may deliver wherever the cluster may.
+    and 40% of the fabric's room. It may deliver wherever the cluster may. With several tenants, only the
+    cluster's machines and the hosts that --sender names may send on its VNIs.
 
     Example:
       tasuki tenant add acme --vni 7000-7099 --endpoint pod0-rack0 --endpoint pod1-rack0
@@ -170,6 +171,8 @@ def _request(vnis: list[str] | None, **rights: object) -> "api.TenantRequest":
 def _show_token(session: "Session", tenant: "api.NewTenant") -> None:
     message = f"Give {tenant.name} its token, which is not shown again:\n  export TASUKI_TOKEN={tenant.token}"
     session.say(tenant, message)
+    for warning in tenant.warnings:
+        typer.echo(f"warning: {warning}", err=True)
 
 
 def _vni_range(text: str) -> "api.VniRange":

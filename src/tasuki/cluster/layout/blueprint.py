@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from ipaddress import ip_network
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlencode
@@ -12,7 +13,7 @@ import msgspec
 from tasuki.cluster.state import Role, StateFolder
 from tasuki.errors import InputError
 from tasuki.private_files import replace_file
-from tasuki.wire.directory import LOOPBACK_ONLY, Address, Directory, NodeAddresses, Tls
+from tasuki.wire.directory import LOOPBACK_ONLY, Address, DefaultSenders, Directory, NodeAddresses, Tls
 from tasuki.wire.keyring import Keyring, Keys
 
 LOCAL_MACHINE = "local"
@@ -269,11 +270,12 @@ class Blueprint:
             senders_file=state.senders_file,
         )
 
-    def _default_senders(self) -> tuple[str, ...]:
+    def _default_senders(self) -> DefaultSenders:
         """Hosts send from where packets may be delivered. `tasuki traffic` sends from the machines."""
         hosts = (*(machine.host for machine in self.machines.values()), self.vxlan_host)
-        machines = (f"{host}/32" for host in hosts if host)
-        return tuple(dict.fromkeys((*LOOPBACK_ONLY, *self.deliver_to_networks, *machines)))
+        machines = tuple(dict.fromkeys((*LOOPBACK_ONLY, *(f"{host}/32" for host in hosts if host))))
+        others = (each for each in self.deliver_to_networks if not ip_network(each).is_loopback)
+        return DefaultSenders(machines, tuple(each for each in others if each not in machines))
 
 
 def install_certificate(state: StateFolder, authority: str, machine: Machine) -> None:

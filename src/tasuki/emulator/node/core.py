@@ -25,7 +25,6 @@ from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload
-from tasuki.emulator.node.senders import senders_of
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric
 from tasuki.forwarding import (
@@ -285,7 +284,6 @@ class Node:
         if self._hosts and after != before:
             with self.exclusive():
                 self._hosts.restrict_senders(after)
-                self._machine.bar_strays(lambda vni: senders_of(vni, before) != senders_of(vni, after))
             self._senders_in_force = after
         self._senders = rules
 

@@ -13,6 +13,7 @@ import zlib
 from collections import Counter
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -29,7 +30,7 @@ from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.node import SHED_EXCESS, UNKNOWN_FATE, UNREAD_TRAINS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
-from tasuki.wire.directory import Directory
+from tasuki.wire.directory import DefaultSenders, Directory
 from tasuki.wire.keyring import edition_of
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
 from tasuki.wire.socket_keeper import leave_sockets, take_sockets
@@ -175,15 +176,17 @@ class Hosts:
                 self._datapath.add_delivery(outlet, tuple(sock.fileno() for sock in sockets), port.vni)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
-        """What has passed the earlier rules on a VNI with no port is among the strays when this returns."""
+        """What has passed the earlier rules on a VNI with no port is barred, if that VNI's senders change."""
+        before, after = (partial(self._intake.senders_under, each) for each in (self.sender_rules, rules))
         self._intake.restrict_senders(rules)
         self._empty_common_socket()
+        self._machine.bar_strays(lambda vni: before(vni) != after(vni))
 
     def _follow_senders(self, file: Path, edition_in_force: tuple[int, int] | None = None) -> None:
         """Takes on new default senders. While the disk or the kernel fails, the last ones hold."""
         with contextlib.suppress(OSError, msgspec.DecodeError):
             if (edition := edition_of(file)) != edition_in_force and not self._has_left:
-                networks = msgspec.json.decode(file.read_bytes(), type=tuple[str, ...])
+                networks = msgspec.json.decode(file.read_bytes(), type=DefaultSenders)
                 with self._turn():
                     self._intake.set_default_senders(networks)
                 edition_in_force = edition

@@ -33,10 +33,11 @@ from tasuki.emulator.node.senders import (
     check_sender,
     filter_senders,
     senders_of,
+    senders_without_a_rule,
 )
 from tasuki.errors import InputError
 from tasuki.forwarding import NO_DEPLOYMENT, SenderRule
-from tasuki.wire.directory import LOOPBACK_ONLY, Address
+from tasuki.wire.directory import ONLY_LOOPBACK, Address, DefaultSenders
 from tasuki.wire.socket_keeper import KEPT_FOR_S, leave_sockets, post_note, take_sockets
 from tasuki.wire.trains import (
     SMALLEST_BUFFER_BYTES,
@@ -92,7 +93,7 @@ class Intake:
         address: Address,
         machine: Address | None = None,
         name: str = "",
-        default_senders: Sequence[str] = LOOPBACK_ONLY,
+        default_senders: DefaultSenders = ONLY_LOOPBACK,
     ) -> None:
         self._address, self._machine, self._name = address, machine, name
         self._default_senders = default_senders
@@ -247,7 +248,12 @@ class Intake:
         elif self._most_ports:
             self._attach_program()
 
-    def set_default_senders(self, networks: Sequence[str]) -> None:
+    def senders_under(self, rules: Sequence[SenderRule], vni: int) -> frozenset[str]:
+        """Returns the networks that these rules would let send on a VNI."""
+        named = senders_of(vni, rules)
+        return frozenset(senders_without_a_rule(rules, self._default_senders)) if named is None else named
+
+    def set_default_senders(self, networks: DefaultSenders) -> None:
         """Raises OSError if the kernel does not take them. The call may then be repeated."""
         if networks == self._default_senders:
             return
@@ -334,7 +340,7 @@ class Intake:
     def _rules_of_ports(self) -> list[SenderRule]:
         rules = []
         for rule in self._sender_rules:
-            if any(senders_of(vni, [rule]) is not None for vni in self._deployments):
+            if rule.closes_the_rest or any(senders_of(vni, [rule]) is not None for vni in self._deployments):
                 rules.append(rule)
         return rules
 

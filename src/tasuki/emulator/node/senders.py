@@ -1,6 +1,6 @@
 """Keeps a tenant's VNIs to its own senders, with a classic BPF filter on each of an endpoint's sockets.
 
-No VNI is open to whoever reaches the endpoint. One without a rule has the cluster's `default_senders`.
+No VNI is open to whoever reaches the endpoint. One without a rule has the cluster's `DefaultSenders`.
 
 The filter truncates a forbidden datagram to zero bytes, so the node counts it as `malformed`. If the kernel
 dropped it instead, it would look the same as a datagram that found the socket full.
@@ -19,6 +19,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tasuki.forwarding import SenderRule
+from tasuki.wire.directory import DefaultSenders
 from tasuki.wire.trains import SO_ATTACH_FILTER, attach_program
 
 _INSTRUCTION = struct.Struct("HBBI")
@@ -61,7 +62,12 @@ def senders_of(vni: int, rules: Sequence[SenderRule]) -> frozenset[str] | None:
     return None
 
 
-def filter_senders(sock: socket.socket, rules: Sequence[SenderRule], default_senders: Sequence[str]) -> None:
+def senders_without_a_rule(rules: Sequence[SenderRule], default_senders: DefaultSenders) -> tuple[str, ...]:
+    is_closed = any(rule.closes_the_rest for rule in rules)
+    return default_senders.machines if is_closed else default_senders.machines + default_senders.hosts
+
+
+def filter_senders(sock: socket.socket, rules: Sequence[SenderRule], default_senders: DefaultSenders) -> None:
     """Makes an IPv4 socket follow these rules."""
     program = [
         # A read past the end would drop the datagram. A datagram that short can name no VNI.
@@ -78,18 +84,18 @@ def filter_senders(sock: socket.socket, rules: Sequence[SenderRule], default_sen
 
 
 def check_sender(
-    rules: Sequence[SenderRule], default_senders: Sequence[str], refusal: Instruction
+    rules: Sequence[SenderRule], default_senders: DefaultSenders, refusal: Instruction
 ) -> list[Instruction]:
     """Returns steps that end in `refusal` for a forbidden sender, and else go on to what follows.
 
     They need the source address set aside and the VNI loaded, and they overwrite the VNI.
     """
-    program = []
-    for rule in rules:
+    program, by_default = [], senders_without_a_rule(rules, default_senders)
+    for rule in (each for each in rules if each.vni_ranges):
         verdict = _verdict(rule.networks, refusal)
         program += _skip_unless_within(rule.vni_ranges, len(verdict)) + verdict
-    for first in range(0, len(default_senders), _NETWORKS_IN_A_VERDICT):
-        program += _verdict(default_senders[first : first + _NETWORKS_IN_A_VERDICT], Instruction(_JUMP, 1))
+    for first in range(0, len(by_default), _NETWORKS_IN_A_VERDICT):
+        program += _verdict(by_default[first : first + _NETWORKS_IN_A_VERDICT], Instruction(_JUMP, 1))
     program.append(refusal)
     return [
         Instruction(_JUMP, len(program) - number) if each is _WELCOME else each

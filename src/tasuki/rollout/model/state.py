@@ -282,6 +282,11 @@ class State:
         return self.clock_origins.get("programs", 0)
 
     @property
+    def has_several_tenants(self) -> bool:
+        """Whether a host in the cluster's networks may be another tenant's, and so may send only by name."""
+        return len(self.tenants) > 1
+
+    @property
     def topology(self) -> Topology | None:
         """The stored topology, or None until the fabric first changes."""
         return self.topologies.get("fabric")

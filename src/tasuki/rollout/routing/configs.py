@@ -215,6 +215,8 @@ def _sender_rules(state: State) -> tuple[SenderRule, ...]:
     for _, tenant in sorted(state.tenants.items()):
         if tenant.senders is not None:
             rules.append(SenderRule(tenant.vni_ranges, tenant.senders))
+    if state.has_several_tenants:
+        rules.append(SenderRule((), (), closes_the_rest=True))
     return tuple(rules)
 
 

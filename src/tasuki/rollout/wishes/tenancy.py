@@ -137,6 +137,22 @@ def _check_ports_stay_guarded(state: State, tenants: Mapping[str, Tenant]) -> No
                     )
 
 
+def require_named_senders(before: State, after: State) -> None:
+    """Raise if a second tenant would shut a deployed port's hosts out, since no `senders` name them."""
+    if before.has_several_tenants or not after.has_several_tenants:
+        return
+    for deployment in deployments_of(after, None):
+        for vni in sorted(
+            port.vni for release in after.releases_of(deployment) for port in release.chain.service.host_ports
+        ):
+            if _senders_of(vni, after.tenants) is None:
+                owner = deployment.tenant or f"a tenant that has VNI {vni}"
+                raise ConflictError(
+                    f"With two tenants, a host may send on a VNI only if `senders` name it, and none do for "
+                    f"VNI {vni} of {deployment.name}. First give `senders` to {owner}."
+                )
+
+
 def _senders_of(vni: int, tenants: Mapping[str, Tenant]) -> tuple[str, ...] | None:
     for tenant in tenants.values():
         if any(first <= vni <= last for first, last in tenant.vni_ranges):

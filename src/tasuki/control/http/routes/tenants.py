@@ -22,7 +22,7 @@ Name = Annotated[str, Path(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,30}$")]
 @router.get("")
 async def list_tenants(context: Context) -> list[api.Tenant]:
     """All tenants, by name."""
-    return [views.tenant(context.state, name) for name in sorted(context.state.tenants)]
+    return [_shown(context, context.state, name) for name in sorted(context.state.tenants)]
 
 
 @router.put("/{name}")
@@ -55,11 +55,13 @@ async def put_tenant(
         else:
             raise InputError(f"There is no tenant named {name}, and a new one needs `vnis`.")
         state = tenancy.put_tenant(now, name, tenant, context.caller.name)
+        if context.directory.default_senders.hosts:
+            tenancy.require_named_senders(now.state, state)
         return repeats.remember(state, context.keyed, token_sha256=hashed, token_salt=salt)
 
     state = await context.leader.change(decide)
     context.server.open_calls.end_those_of_ended_tokens()
-    return api.NewTenant(**dict(views.tenant(state, name)), token=token)
+    return api.NewTenant(**dict(_shown(context, state, name)), token=token)
 
 
 @router.patch("/{name}")
@@ -75,7 +77,7 @@ async def change_tenant(name: Name, wanted: api.TenantRequest, context: Context)
     state = await context.change_once(decide)
     if name not in state.tenants:
         raise NotFoundError(f"This took effect, but {name} has since been removed.")
-    return views.tenant(state, name)
+    return _shown(context, state, name)
 
 
 @router.delete("/{name}", status_code=204)
@@ -83,6 +85,17 @@ async def remove_tenant(name: str, context: Context) -> None:
     """Remove a tenant, whose deployments must have been deleted. Its token stops working."""
     await context.change_once(lambda now: tenancy.remove_tenant(now, name, context.caller.name))
     context.server.open_calls.end_those_of_ended_tokens()
+
+
+def _shown(context: Context, state: State, name: str) -> api.Tenant:
+    tenant, hosts = views.tenant(state, name), context.directory.default_senders.hosts
+    if tenant.senders is not None or not (hosts and state.has_several_tenants):
+        return tenant
+    warning = (
+        f"No host in {', '.join(hosts)} can send on the VNIs of {name}, since it might be another tenant's. "
+        f"Name its hosts with `tasuki tenant set {name} --sender NETWORK`."
+    )
+    return tenant.model_copy(update={"warnings": (warning,)})
 
 
 def _rights(wanted: api.TenantRequest) -> dict[str, Any]:
