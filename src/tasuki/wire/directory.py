@@ -16,7 +16,7 @@ LOOPBACK_ONLY = ("127.0.0.0/8",)
 class DefaultSenders:
     """The networks that may send VXLAN on a VNI for which no tenant has `senders`.
 
-    The cluster's own `machines` always may, and so may loopback. Other `hosts` may until there are two tenants.
+    The cluster's own `machines` always may, loopback included. Other `hosts` may until a second tenant.
     """
 
     machines: tuple[str, ...] = LOOPBACK_ONLY

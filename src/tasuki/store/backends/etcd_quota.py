@@ -8,6 +8,7 @@ size that etcd had then goes into the key. From then on the limits hold, and the
 the operator drain and delete.
 """
 
+import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -25,7 +26,7 @@ QUOTA_KEY = PREFIX + b"quota-bytes"
 DEFAULT_QUOTA_BYTES = 2 << 30
 UNLIMITED_BYTES = 8 << 30
 """For an etcd that has no quota. Its makers advise against more."""
-RESERVE_PIECES = 16
+_RESERVE_PIECES = 64
 _RESERVE = PREFIX + b"reserve-"
 _QUOTA_FIELD = 12
 """`dbSizeQuota`, which is later than aetcd's messages."""
@@ -33,6 +34,7 @@ _QUOTA_LASTS_S = 5.0
 """The operator may restart etcd with another quota. Reading it costs a page of metrics."""
 _METRICS_WITHIN_S = 1.0
 _PIECE_WITHIN_S = 3.0
+_MEASURED_WITHIN_S = 3.0
 
 log = structlog.get_logger()
 
@@ -47,10 +49,12 @@ class Quota:
         self._assumed_bytes: int | None = None
         self._reserved_pieces = 0
         self._full_at_bytes = 0
+        self._measured = asyncio.Event()
 
     async def capacity_bytes(self, status: Any, member: EtcdConnection) -> int:
         """Return the quota of the member that has given this status. What etcd last said of it holds."""
-        if in_status := [each.data for each in UnknownFieldSet(status) if each.field_number == _QUOTA_FIELD]:
+        later_fields: Any = UnknownFieldSet(status)
+        if in_status := [each.data for each in later_fields if each.field_number == _QUOTA_FIELD]:
             self._told_bytes = int.from_bytes(in_status[0].to_bytes(8), signed=True)
         elif time.monotonic() >= self._ask_at_s:
             self._ask_at_s = time.monotonic() + _QUOTA_LASTS_S
@@ -60,11 +64,19 @@ class Quota:
         return await self._assume()
 
     async def give_up_reserve(self, *, full_at_bytes: int) -> None:
-        """A full etcd still takes deletions. Its size is stored later, once it takes writes again."""
-        self._full_at_bytes, self._reserved_pieces = max(self._full_at_bytes, full_at_bytes), 0
+        """Call this while the alarm is raised. A full etcd takes deletions, and its size is stored later.
+
+        It waits for the leader's next measurement, or tenants would take the reserve's room.
+        """
+        self._reserved_pieces = 0
         await self._call(
             "KV/DeleteRange", messages.DeleteRangeRequest(key=_RESERVE, range_end=_RESERVE + b"~")
         )
+        if full_at_bytes and not self._told_bytes:
+            self._full_at_bytes = min(full_at_bytes, self._assumed_bytes or full_at_bytes)
+            self._measured.clear()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._measured.wait(), _MEASURED_WITHIN_S)
 
     async def _assume(self) -> int:
         stored = (await self._call("KV/Range", messages.RangeRequest(key=QUOTA_KEY))).kvs
@@ -74,7 +86,7 @@ class Quota:
                 noted_bytes = self._full_at_bytes
                 await self._put(QUOTA_KEY, b"%d" % noted_bytes)
                 self._full_at_bytes = 0
-            elif not noted_bytes and self._reserved_pieces < RESERVE_PIECES:
+            elif not noted_bytes and self._reserved_pieces < _RESERVE_PIECES:
                 await self._put(b"%s%d" % (_RESERVE, self._reserved_pieces), bytes(MAX_WRITE_BYTES))
                 self._reserved_pieces += 1
         assumed_bytes = noted_bytes or DEFAULT_QUOTA_BYTES
@@ -83,6 +95,7 @@ class Quota:
             log.warning(
                 "etcd does not tell its quota", assumed_bytes=assumed_bytes, set_by=QUOTA_KEY.decode()
             )
+        self._measured.set()
         return assumed_bytes
 
     async def _put(self, key: bytes, value: bytes) -> None:
