@@ -154,6 +154,9 @@ One that is *superseded in part* says at its top by what.
 - [Adding and removing machines](decisions/adding-and-removing-machines.md)
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
 - [The store says which operator's tokens have ended](decisions/ended-tokens-are-stored.md)
+- [A restore keeps tokens, numbers and the audit trail](decisions/what-a-restore-keeps.md)
+- [An etcd that hides its quota, or is far away](decisions/an-etcd-of-ones-own.md)
+- [The page holds a session, and never a token](decisions/signing-in-to-the-page.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*
 - [The leader keeps running sums, and orders its routes](decisions/running-sums-and-route-orders.md)
 - [The leader wakes only what waits](decisions/waking-only-what-waits.md)
@@ -254,7 +257,6 @@ One that is *superseded in part* says at its top by what.
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
-- [Without `senders`, hosts in the cluster's networks can send on each other's VNIs](bugs/access/anyone-could-send-on-any-vni.md)
 - [The history of one tenant's writes can take a gigabyte of a switch](bugs/overload/padded-rows-filled-a-switch.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)

@@ -16,7 +16,7 @@ Those with no test were only read or measured earlier, and none was written for 
 | A large file delays others' edits. | P86 | The leader has one thread. | none |
 | `place` ends late. | P36 | It prefers that to a refusal, for P287. | none |
 | A paused writer blocks SQLite. | P90 | It holds the file's lock. | none |
-| A meter runs on both sides of a partition. | P59 | Buckets have no vote, so that they stop no packet (P270). | none |
+| A meter runs on both sides of a partition. | P59 | Buckets have no vote, so that they stop no packet (P270). | `tests/rollout/test_parted_meters.py` |
 | Order gets only 2 s beside a rack out of reach, and none across steered shards. | P49 | Such routes never close. Steered shards have routes of their own. | none |
 | An edit is refused beside a silent machine. | P35 | Seed 738774 of the promise check on 0.5.0. Not traced. | none |
 | A rack's address changes. | P47, P77 | The address is its machine's. | none |

@@ -18,9 +18,11 @@ blueprint, so they hold from its first datagram, before any leader has spoken. A
 | Nobody but the machines. | An upgrade would cut off every real host of every such tenant. |
 | The hosts that the tenant's ports deliver to. | It cuts off hosts that only send. The list has no bound, and the kernel's filter has. Ports with different senders cannot take trains. |
 
-**Still open.** Hosts inside the `--deliver-to` networks can send on each other's VNIs, as all of loopback can on one machine. Only `senders` says whose a host is.
+**The rest of the fix.** Hosts inside the `--deliver-to` networks could still send on each other's VNIs. Only `senders` says whose a host is, so from the second tenant on the default is the machines and loopback alone.
+The endpoints enforce that, since a check in the API would miss a restore, an upgrade and a later `--deliver-to`. Adding the second tenant is refused while it would shut a deployed port's hosts out.
+One flag closes all VNIs that have no rule: a rule for each tenant would outgrow the kernel's filter. The operator's own VNIs are closed too.
 
-**Test.** `tests/live/test_default_senders.py`, whose second test is expected to fail, and `test_a_vni_without_senders…` in `tests/emulator/node/test_hosts.py`.
+**Test.** `tests/live/test_default_senders.py`, and `test_a_vni_without_senders…` in `tests/emulator/node/test_hosts.py`.
 
 **Cost.** A host that only sends, from outside those networks, needs `senders`. Each datagram passes about twenty more BPF instructions, which was not measured.
 At first it also [turned away some of the cluster's own machines](the-clusters-own-machines-could-not-send.md).

@@ -116,7 +116,7 @@ def _of_tenant(name: str, replaced: State, restored: State) -> Iterator[str]:
             yield f"Tenant {name} had its token replaced before the backup, so its present one ends."
         return
     if before:
-        yield f"Tenant {name} is removed, and its token ends."
+        yield f"Tenant {name} is removed."
     if after and after.token_sha256:
         yield f"Tenant {name} comes back, with the last token that it is known to have had."
     elif after:

@@ -1,0 +1,51 @@
+"""In a partition, a segment whose only state is a meter stops no packet, and so runs on both sides."""
+
+from dataclasses import replace
+
+from tasuki.p4 import BUCKETS_PREFIX
+from tasuki.rollout import Build
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_domains import machines, nodes_of
+from tests.rollout.test_partitions import cut_off, idle
+from tests.support.known_issues import expect_once_mended, known_issue
+
+BUCKETS = f"{BUCKETS_PREFIX}m"
+
+
+class Metered(Scenario):
+    """Each register is a meter's buckets."""
+
+    def build(self, name: str, segments: str, **options) -> Build:
+        build = super().build(name, segments, **options)
+        [segment] = build.chain.segments
+        buckets = replace(segment.registers[0], id=f"{name}:{BUCKETS}", name=BUCKETS)
+        needs = replace(segment.needs, arrays=(replace(segment.needs.arrays[0], name=BUCKETS),))
+        segment = replace(segment, registers=(buckets,), needs=needs)
+        return replace(build, chain=replace(build.chain, segments=(segment,)))
+
+
+def parted() -> tuple[Metered, int]:
+    """Cut the two holders apart, each with a rack. Also return how many packets had met the meter by then."""
+    cluster = Metered(machines("xy"))
+    cluster.deploy("a", "X", racks=(0, 1))
+    cluster.promises.histories.show = lambda _: None  # Buckets are promised no single history.
+    with cluster.stalled():
+        cut_off(cluster, nodes_of(cluster, "x"))
+        idle(cluster, 2)
+        before = len(cluster.promises.met[f"a:{BUCKETS}"])
+        cluster.wait(3)
+    return cluster, before
+
+
+def test_both_sides_of_a_partition_pass_packets_through_the_meter():
+    cluster, before = parted()
+    met = cluster.promises.met[f"a:{BUCKETS}"][before:]
+    assert {packet.endpoint for packet in met if packet.delivered} == {"x-rack", "y-rack"}
+
+
+@known_issue("Neither side can hear what the other spends.")
+def test_no_token_of_a_parted_meter_is_spent_twice():
+    cluster, before = parted()
+    spent = cluster.promises.seen[f"a:{BUCKETS}"][before:]
+    assert spent
+    expect_once_mended(len(set(spent)) == len(spent))
