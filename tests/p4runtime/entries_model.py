@@ -67,6 +67,8 @@ class Version:
     """By table and key, what the rows do that only an undo has brought back, until it serves."""
     spared: dict[tuple, tuple | None] = field(default_factory=dict)
     """The same for all the writes that only an undo has put on top of its file."""
+    completed: dict[object, tuple] = field(default_factory=dict)
+    """What the routes do whose offsets only an undo has given back, until it serves."""
     withdrawn: dict[str, Writes] = field(default_factory=dict)
     """The revived rows that it has done without."""
     number: int = 0
@@ -112,6 +114,11 @@ class Version:
             found = {k: self.converted(origin.shape, table, k, row, may_drop=True) for k, row in rows.items()}
             room = self.capacity(table) if needs_room else None
             self.file[table] = dict([each for each in found.items() if each[1]][:room])
+
+    def has_again(self, table: str, key, rows: Table) -> bool:
+        """Say whether it has a row whose deletion cannot follow. A const entry is such a row."""
+        is_const = table == ROUTES and self.shape.has_const_routes
+        return key in ([(a, ANY) for a in CONST_ROUTES] if is_const else rows)
 
     def is_ranked(self, table: str) -> bool:
         return table == RULES or (table == ROUTES and self.shape.has_second_key)
@@ -168,6 +175,9 @@ class Change:
     serving: Version | None = None
     """Only if a pause holds the latest version back."""
     written_while_held: frozenset[tuple[str, object]] = frozenset()
+    written_offsets: dict[object, int] = field(default_factory=dict)
+    judged: dict[str, Writes] = field(default_factory=dict)
+    """The latest version's writes, once the change is made."""
 
     @property
     def stranded(self) -> Writes:
@@ -198,6 +208,11 @@ class Change:
         """Take out the rows that only a held undo has given, unless all entries are kept."""
         latest, version, serving = copy.deepcopy(self.latest), self.version, self.serving
         version.withdrawn, version.revived, version.spared = {table: {} for table in KEYS}, {}, {}
+        version.completed = {}
+        for key, offset in self.written_offsets.items():
+            if (row := latest.tables[ROUTES].get(key)) and row.offset == offset:
+                latest.filled.pop(key, None)
+                latest.completed.pop(key, None)
         noted, latest.revived = latest.revived, {}
         for (table, key), did in noted.items() if serving else ():
             row, writes = latest.tables[table].get(key), serving.writes(table)
@@ -217,6 +232,10 @@ class Change:
         did = self.latest.spared.get((table, key), ())
         return bool(self.serving) and did == does(self.latest.tables[table].get(key))
 
+    def _was_completed(self, table: str, key) -> bool:
+        did = self.latest.completed.get(key, ())
+        return bool(self.serving) and table == ROUTES and did == does(self.latest.tables[table].get(key))
+
     def _note_what_an_undo_gave(self, table: str, key, row: Row | None) -> None:
         if (table, key) in self.latest.revived:
             self.version.revived[table, key] = does(row)
@@ -229,6 +248,8 @@ class Change:
         )
         if is_spared and (self.keeps or is_undo):
             self.version.spared[table, key] = does(row)
+        if (self.keeps or is_undo) and ((is_undo and whole) or self._was_completed(table, key)):
+            self.version.completed[key] = does(row)
 
     def _is_overruled(self, table: str, key) -> bool:
         """A write that nobody made over a held file is judged by the file that serves."""
@@ -260,6 +281,9 @@ class Change:
             from_serving._merge(RULES)
             self.discarded += from_serving.discarded
             version.returned[RULES] = self.stranded.keys() & version.writes(RULES).keys()
+            self.judged[RULES] = self.stranded
+        for table in KEYS if self.serving else ():
+            self._count_again(table)
         version.file = own_file
         self.version.set_aside = self.latest.shape, aside
         trims = self.keeps is not False and latest.shape.has_offset > version.shape.has_offset
@@ -272,27 +296,45 @@ class Change:
             and does(version.tables[ROUTES].get(key)) == does(row._replace(offset=None))
         }
 
-    def _untrimmed(self, table: str, key, row: Row | None) -> Row | None:
-        for undone in reversed(self.undone or ()) if table == ROUTES else ():
-            if (whole := undone.trimmed.get(key)) and does(whole._replace(offset=None)) == does(row):
+    def _count_again(self, table: str) -> None:
+        """A write that serves is discarded by each held version that lacks it."""
+        serving, version, rows = self.serving, self.version, self.version.tables[table]
+        for key, row in serving.writes(table).items():
+            is_the_same_row = table == RULES or self.latest.has_the_key(serving.shape, table, key)
+            if is_the_same_row and key in self.judged[table]:
+                continue
+            if row:
+                new = version.converted(serving.shape, table, key, row, may_drop=self.undone is not None)
+                self.discarded += new is None or does(new) != does(rows.get(key))
+            else:
+                self.discarded += version.has_again(table, key, rows)
+
+    def _untrimmed(self, table: str, key, row: Row | None, undone: list[Version] | None = None) -> Row | None:
+        """Return a written row with the offset that an undo took from it. The serving version may have it."""
+        earlier = [each.trimmed for each in reversed((self.undone or ()) if undone is None else undone)]
+        if undone is None and self.serving and self.serving.shape.has_offset and self.keeps is not False:
+            earlier.append(self.serving.writes(ROUTES))
+        for trimmed in earlier if table == ROUTES else ():
+            if (whole := trimmed.get(key)) and does(whole._replace(offset=None)) == does(row):
                 return row._replace(offset=whole.offset)
         return None
 
-    def _converted(self, table: str, key, row: Row, *, may_drop: bool = False) -> Row | None:
-        if whole := self._untrimmed(table, key, row):
-            return self.version.converted(
-                replace(self.latest.shape, has_offset=True), table, key, whole, may_drop=True
-            )
-        return self.version.converted(
-            self.latest.shape, table, key, row, may_drop=self.undone is not None or may_drop
-        )
+    def _converted(self, table: str, key, row: Row) -> Row | None:
+        return self.version.converted(self.latest.shape, table, key, row, may_drop=self.undone is not None)
 
     def _followed(self, table: str, key, row: Row) -> Row | None:
-        version = self.version
-        is_filled = table == ROUTES and self.serving and self.latest.filled.get(key) == does(row)
-        if not is_filled:
-            may_drop = self._was_spared(table, key) and not self.serving.shape.has_offset
-            new = self._converted(table, key, row, may_drop=may_drop)
+        version, serving = self.version, self.serving
+        is_filled = table == ROUTES and serving and self.latest.filled.get(key) == does(row)
+        is_default = self.keeps is None and self.undone is None
+        is_written = key in self.judged.get(table, ())
+        if is_default and self._was_completed(table, key) and key in serving.tables[table]:
+            row, is_filled = serving.tables[table][key]._replace(order=row.order), False
+            new = version.converted(serving.shape, table, key, row, may_drop=False)
+        elif is_written and (whole := self._untrimmed(table, key, row)):
+            row, shape = whole, replace(self.latest.shape, has_offset=True)
+            new = version.converted(shape, table, key, row, may_drop=True)
+        elif not is_filled:
+            new = self._converted(table, key, row)
         elif new := version.converted(self.latest.shape, table, key, row, may_drop=True):
             new = new._replace(offset=version.added_offset or new.offset)
         if new and new.offset and (is_filled or row.offset is None):
@@ -310,6 +352,7 @@ class Change:
         latest, version, file = self.latest, self.version, self.version.file[table]
         writes, is_undo = latest.writes(table), self.undone is not None
         writes |= {key: latest.tables[table].get(key) for own, key in self.written_while_held if own == table}
+        self.judged[table] = writes
         is_gone = table == RULES and not version.capacity(table)
         rows, on_top, followed = dict(file), writes, {}
         if self.keeps:
@@ -353,7 +396,8 @@ class Change:
 
         aside, still_written = {}, version.writes(table)
         for key, row in writes.items():
-            stays = does(followed[key]) == does(rows.get(key)) if key in followed else row is None
+            stays = row is None and not version.has_again(table, key, rows)
+            stays = does(followed[key]) == does(rows.get(key)) if key in followed else stays
             self.discarded += not stays
             if not stays or key not in followed or key not in still_written:
                 aside[key] = row
@@ -386,9 +430,11 @@ class Change:
 
     def _bring_back(self, table: str, rows: Table, decided: set) -> None:
         version, met = self.version, set()
-        for shape, aside, were_filled in self._owed(table) if self.undone is not None else ():
-            for key, row in sorted(aside.items(), key=lambda item: item[1].order if item[1] else -1):
-                new = row and version.converted(shape, table, key, row, may_drop=True)
+        for shape, aside, were_filled, earlier in self._owed(table) if self.undone is not None else ():
+            for key, written in sorted(aside.items(), key=lambda item: item[1].order if item[1] else -1):
+                row = self._untrimmed(table, key, written, earlier) or written
+                own_shape = shape if row is written else replace(shape, has_offset=True)
+                new = row and version.converted(own_shape, table, key, row, may_drop=True)
                 has_room = key in rows or len(rows) < version.capacity(table)
                 if not (new if row else version.has_the_key(shape, table, key)):
                     continue
@@ -407,7 +453,7 @@ class Change:
             key for key in met if _is_written(rows.get(key), version.file[table].get(key), is_ranked)
         }
 
-    def _owed(self, table: str) -> Iterator[tuple[Shape, Writes, dict]]:
+    def _owed(self, table: str) -> Iterator[tuple[Shape, Writes, dict, list[Version]]]:
         """Yield what the undone edits have set aside, and no undo has brought back for good."""
 
         def fitting(shape: Shape, keys) -> list:
@@ -415,7 +461,7 @@ class Change:
 
         shape, own, returned = self.latest.shape, self.version.withdrawn[table], set()
         withdrawn = {key: (shape, own[key]) for key in fitting(shape, own)}
-        for undone in reversed(self.undone):
+        for place, undone in reversed([*enumerate(self.undone)]):
             shape, aside = undone.set_aside
             standing = {
                 key for key in fitting(undone.shape, undone.returned[table]) if not withdrawn.pop(key, None)
@@ -425,11 +471,12 @@ class Change:
                 shape,
                 {key: row for key, row in aside[table].items() if key not in blocked},
                 undone.were_filled,
+                self.undone[:place],
             )
             returned, own = returned | standing, undone.withdrawn[table]
             withdrawn |= {key: (shape, own[key]) for key in fitting(shape, own) if key not in returned}
         for shape in dict.fromkeys(shape for shape, _ in withdrawn.values()):
-            yield shape, {key: row for key, (own, row) in withdrawn.items() if own == shape}, {}
+            yield shape, {key: row for key, (own, row) in withdrawn.items() if own == shape}, {}, self.undone
 
     def _ranked(self, table: str, rows: Table) -> Table:
         """Rank the file's rows, then those that other files gave, and then the inserted ones."""
@@ -465,6 +512,8 @@ class Model:
     served: set[int] = field(default_factory=set)
     written_while_held: set[tuple[str, object]] = field(default_factory=set)
     """The table and the key of each write since the serving version began that has left a held file's row."""
+    written_offsets: dict[object, int] = field(default_factory=dict)
+    """The offsets that writes have given since then, if the serving version has no such parameter."""
 
     def change_to(
         self, version: Version, keeps: bool | None = None, undone: list[Version] | None = None
@@ -483,6 +532,7 @@ class Model:
             undone,
             serving=None if latest is self.serving else self.serving,
             written_while_held=written,
+            written_offsets=dict(self.written_offsets) if latest is not self.serving else {},
         )
 
     @property
@@ -496,6 +546,7 @@ class Model:
             passed_over.returned = {table: set() for table in KEYS}
         if not self.held:
             self.written_while_held.clear()
+            self.written_offsets.clear()
         self.served.add(self.serving.number)
         self.latest, version.number = version, len(self.versions) + 1
         self.versions.append(copy.deepcopy(version))

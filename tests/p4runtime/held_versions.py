@@ -10,11 +10,12 @@ import argparse
 import contextlib
 import copy
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
 
 from tasuki import api
 from tasuki.rollout.model.history import KEPT_VERSIONS
-from tests.p4runtime.entries_model import ROUTES, Change, RefusedError, Version
+from tests.p4runtime.entries_model import Change, RefusedError, Version
 from tests.p4runtime.one_switch import CHOICES, Comparison, comparison
 from tests.p4runtime.test_keeping import submit
 from tests.support.cluster import running_rig
@@ -25,8 +26,8 @@ _CHANGES = "rules_size", "has_offset", "key_bits", "value_bits", "has_second_key
 class HeldVersions(Comparison):
     """`_served` has the cluster's number of each of the model's versions."""
 
-    def run_rounds(self, rounds: int) -> None:
-        self._choices = {name: CHOICES[name] for name in _CHANGES}
+    def run_rounds(self, rounds: int, changes: Sequence[str] = _CHANGES) -> None:
+        self._choices = {name: CHOICES[name] for name in changes}
         self._served = [1]
         for _ in range(rounds):
             self._run({self.write: 1}, 5)
@@ -35,7 +36,6 @@ class HeldVersions(Comparison):
 
     def hold_versions_and_replace_them(self) -> None:
         self.client.pause(self.switch.name)
-        self._has_held_an_undo = False
         for _ in range(self.random.randint(1, 3)):
             if self.random.random() < 0.35:
                 self._hold_an_undo()
@@ -52,7 +52,6 @@ class HeldVersions(Comparison):
         abandoned = self.random.choice(self.client.versions(self.switch.name)).number
         self.history.append(f"held undo to {abandoned}")
         self.client.restore(self.switch.name, abandoned)
-        self._has_held_an_undo = True
 
     def _draw_edit(self) -> Version:
         version = self._draw_version(self._draw_shape())
@@ -72,28 +71,14 @@ class HeldVersions(Comparison):
         except RefusedError:
             expected = {"entry_does_not_fit"}
         try:
-            number, codes = submit(self.switch, **keys).version, set()
+            answer, codes = submit(self.switch, **keys), set()
         except api.RefusedError as error:
-            number, codes = 0, {each.code for each in error.reasons}
+            answer, codes = None, {each.code for each in error.reasons}
             self.history.append(str(error.reasons))
         assert codes == expected, (codes, expected)
-        if number:
-            self._keep_returned_offsets(version)
-            self._serve(version, number)
-        return bool(number)
-
-    def _keep_returned_offsets(self, version: Version) -> None:
-        """Allow the one trace that loses nothing: a written offset that a held undo has given back."""
-        if self._has_held_an_undo and version.shape.has_offset > self.model.latest.shape.has_offset:
-            listed, routes = self.client.entries(self.switch.name).table_entries, version.tables[ROUTES]
-            for key, whole in (each for earlier in self.model.versions for each in earlier.trimmed.items()):
-                row = (
-                    routes[key]._replace(offset=whole.offset)
-                    if key in version.writes(ROUTES).keys() & routes.keys()
-                    else None
-                )
-                if row and row.value == whole.value and version.spelt(ROUTES, key, row) in listed:
-                    routes[key] = row
+        if answer:
+            self._serve(change, answer)
+        return bool(answer)
 
     def undo_to_one_that_served(self) -> None:
         versions, latest = self.model.versions, self.client.deployment(self.switch.name).version
@@ -102,11 +87,13 @@ class HeldVersions(Comparison):
         )
         self.history.append(f"undo to {self._served[place]}")
         restored = copy.deepcopy(versions[place])
-        Change(self.model.latest, restored, undone=versions[place + 1 :]).make()
-        self._serve(restored, self.client.restore(self.switch.name, self._served[place]).version)
+        (change := Change(self.model.latest, restored, undone=versions[place + 1 :])).make()
+        self._serve(change, self.client.restore(self.switch.name, self._served[place]))
 
-    def _serve(self, version: Version, number: int) -> None:
+    def _serve(self, change: Change, answer: api.Acknowledgement) -> None:
+        version, number = change.version, answer.version
         self.history.append(f"version {number} serves {version.tables}")
+        assert answer.discarded_rows == change.discarded, (answer, change.discarded)
         self.client.resume(self.switch.name)
         self.client.wait_until_live(self.switch.name, number)
         self.model.acknowledge(version)
@@ -117,13 +104,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--rounds", type=int, default=100)
+    parser.add_argument("--changes", nargs=3, default=_CHANGES, help="Edit only these parts of the program.")
     given = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as folder,
         running_rig(Path(folder)) as rig,
         comparison(rig, given.seed, kind=HeldVersions) as both,
     ):
-        both.run_rounds(given.rounds)
+        both.run_rounds(given.rounds, given.changes)
 
 
 if __name__ == "__main__":

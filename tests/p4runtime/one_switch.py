@@ -160,6 +160,10 @@ class Comparison:
             assert expected, "it should have been refused"
             model.serving.tables[table], model.latest.tables[table] = expected[1], expected[0]
             latest = replace(model.latest, file=model.latest.file | model.latest.kept_file)
+            if table == ROUTES:
+                model.written_offsets.pop(key, None)
+                if verb != DELETE and latest.shape.has_offset > model.serving.shape.has_offset:
+                    model.written_offsets[key] = row.offset
             model.written_while_held.discard((table, key))
             if key in latest.writes(table) and model.serving.has_the_key(latest.shape, table, key):
                 model.written_while_held.add((table, key))

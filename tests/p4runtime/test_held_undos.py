@@ -85,6 +85,6 @@ def test_an_undo_brings_back_the_rows_that_a_forgotten_held_version_discarded(ne
     write(switch, insert=[rule(1, 11)])
     switch.rig.client.pause(switch.name)
     for _ in range(KEPT_VERSIONS + 2):
-        submit(switch, **held, accept_loss=True)
+        assert submit(switch, **held, accept_loss=True).discarded_rows == 1
     resume(switch)
     assert undo(switch, 1) == [rule(1, 11)]

@@ -241,7 +241,6 @@ def test_an_edit_may_do_without_the_arguments_that_a_held_undo_gave_back(new_swi
     assert client.entries(switch.name).table_entries == [route(1, 10)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The file's row is taken for the trimmed one.")
 def test_an_undo_removes_a_files_row_that_equals_a_trimmed_and_deleted_one(new_switch):
     switch = new_switch(**PLAIN.keys())
     switch.deploy(**OFFSET_KEYS)
@@ -251,3 +250,64 @@ def test_an_undo_removes_a_files_row_that_equals_a_trimmed_and_deleted_one(new_s
     switch.deploy(**PLAIN.keys(route(1, 10)))
     undo(switch, 1)
     assert switch.rig.client.entries(switch.name).table_entries == []
+
+
+@pytest.mark.parametrize("is_removed_again", [False, True])
+def test_a_trimmed_row_gets_its_argument_back_although_a_file_has_given_it_too(new_switch, is_removed_again):
+    switch = trimmed(new_switch)
+    switch.deploy(**PLAIN.keys(route(1, 10)))
+    if is_removed_again:
+        switch.deploy(**PLAIN.keys())
+    undo(switch, 2)
+    assert met(switch, 1).route == 17
+
+
+def trimmed(new_switch):
+    """Version 3 serves, and has done without the offset 7 of a route that was written to version 2."""
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    undo(switch, 1)
+    return switch
+
+
+@pytest.mark.parametrize("is_kept_between", [False, True])
+def test_an_argument_that_a_held_undo_gave_back_ends_with_that_undo(new_switch, is_kept_between):
+    switch = trimmed(new_switch)
+    switch.rig.client.pause(switch.name)
+    switch.rig.client.restore(switch.name, 2)
+    if is_kept_between:
+        submit(switch, **OFFSET_KEYS, keep_entries=True)
+    assert switch.rig.client.entries(switch.name).table_entries == [offset_route(1, 10, 7)]
+    assert losses(switch, **WITH_OFFSET.keys()) == [("entry_does_not_fit",)]
+    submit(switch, **OFFSET_KEYS, max_hops=20)
+    resume(switch)
+    assert met(switch, 1).route == 15
+
+
+def test_rates_that_a_held_undo_gave_back_end_with_that_undo_and_come_with_the_next(new_switch):
+    switch = new_switch(**METERED)
+    write(switch, insert=[externs.host(1, meter_config=externs.bursts(1, 2))])
+    switch.deploy(**UNMETERED)
+    switch.rig.client.pause(switch.name)
+    switch.rig.client.restore(switch.name, 1)
+    assert rated(switch) == [True]
+    assert submit(switch, **METERED).discarded_rows == 0
+    resume(switch)
+    assert rated(switch) == [False]
+    undo(switch, 1)
+    assert rated(switch) == [True]
+
+
+@pytest.mark.parametrize(("given_by", "offset"), [("an undo", 7), ("added_params", 5)])
+def test_a_held_versions_argument_is_kept_once_a_write_has_given_the_same(new_switch, given_by, offset):
+    switch = trimmed(new_switch)
+    client = switch.rig.client
+    client.pause(switch.name)
+    client.restore(switch.name, 2) if given_by == "an undo" else submit(switch, **OFFSET_KEYS)
+    write(switch, modify=[offset_route(1, 10, offset)])
+    assert losses(switch, **PLAIN.keys(max_hops=20)) == [("entry_does_not_fit",)]
+    for _ in range(2):
+        submit(switch, **WITH_OFFSET.keys(added_params={"route": {"offset": 6}}))
+    resume(switch)
+    assert met(switch, 1).route == 10 + offset

@@ -12,6 +12,7 @@ catalog      a version's schema with the entries that it starts from
 following    an item of one version, converted for another
 filling      which arguments `added_params` gave, and nobody wrote
 enum_members which members of plain enums a row has
+written_arguments  which arguments a write gave that an older version lacks
 rows         entries as their writer thinks of them
 comparing    what the present rows differ by from a file's
 drift        how many rows of each table differ from a file's

@@ -67,6 +67,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     """The new version's rows that an unserved undo has brought back."""
     spared: Noted = {}
     """Its written rows that only an unserved undo has put on top of its file."""
+    completed: Noted = {}
+    """Its written rows to which an unserved undo has given arguments or rates back."""
     withdrawn: dict[Space, Differences] = {}
     """The revived rows of a held version that the edit did not keep. See `reviving.py`."""
     ranks: dict[Space, list[bytes]] = {}
@@ -77,7 +79,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
 
     @property
     def is_empty(self) -> bool:
-        return not (self.writes or self.filled or self.revived or self.spared or self.withdrawn or self.ranks)
+        unwritten = self.filled or self.revived or self.spared or self.completed
+        return not (self.writes or unwritten or self.withdrawn or self.ranks)
 
     def rows_of(self, space: Space) -> EarlierRows:
         return EarlierRows(self.schema, self.writes.get(space, {}), self.were_filled.get(space, {}))
@@ -130,7 +133,10 @@ class Edit:
     revived: Mapping[Space, Differences] = field(default_factory=dict)
     """What only a held undo has given the version that it starts from."""
     spared: Noted = field(default_factory=dict)
-    """As in the `SetAside` of the version that it starts from, if a pause holds that back."""
+    completed: Noted = field(default_factory=dict)
+    """Both as in the `SetAside` of the version that it starts from, if a pause holds that back."""
+    is_held: bool = False
+    """Whether a pause holds the latest version back."""
 
     def file_of(self, space: Space) -> Catalog:
         return self.kept.get(space, self.file)

@@ -2,11 +2,11 @@
 
 Until a version serves, the values that it gives to added parameters are its own, and nobody's data. The next
 version may do without them, or give others. A row is known by its key and its body, so a write that changes
-the row makes all its arguments written ones.
+the row makes all its arguments written ones. `written_arguments.py` has the writes that change nothing.
 """
 
 import hashlib
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 
 from tasuki.entries import items
 from tasuki.entries.items import SESSION_SPACES, Space
@@ -36,6 +36,11 @@ def note_filled(filled: Filled, names: Set[str], key: bytes, body: bytes) -> Non
     for name in names:
         if name.rpartition(" ")[0] in actions:
             filled.setdefault(name, set()).add(_fingerprint(key, body))
+
+
+def forget_filled(filled: Filled, names: Iterable[str], key: bytes, body: bytes) -> None:
+    for name in names:
+        filled.get(name, set()).discard(_fingerprint(key, body))
 
 
 def _fingerprint(key: bytes, body: bytes) -> bytes:

@@ -50,6 +50,8 @@ class Kind(enum.IntEnum):
     DEFAULT = 1
     MEMBER = 2
     GROUP = 3
+    NOTE = 4
+    """No entity, but a fact about a write: see `written_arguments.py`."""
 
 
 class Space(NamedTuple):
@@ -271,7 +273,7 @@ def unpack(space: Space, key: bytes, body: bytes, tables: Mapping[str, TableSign
             return DefaultAction(space.name, calls[0] if calls else None, held.metadata)
         case Kind.MEMBER:
             return Member(space.name, _decode_id(key), calls[0] if calls else None)
-        case Kind.GROUP:
+        case _:
             members = tuple((_decode_id(source.key), source.weight) for source in held.sources)
             return Group(space.name, _decode_id(key), members, held.metadata)
 

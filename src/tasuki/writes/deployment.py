@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from msgspec import structs
 
-from tasuki.entries import Catalog, Change, Contents, Rejection, Schema, Space, View
+from tasuki.entries import Catalog, Change, Contents, Kind, Rejection, Schema, Space, View
 from tasuki.entries.drift import Drift, drift_from
 from tasuki.entries.edits import Edit, Merged, Serving, SetAside
 from tasuki.entries.items import ORDER_BITS, encode
@@ -310,10 +310,10 @@ class DeploymentWrites:
         opened = self._opened_for(origin)
         return merge(opened.catalog, opened.contents.copy_to_read() if on_a_copy else opened.contents, edit)
 
-    def as_serving(self, version: int, file: Catalog) -> Serving:
-        """Return a copy of a version's entries, for an edit that starts from a later version."""
+    def as_serving(self, version: int, file: Catalog, *, as_a_copy: bool = True) -> Serving:
+        """Return a version's entries, for an edit that starts from a later version."""
         opened = self._opened_for(version)
-        return Serving(opened.catalog, opened.contents.copy_to_read(), file)
+        return Serving(opened.catalog, opened.contents.copy_to_read() if as_a_copy else opened.contents, file)
 
     def writes_to(self, version: int, file: Catalog) -> Generator[None, None, SetAside]:
         """Return all that a version's entries differ by from a file."""
@@ -347,8 +347,9 @@ class DeploymentWrites:
             holders = [other for other in sharing if other.can_hold(space)]
             return space in written or any(o.is_writable(space) or schema.is_writable(space) for o in holders)
 
-        if merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
-            records = yield from log_without(self._log_of(lineage), merged.cut_off, merged.patched)
+        notes = {space for space in written if space.kind is Kind.NOTE}
+        if notes or merged.rewritten or merged.patched or any(map(has_a_past, merged.cut_off)):
+            records = yield from log_without(self._log_of(lineage), merged.cut_off | notes, merged.patched)
             lineage = self._branch(lineage, schema, records)
             self._opened[lineage] = _Opened(merged.catalog, Contents())
             if merged.rewritten:

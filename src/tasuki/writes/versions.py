@@ -22,6 +22,7 @@ from tasuki.entries import (
 )
 from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
 from tasuki.entries.enum_members import members_in_row
+from tasuki.entries.filling import parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import (
@@ -37,6 +38,7 @@ from tasuki.entries.items import (
 from tasuki.entries.partial import completed, has_more_than_an_action
 from tasuki.entries.rows import rates_table
 from tasuki.entries.runs import Run
+from tasuki.entries.written_arguments import arguments_in, note_of, notes_of
 from tasuki.p4.bmv2.enums import Holder
 from tasuki.p4.key_conversion import CannotFollowError
 from tasuki.rollout.model.deployment_records import DisputedNumbers
@@ -113,6 +115,7 @@ class JointTransaction:
             for version in self._newest.values()
         }
         self._differs: dict[tuple[Version, Space], bool] = {}
+        self._lacking: dict[tuple[Version, Space], set[str]] = {}
         self._step = Step(_ITEMS_IN_A_STEP)
         self._folded_items = self._work_bytes = 0
         self.size_bytes = self.unlogged_bytes = 0
@@ -344,6 +347,7 @@ class JointTransaction:
                 key = self._key_in(version, space, key)
                 if version.schema.is_writable(space) and not contents.is_in_use(space, key):
                     transaction.put(space, key, None)
+                    self._note_arguments(version, space, key, None)
             return None
         if space in SESSION_SPACES and not version.schema.session_spaces:
             raise CannotFollowError("it has no clones")
@@ -356,8 +360,21 @@ class JointTransaction:
                 lacking = self._own.contents.get(source.space, source.key)
                 if rejection := self._copy(version, source.space, source.key, lacking):
                     return rejection
+        self._note_arguments(version, space, key, value)
         rejection = transaction.set(space, key, order_in(contents.get(space, key) or value), body)
         return rejection or self._require_fit([(space, key, None, contents.get(space, key))], version)
+
+    def _note_arguments(self, version: Version, space: Space, key: bytes, value: bytes | None) -> None:
+        """Record beside an older version's copy of a row which of its written arguments that lacks."""
+        latest, notes = self._latest.schema, notes_of(space)
+        if not version.is_older:
+            return
+        if (lacking := self._lacking.get((version, space))) is None:
+            lacking = parameters_of(latest, space) - parameters_of(version.schema, space)
+            self._lacking[version, space] = lacking
+        note = note_of(arguments_in(latest, space, value, lacking)) if value and lacking else None
+        if note != version.contents.get(notes, key):
+            self._transactions[version.lineage].put(notes, key, note)
 
     def _require_fit(self, steps: Iterable[_Step], newest: Version) -> Rejection | None:
         """Reject a lineage's steps if one of the versions that share it could not hold their items."""

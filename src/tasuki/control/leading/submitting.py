@@ -37,7 +37,7 @@ from tasuki.control.leading.leader import Document, Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
-from tasuki.entries import Schema, Space, View
+from tasuki.entries import Catalog, Schema, Space, View
 from tasuki.entries.comparing import Differences
 from tasuki.entries.drift import Drift, drift_from
 from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
@@ -165,7 +165,7 @@ class _Edit:
         undone = self._set_aside_after(self.submission.restores or self._origin, through=self._origin)
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
-        is_plain &= not (self._stranded_in or self.heritage.restored_files)
+        is_plain &= not (self._stranded_in or self._replaced_behind_a_pause or self.heritage.restored_files)
         reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
         reads_held_writes |= bool((held := await self._left_by_the_held_version()) and held.revived)
         moved = await self._moved_members()
@@ -253,7 +253,8 @@ class _Edit:
         """Return None if the present entries are damaged, and are to be replaced anyway."""
         try:
             edit = await self._edit(document, file, undone)
-            return await self.leader.entries.merge(self.known, self._origin, edit, dry=self.dry or is_plain)
+            serving, dry = await self._serving(), self.dry or is_plain
+            return await self.leader.entries.merge(self.known, self._origin, edit, serving, dry=dry)
         except NotFoundError:
             if not (is_plain or self._mode is Mode.REPLACE):
                 raise
@@ -272,6 +273,14 @@ class _Edit:
     def _stranded_in(self) -> int | None:
         """The version whose stranded writes the edit keeps."""
         return None if self._mode is Mode.REPLACE else self.heritage.stranded_in
+
+    @property
+    def _replaced_behind_a_pause(self) -> int | None:
+        """The version that serves, if the edit replaces a held one's entries, and so its writes too."""
+        serving = self._serving_release
+        if not (serving and self._mode is Mode.REPLACE and self.heritage.is_held and self._waiting_origin):
+            return None
+        return None if self.leader.entries.has_only_its_file(self.known, serving.version) else serving.version
 
     @property
     def _waiting_origin(self) -> Version | None:
@@ -424,16 +433,19 @@ class _Edit:
         passed_over = self._set_aside_after(self._origin + 1, through=self.known.version)
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
-        edit = Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())
+        edit = Edit(self._mode, given, next_file, files[latest.file], set_aside, saved)
         if self._stranded_in and latest.set_aside and not self.heritage.is_held:
             with contextlib.suppress(NotFoundError):  # The blob is damaged: all arguments count as written.
                 edit = replace(edit, filled=SetAside.decode(await blobs.get(latest.set_aside)).filled)
         held = await self._left_by_the_held_version()
         revived = await self._revived(held.revived) if held else {}
         if held and self._origin == self.known.version:
-            edit = replace(edit, revived=revived, spared=held.spared, filled=held.filled)
+            edit = replace(
+                edit, revived=revived, spared=held.spared, completed=held.completed, filled=held.filled
+            )
         return replace(
             edit,
+            is_held=self.heritage.is_held,
             held=await self._held_differences(revived, held.filled if held else {}),
             kept={space: files[each] for space, each in _by_space(kept).items()},
             last_kept={space: files[each] for space, each in _by_space(last_kept).items()},
@@ -470,8 +482,9 @@ class _Edit:
         earlier = self._set_aside_after(self._origin, through=latest.number)
         return [present, *[SetAside.decode(await self.leader.blobs.get(each)) for each in earlier]]
 
-    async def _serving(self) -> Serving | None:
-        return await self._entries_of(self._stranded_in) if self._stranded_in else None
+    async def _serving(self) -> tuple[int, Catalog] | None:
+        number = self._stranded_in or self._replaced_behind_a_pause
+        return (number, await self._files.stored(self._version(number).file, number)) if number else None
 
     async def _entries_of(self, number: int) -> Serving:
         file = await self._files.stored(self._version(number).file, number)

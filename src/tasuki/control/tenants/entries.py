@@ -356,9 +356,18 @@ class Entries:
             return writes.as_serving(version, file)
 
     async def merge(
-        self, deployment: Deployment, origin: int, edit: Edit, *, dry: bool
+        self,
+        deployment: Deployment,
+        origin: int,
+        edit: Edit,
+        serving: tuple[int, Catalog] | None,
+        *,
+        dry: bool,
     ) -> tuple[Merged, Kept | None]:
         """Work out a coming version's entries. There is no `Kept` if it has misfits, or keeps nothing.
+
+        `serving` has the number and the file of an earlier version that serves. Its rows are read in the same
+        turn as the origin's, since a write that only one of them showed would be undone.
 
         Unless the run is `dry`, a version that keeps entries gets every later write, until `end_admission`.
         """
@@ -370,6 +379,8 @@ class Entries:
                 since_the_save = await in_steps(writes.writes_to(saved, writes.catalog_of(saved)))
                 since_the_save.were_filled = edit.held[0].were_filled if edit.held else {}
                 edit = replace(edit, saved=(since_the_save, *edit.saved))
+            if serving:
+                edit = replace(edit, serving=writes.as_serving(*serving, as_a_copy=dry))
             merging = writes.merge(origin, edit, on_a_copy=dry)
             if dry:
                 await turn.aclose()

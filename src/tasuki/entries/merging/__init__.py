@@ -21,8 +21,9 @@ layout       the merged rows as a base and a log
 undoing      bringing back what edits have set aside
 
 stranded     the writes that the version which serves has, and a held one lacks
+discards     how many of those the new version lacks too
 held_writes  which differences of held versions are writes
-reviving     which rows only a held undo has brought back
+reviving     which rows and arguments only a held version has given, and nobody has written
 ```
 """
 

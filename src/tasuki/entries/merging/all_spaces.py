@@ -9,8 +9,10 @@ from tasuki.entries.edits import Edit, Merged, Mode, SetAside
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import Space
 from tasuki.entries.merging import shortcuts
+from tasuki.entries.merging.discards import count_again
 from tasuki.entries.merging.job import Job
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
+from tasuki.entries.merging.reviving import without_written_arguments
 from tasuki.entries.merging.stranded import Stranded
 from tasuki.entries.merging.undoing import Undoing, stranded_in
 from tasuki.entries.packed import size_bytes_of
@@ -20,10 +22,12 @@ from tasuki.entries.schema import Schema
 
 def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
     """Merge an edit into the `contents` of the latest version, which do not change."""
+    if edit.serving:
+        edit = yield from without_written_arguments(edit, latest.schema, contents, edit.serving)
     base: dict[Space, Items] = {}
     merged = Merged(Catalog(edit.given.schema, base), SetAside(latest.schema, {}), edit.given)
     job, stranded = Job(latest, contents, edit, merged, base), None
-    if edit.serving:
+    if edit.serving and edit.mode is not Mode.REPLACE:
         job.completing = Undoing([*edit.undone, (yield from stranded_in(edit.serving, job.origin))], merged)
         if edit.mode is Mode.UNDO:
             job.undoing = job.completing
@@ -39,6 +43,12 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
             yield from _merge_space(job, space, FromServing())
     if edit.saved and edit.mode is Mode.UNDO:
         yield from job.undoing.keep_arguments_of(edit.saved[0])
+    if edit.serving and edit.is_held and not merged.misfits:
+        direct = job.straight_from(edit.serving, merged)
+        for space in direct.old_spaces:
+            yield
+            is_counted = stranded and space not in job.old_spaces and space in job.new_spaces
+            yield from () if is_counted else count_again(direct, job, space)
     _require_room(job)
     return merged
 

@@ -1,6 +1,7 @@
 """Converts one space's rows for the new version, and compares them with the new file's."""
 
 import contextlib
+import dataclasses
 from collections.abc import Container
 from dataclasses import dataclass, field
 
@@ -80,8 +81,20 @@ class Conversion:
 
 
 def has_again(job: Job, space: Space, key: bytes, rows: Container[bytes]) -> bool:
-    """Say whether the new version has a row whose deletion could not follow. Its keys may be renamed."""
+    """Say whether the new version has a row whose deletion could not follow.
+
+    Its keys may have other masks, or other names.
+    """
     with contextlib.suppress(CannotFollowError):
         return job.follower.key(space, key, rows) in rows
     old, new = (each.tables.get(space.name) for each in (job.origin, job.schema))
-    return bool(old and new and old.keys != new.keys and key in rows)
+    if not (old and new and old.keys != new.keys):
+        return False
+    masks = {each.name: each.mask for each in new.keys}
+    keys = tuple(dataclasses.replace(each, mask=masks.get(each.name)) for each in old.keys)
+    tables = {**job.origin.tables, space.name: dataclasses.replace(old, keys=keys)}
+    with contextlib.suppress(CannotFollowError):
+        return (
+            Follower(dataclasses.replace(job.origin, tables=tables), job.schema).key(space, key, rows) in rows
+        )
+    return key in rows

@@ -5,7 +5,7 @@ from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import Differences, file_rows, written_rows
 from tasuki.entries.contents import Contents
 from tasuki.entries.documents import describe
-from tasuki.entries.edits import Edit, Merged, Mode
+from tasuki.entries.edits import Edit, Merged, Mode, Serving
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Kind, Space
 from tasuki.entries.merging.undoing import Undoing
@@ -39,7 +39,14 @@ class Job:
         self.follower = Follower(self.origin, self.schema, drops_arguments=edit.mode is Mode.UNDO)
         self.undoing = self.completing = Undoing(edit.undone, merged)
         """The writes that come back, and those that only give rows their lost arguments."""
+        self.judged: dict[Space, Differences] = {}
+        """The writes to each space that was merged row by row, if the origin does not serve."""
         self.step = items.Step(ITEMS_IN_A_STEP)
+
+    def straight_from(self, serving: Serving, merged: Merged) -> "Job":
+        """Return the same edit, applied to the version that serves."""
+        edit = Edit(self.edit.mode, self.edit.given, self.edit.file, serving.file)
+        return Job(serving.catalog, serving.contents, edit, merged, self.base)
 
     def present_and_file(self, space: Space) -> Steps[tuple[Rows, Rows]]:
         """Return the origin's rows, as they are without the withdrawn ones, and those of its file."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.comparing import (
     Differences,
@@ -23,7 +24,7 @@ from tasuki.entries.merging.conversion import Conversion, has_again
 from tasuki.entries.merging.held_writes import keys_written_while_held
 from tasuki.entries.merging.job import MOST_MISFITS_NAMED, Job
 from tasuki.entries.merging.layout import Followed
-from tasuki.entries.merging.reviving import fingerprint_of, note_row
+from tasuki.entries.merging.reviving import is_noted, note_row
 from tasuki.entries.merging.undoing import Trimming
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, is_a_meter, item_spaces, rates_table, rows_in
 from tasuki.p4.key_conversion import CannotFollowError
@@ -41,6 +42,8 @@ class FromServing:
     """Each of its writes that the origin has too, with the row that its own file has in that place."""
     new_keys: dict[bytes, bytes] = field(default_factory=dict)
     """The keys that the origin's rows get straight from it. The way through the origin may lose bits."""
+    incomplete: dict[bytes, tuple[Original, p4.MeterConfig | None]] = field(default_factory=dict)
+    """Its own body and rates for each of the origin's rows that only a held undo has completed."""
     overruled: set[bytes] = field(default_factory=set)
     """The origin's writes that give way, since the new file has changed the serving file's row."""
 
@@ -58,18 +61,21 @@ class SpaceMerge:
         job, space, held = self._job, self._space, self._edit.held
         if space not in job.old_spaces:
             return
-        saved = [each.rows_of(space) for each in self._edit.saved if space in each.writes]
-        trimmed = (yield from job.completing.trimmed_rows(space)) if space in job.new_spaces else []
-        if self._mode is Mode.UNDO:
-            saved, trimmed = [], saved + trimmed
-        if saved or trimmed:
-            present, _ = yield from job.present_and_file(space)
-            self._originals = yield from originals_of(present, saved, trimmed, job.follower, space)
         if any(space in each.writes for each in held) and job.origin.is_writable(space):
             present = yield from rows_in(job.contents.spaces, job.origin, space)
             keys = yield from keys_written_while_held(held, job.origin, present, space)
             shown, _ = yield from job.writes_and_file(space)
             self._written_while_held = [key for key in keys if key not in shown]
+        if space in job.new_spaces and (trimmed := job.completing.trimmed_rows(space)):
+            # A file's row may equal a trimmed one that was deleted. Only a written row gets arguments back.
+            present, before = yield from job.present_and_file(space)
+            writes = yield from written_rows(present, before, job.origin, space)
+            rows = {key: present[key] for key in (*writes, *self._written_while_held) if key in present}
+            self._originals = yield from originals_of(rows, [], trimmed, job.follower, space)
+        if saved := [each.rows_of(space) for each in self._edit.saved if space in each.writes]:
+            present, _ = yield from job.present_and_file(space)
+            needed, optional = ([], saved) if self._mode is Mode.UNDO else (saved, [])
+            self._originals |= yield from originals_of(present, needed, optional, job.follower, space)
 
     @property
     def has_hidden_writes(self) -> bool:
@@ -90,6 +96,17 @@ class SpaceMerge:
             else:
                 before.pop(key, None)
 
+    def _take_back_what_an_undo_completed(self, present: Rows) -> Steps[Rows]:
+        """Return the rows that have lost their rates by that, as they were."""
+        rated = Rows()
+        for key, (original, rates) in self._from_serving.incomplete.items():
+            if self._job.step.is_full_after(None):
+                yield
+            self._originals[key] = original
+            if present[key].rates and not rates:
+                rated[key], present[key] = present[key], Row(present[key].order, present[key].body)
+        return rated
+
     # The merge
 
     def run(self, *, may_keep_its_log: bool) -> Steps[None]:
@@ -100,8 +117,11 @@ class SpaceMerge:
         if present and has_ranks(job.origin, space) and (order := (yield from kept_order(present, before))):
             self._own.ranks[space] = order
         yield from self._uncover_writes(present, before)
+        unrated = yield from self._take_back_what_an_undo_completed(present)
         writes = yield from written_rows(present, before, job.origin, space)
         writes |= {key: present.get(key) for key in (*self._originals, *self._written_while_held)}
+        if self._edit.serving:
+            job.judged[space] = writes
         if space not in job.new_spaces:
             yield from self._set_aside(Conversion(job, space, before, {}), writes, {}, {})
             job.merged.cut_off.update(item_spaces(job.origin, space) if writes else ())
@@ -120,6 +140,9 @@ class SpaceMerge:
             yield from job.undoing.bring_back(space, rows, file, written, conversion.row)
         yield from self._add_writes_that_serve(rows, file)
         yield from self._set_aside(conversion, writes, followed, rows)
+        if unrated and rates_table(job.schema, space):  # A later undo is to give those rates back after all.
+            self._own.writes.setdefault(space, {}).update(unrated)
+            self._own.trimmed.setdefault(space, {}).update(dict.fromkeys(unrated, True))
         yield from self._lay_out(conversion, rows, present, followed, may_keep_its_log=may_keep_its_log)
 
     def _const_rows(self) -> Steps[Rows]:
@@ -155,7 +178,6 @@ class SpaceMerge:
         were_filled, are_filled = self._own.filled.pop(space, {}), Filled()
         parameters = parameters_of(job.schema, space)
         added = parameters - parameters_of(job.origin, space) if layer else set()
-        only_held = self._parameters_since_serving() - parameters if space in self._edit.spared else set()
         for key, row in layer.items():
             if job.step.is_full_after(row.body if row else None):
                 yield
@@ -164,8 +186,6 @@ class SpaceMerge:
                 filled = (
                     original.filled if original else filled_in(were_filled, key, row.body) if row else set()
                 )
-                if only_held and self._was_spared(key, row):
-                    filled = filled | only_held
                 new_key, new_row = conversion.row(key, row, filled, original)
                 new_key = self._from_serving.new_keys.get(key, new_key)
                 if taken.get(new_key) and new_row:
@@ -184,13 +204,6 @@ class SpaceMerge:
             self._own.filled[space] = are_filled
         return followed
 
-    def _parameters_since_serving(self) -> set[str]:
-        """An edit may do without the arguments that only a held undo has given back."""
-        serving, space = self._edit.serving, self._space
-        if serving is None or not serving.catalog.schema.can_hold(space):
-            return set()
-        return parameters_of(self._job.origin, space) - parameters_of(serving.catalog.schema, space)
-
     def _must_follow(self, conversion: Conversion, key: bytes) -> bool:
         if not self._job.origin.is_writable(self._space) or self._mode in (Mode.REPLACE, Mode.UNDO):
             return False
@@ -207,12 +220,12 @@ class SpaceMerge:
                 yield
             if mode is Mode.KEEP and key in self._edit.revived.get(space, ()):
                 note_row(self._own.revived, space, *followed[key])
-            spares_it = mode is Mode.UNDO and (key in self._originals or conversion.file_has_changed(key))
-            if spares_it or was_spared(self._job, space, key, present.get(key)):
+            is_completed = mode is Mode.UNDO and key in self._originals
+            spares_it = is_completed or (mode is Mode.UNDO and conversion.file_has_changed(key))
+            if spares_it or is_noted(self._edit.spared, space, key, present.get(key)):
                 note_row(self._own.spared, space, *followed[key])
-
-    def _was_spared(self, key: bytes, row: Row | None) -> bool:
-        return was_spared(self._job, self._space, key, row)
+            if is_completed or is_noted(self._edit.completed, space, key, present.get(key)):
+                note_row(self._own.completed, space, *followed[key])
 
     def _put_on_top(self, conversion: Conversion, rows: Rows, followed: Followed) -> Steps[None]:
         job, mode, added = self._job, self._mode, []
@@ -322,9 +335,3 @@ class SpaceMerge:
             shortcuts.keep_as_it_is(job, space)
         else:
             yield from layout.cut_off(job, space, rows)
-
-
-def was_spared(job: Job, space: Space, key: bytes, row: Row | None) -> bool:
-    """Say whether only a held undo has put this write on top of the last file."""
-    spared = job.edit.spared.get(space, {})
-    return key in spared and spared[key] == fingerprint_of(row)

@@ -5,17 +5,25 @@ it *withdraws* them, unless it keeps all entries. They are then set aside as if 
 
 An undo also *spares* the writes to rows that its file changes, which an edit would discard. Its file is no
 reason for the next edit to keep those: that edit's file is compared with the one that serves.
+
+And an undo *completes* rows that stayed, with the arguments and rates that they had lost. The next edit takes
+such a row from the version that serves.
 """
 
 import contextlib
+import dataclasses
 import hashlib
 
 from tasuki.entries import items
 from tasuki.entries.comparing import Differences, file_rows, written_rows
-from tasuki.entries.edits import Noted, Serving
+from tasuki.entries.contents import Contents
+from tasuki.entries.edits import Edit, Noted, Serving
+from tasuki.entries.filling import forget_filled
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
 from tasuki.entries.rows import ITEMS_IN_A_STEP, Row, Steps, rows_in
+from tasuki.entries.schema import Schema
+from tasuki.entries.written_arguments import arguments_in, notes_of, read_note
 from tasuki.p4.key_conversion import CannotFollowError
 
 
@@ -46,6 +54,35 @@ def still_revived(noted: Noted, held: Serving, serving: Serving) -> Steps[dict[S
             if fingerprint_of(row) == fingerprint and not _is_among(writes, follower, space, key, row):
                 revived.setdefault(space, {})[key] = row
     return revived
+
+
+def without_written_arguments(
+    edit: Edit, origin: Schema, contents: Contents, serving: Serving
+) -> Steps[Edit]:
+    """Drop from an edit's `filled` and `completed` rows those whose arguments a write has since given too."""
+    filled = {space: {name: set(rows) for name, rows in each.items()} for space, each in edit.filled.items()}
+    completed = {space: dict(rows) for space, rows in edit.completed.items()}
+    follower, step = Follower(serving.catalog.schema, origin), items.Step(ITEMS_IN_A_STEP)
+    for space in filled.keys() | completed.keys():
+        present = contents.spaces.get(space, {})
+        for served_key, note in serving.contents.spaces.get(notes_of(space), {}).items():
+            if step.is_full_after(note):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                if value := present.get(key := follower.key(space, served_key, present)):
+                    written = read_note(note)
+                    own = arguments_in(origin, space, value, written)
+                    same = [name for name in own if own[name] == written[name]]
+                    forget_filled(filled.get(space, {}), same, key, items.body_in(value))
+                    if same:
+                        completed.get(space, {}).pop(key, None)
+    return dataclasses.replace(edit, filled=filled, completed=completed)
+
+
+def is_noted(noted: Noted, space: Space, key: bytes, row: Row | None) -> bool:
+    """Say whether a row is among some that an undo has noted, and has not changed since."""
+    rows = noted.get(space, {})
+    return key in rows and rows[key] == fingerprint_of(row)
 
 
 def _is_among(writes: Differences, follower: Follower, space: Space, key: bytes, row: Row | None) -> bool:

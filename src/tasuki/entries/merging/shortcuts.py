@@ -21,7 +21,7 @@ def stays_as_it_is(job: Job, space: Space) -> bool:
     old, new = item_spaces(origin, space), item_spaces(schema, space)
     if old != new[: len(old)] or (space == SESSIONS and old != new):
         return False
-    if space in edit.revived or space in edit.spared:
+    if space in edit.revived or space in edit.spared or space in edit.completed:
         return False
     if space in edit.filled and origin.added_params != schema.added_params:
         return False

@@ -9,14 +9,15 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from tasuki.entries.comparing import Differences
-from tasuki.entries.edits import Edit, Mode, Serving, SetAside
+from tasuki.entries.comparing import Differences, Original
+from tasuki.entries.edits import Mode, Serving, SetAside
 from tasuki.entries.filling import parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
 from tasuki.entries.merging.conversion import Conversion
 from tasuki.entries.merging.job import Job
-from tasuki.entries.merging.one_space import FromServing, SpaceMerge, was_spared
+from tasuki.entries.merging.one_space import FromServing, SpaceMerge
+from tasuki.entries.merging.reviving import is_noted
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, rates_table, rows_in
 from tasuki.p4.key_conversion import CannotFollowError
 
@@ -27,13 +28,12 @@ class Stranded:
     """A second job beside the `main` one, which adds to the same result."""
 
     def __init__(self, serving: Serving, main: Job) -> None:
-        edit, merged = main.edit, main.merged
+        merged = main.merged
         merged.stranded = own = SetAside(serving.catalog.schema, {}, filled=merged.set_aside.filled)
         shared = dataclasses.replace(
             merged, set_aside=own, successors={}, kept_spaces=merged.kept_stranded_spaces
         )
-        direct = Edit(edit.mode, edit.given, edit.file, serving.file)
-        self._job, self._main = Job(serving.catalog, serving.contents, direct, shared, main.base), main
+        self._job, self._main = main.straight_from(serving, shared), main
         self._own, self._to_latest = own, Follower(self._job.origin, main.origin)
         self.spaces = self._job.old_spaces
 
@@ -59,6 +59,8 @@ class Stranded:
     def beside_the_latest(self, space: Space) -> Steps[FromServing]:
         """Work out what the main job needs for a space that the latest version has."""
         job, main, found = self._job, self._main, FromServing()
+        if job.edit.mode is Mode.MERGE and main.edit.completed.get(space):
+            yield from self._find_incomplete_rows(found, space)
         writes, before = yield from job.writes_and_file(space)
         if not writes:
             return found
@@ -79,6 +81,17 @@ class Stranded:
         if unfit and job.edit.mode is Mode.MERGE and job.origin.is_writable(space):
             yield from self._refuse(found, space, unfit)
         return found
+
+    def _find_incomplete_rows(self, found: FromServing, space: Space) -> Steps[None]:
+        served, _ = yield from self._job.present_and_file(space)
+        present, _ = yield from self._main.present_and_file(space)
+        for key, row in served.items():
+            if self._job.step.is_full_after(row.body):
+                yield
+            with contextlib.suppress(CannotFollowError):
+                own_key = self._to_latest.key(space, key, present)
+                if is_noted(self._main.edit.completed, space, own_key, present.get(own_key)):
+                    found.incomplete[own_key] = Original(self._job.follower, row.body, set()), row.rates
 
     def _find_rows_beneath(
         self, found: FromServing, space: Space, writes: Differences, before: Rows, present: Rows
@@ -110,7 +123,7 @@ class Stranded:
                 yield
             with contextlib.suppress(CannotFollowError):
                 own_key = self._to_latest.key(space, key, present)
-                is_carried = has_this_file or was_spared(main, space, own_key, present.get(own_key))
+                is_carried = has_this_file or is_noted(main.edit.spared, space, own_key, present.get(own_key))
                 if is_carried and conversion.file_has_changed(key):
                     found.overruled.add(own_key)
 

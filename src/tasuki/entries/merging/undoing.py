@@ -17,6 +17,7 @@ from tasuki.entries.comparing import (
     differs_from_file,
     file_rows,
     has_ranks,
+    originals_of,
     written_rows,
 )
 from tasuki.entries.edits import Merged, Returned, Serving, SetAside
@@ -118,19 +119,14 @@ class Undoing:
                     own.writes.setdefault(space, {})
                     own.of_held = kept
 
-    def trimmed_rows(self, space: Space) -> Steps[list[EarlierRows]]:
-        """Return the rows as they were before they were trimmed, unless they have been whole again since."""
-        found, returned = list[EarlierRows](), set[bytes]()
-        if not any(space in each.trimmed for each in self._undone):
-            return found
-        for set_aside in self._undone:
-            keys = yield from self.followed_keys(
-                space, set_aside.schema, set_aside.trimmed.get(space, ()), {}
-            )
-            rows = {key: set_aside.writes[space][key] for key in keys if keys[key] not in returned}
-            found.append(set_aside.rows_of(space)._replace(writes=rows))
-            returned |= yield from self._keys_returned(space, set_aside, {})
-        return found
+    def trimmed_rows(self, space: Space, *, before: SetAside | None = None) -> list[EarlierRows]:
+        """Return the rows as they were until some edit trimmed them, or an edit `before` a given one did."""
+        start = next((place + 1 for place, each in enumerate(self._undone) if each is before), 0)
+        return [
+            each.rows_of(space)._replace(writes={key: each.writes[space][key] for key in trimmed})
+            for each in self._undone[start:]
+            if (trimmed := each.trimmed.get(space))
+        ]
 
     def bring_back(
         self, space: Space, rows: Rows, file: Rows, written: set[bytes], convert: Convert
@@ -143,25 +139,38 @@ class Undoing:
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
             trimmed, were_filled = set_aside.trimmed.get(space, {}), set_aside.were_filled.get(space, {})
             trimming = Trimming(set_aside.schema, self._schema, space) if trimmed else None
+            whole, earlier = (
+                {k: row for k, row in writes.items() if row},
+                self.trimmed_rows(space, before=set_aside),
+            )
+            originals = yield from originals_of(whole, [], earlier, follower, space)
             added = parameters - parameters_of(set_aside.schema, space)
             for key, row in sorted(writes.items(), key=lambda write: write[1].order if write[1] else -1):
                 if self._step.is_full_after(row.body if row else None):
                     yield
                 with contextlib.suppress(CannotFollowError):
                     filled = filled_in(were_filled, key, row.body) if row else set()
-                    new_key, new_row = convert(key, row, filled, None, follower)
+                    unwritten = added
+                    if original := originals.get(key):
+                        filled, unwritten = (
+                            original.filled,
+                            parameters - parameters_of(original.follower.origin, space),
+                        )
+                    new_key, new_row = convert(key, row, filled, original, follower)
                     if not (row and trimming and key in trimmed and trimming.trims(row, filled)):
                         met.add(new_key)
                     if new_key in written or trimmed.get(key):
                         if key in trimmed and new_row and _lacks_only_rates_of(new_row, rows.get(new_key)):
                             self._put(rows, new_key, replace(rows[new_key], rates=new_row.rates))
+                            if new_row.rates:
+                                note_row(own.completed, space, new_key, rows[new_key])
                     elif not (new_row and new_key not in rows and len(rows) >= capacity):
                         written.add(new_key)
                         self._put(rows, new_key, new_row)
                         if differs_from_file(new_row, file.get(new_key), is_ranked=is_ranked):
                             note_row(own.revived, space, new_key, new_row)
                             note_row(own.spared, space, new_key, new_row)
-                        if new_row and (names := added | (filled & parameters)):
+                        if new_row and (names := unwritten | (filled & parameters)):
                             note_filled(own.filled.setdefault(space, {}), names, new_key, new_row.body)
         yield from self.note_returned(space, met, rows, file)
 
