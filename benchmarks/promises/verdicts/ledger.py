@@ -52,6 +52,9 @@ class Outcome:
     `strands` if it, or a version before it that never served, removed a table with writes. `kept_file` has
     the files' rows that `keep_entries` took over. They are no writes until the version serves. `unranked` are
     the rows that an older version got by a modify of another file's row. Nothing says where they rank.
+
+    Until it serves, the rows that an undo has `revived` are no writes, and the next version takes them out
+    again as `withdrawn`. The writes that an undo has `spared` from its file are judged by the serving file.
     """
 
     rows: Rows
@@ -63,6 +66,9 @@ class Outcome:
     strands: bool = False
     kept_file: Rows | None = None
     unranked: frozenset[Cell] = frozenset()
+    revived: frozenset[Cell] = frozenset()
+    spared: frozenset[Cell] = frozenset()
+    withdrawn: Writes = field(default_factory=dict)
 
     def as_held(self) -> "Outcome":
         return self if self.kept_file is None else replace(self, file=self.kept_file)
@@ -76,7 +82,10 @@ class Outcome:
             if how == "delete":
                 del rows[table, key]
                 inserted.pop((table, key), None)
-        return replace(self, rows=rows, inserted=inserted)
+        written = {(table, key) for _, table, key, _ in write["changes"]}
+        return replace(
+            self, rows=rows, inserted=inserted, revived=self.revived - written, spared=self.spared - written
+        )
 
     def following(self, write: Note, latest: "Outcome") -> "Outcome":
         """In an older version a row keeps its rank, and a new one takes that of the `latest`."""
@@ -109,6 +118,36 @@ def _uncovered(latest: Outcome, serving: Outcome) -> Outcome:
     hidden = [c for c, (v, _) in serving.writes().items() if v == latest.rows.get(c) == latest.file.get(c)]
     file = latest.file | {cell: serving.file.get(cell) for cell in hidden}
     return replace(latest, file={cell: value for cell, value in file.items() if value is not None})
+
+
+def _withdrawn(held: Outcome, serving: Outcome, kept_tables: Container[str]) -> Outcome:
+    """Take out the rows that a held undo has brought back, unless the serving version has the same write."""
+    served = {cell for cell, (value, _) in serving.writes().items() if value == held.rows.get(cell)}
+    revived = held.revived - served
+    gone = {c: (held.rows.get(c), held.inserted.get(c)) for c in revived if c[0] not in kept_tables}
+    rows = held.rows | {cell: held.file.get(cell) for cell in gone}
+    return replace(
+        held,
+        rows={cell: value for cell, value in rows.items() if value is not None},
+        inserted={cell: number for cell, number in held.inserted.items() if cell not in gone},
+        revived=revived.difference(gone),
+        withdrawn=gone,
+    )
+
+
+def _owed(undone: Iterable[Outcome], returned: Writes) -> Writes:
+    """Return what some edits have set aside, and no undo among them has brought back for good.
+
+    A withdrawal cancels the return before it. If that return is not among them, the withdrawn row is owed.
+    """
+    before_the_return: dict[Cell, Writes] = {}
+    for edit in undone:
+        for cell, write in edit.withdrawn.items():
+            returned = returned | before_the_return.pop(cell, {cell: returned.get(cell, write)})
+        before_the_return |= {c: {c: returned[c]} if c in returned else {} for c in edit.returned}
+        returned = {cell: each for cell, each in returned.items() if cell not in edit.returned}
+        returned |= edit.set_aside
+    return returned
 
 
 def _merged(rows: Rows, file: Rows, on_top: Writes, writes: Writes, returned: Iterable[Cell] = ()) -> Outcome:
@@ -193,7 +232,25 @@ class Model:
         for number in {served, served if is_held else self.version} & self.beginnings.keys():
             self.beginnings[number] = replace(self.beginnings[number], kept_file=None)
         after = self._after_an_undo if step["action"] == "undo" else self._after_an_edit
-        return after(step, self._origin(step), served, is_held=is_held)
+        origin = self._origin(step)
+        outcome = replace(after(step, origin, served, is_held=is_held), withdrawn=origin.withdrawn)
+        if self._undoes_all_held(step):  # They have discarded nothing after all.
+            for number in range(served + 1, self.version + 1):
+                nothing = {"set_aside": {}, "returned": frozenset(), "withdrawn": {}}
+                self.beginnings[number] = replace(self.beginnings[number], **nothing)
+        elif is_held:
+            again = self._discarded_again(step, origin, outcome)
+            outcome = replace(outcome, discarded_rows=outcome.discarded_rows + again)
+        return outcome
+
+    def _discarded_again(self, step: Note, origin: Outcome, outcome: Outcome) -> int:
+        """Count the writes that serve, and that both the held `origin` and the new version lack."""
+        serving, tables = self.copies[step["served"]], TABLES[self.programs[self.version]]
+        counted = origin.writes()
+        if step["action"] == "edit" and step["keeps"] is not False:
+            counted = _uncovered(origin, _within(serving, tables)).writes()
+            counted |= _of(serving.writes(), set(TABLES[step["program"]]).difference(tables))
+        return sum(c not in counted and outcome.rows.get(c) != v for c, (v, _) in serving.writes().items())
 
     def _is_held(self, step: Note) -> bool:
         return self.is_paused and step.get("served") in self.copies and step["served"] != self.version
@@ -203,9 +260,11 @@ class Model:
 
     def _origin(self, step: Note) -> Outcome:
         """The entries that a new version starts from."""
-        if self._undoes_all_held(step):
-            return self.copies[step["served"]]
-        return self.present.as_held() if self._is_held(step) else self.present
+        if self._is_held(step) and not self._undoes_all_held(step):
+            kept_tables = TABLES[step["program"]] if step.get("keeps") else ()
+            return _withdrawn(self.present.as_held(), self.copies[step["served"]], kept_tables)
+        origin = self.copies[step["served"]] if self._is_held(step) else self.present
+        return replace(origin, revived=frozenset(), spared=frozenset(), withdrawn={})
 
     def _after_an_edit(self, step: Note, present: Outcome, served: int, *, is_held: bool) -> Outcome:
         tables, file, keeps = TABLES[step["program"]], _rows(step["rows"]), step["keeps"]
@@ -224,12 +283,14 @@ class Model:
             on_top = {cell: (value, present.inserted.get(cell)) for cell, value in present.rows.items()}
             kept_file = rows | _of(last_file, tables)
         else:
-            on_top = _untouched_by(file, present)
+            overruled = present.spared & (serving.writes().keys() - _untouched_by(file, serving).keys())
+            on_top = {c: each for c, each in _untouched_by(file, present).items() if c not in overruled}
             returned |= {c: each for c, each in _untouched_by(file, serving).items() if c not in on_top}
             on_top = _untouched_by(file, serving) | on_top
         merged = _merged(rows, file, _of(on_top, tables), writes, returned)
         aside = {cell: each for cell, each in merged.set_aside.items() if cell not in back.writes()}
         strands = is_stranded or not _fit(writes, step["program"])
+        merged = replace(merged, revived=present.revived, spared=present.spared) if keeps else merged
         return replace(merged, set_aside=aside, strands=strands, kept_file=kept_file)
 
     def _after_an_undo(self, step: Note, present: Outcome, served: int, *, is_held: bool) -> Outcome:
@@ -240,12 +301,14 @@ class Model:
         if is_stranded:
             lacking = set(WRITING_TABLES) - set(TABLES[self.programs[origin]])
             returned = _of(self.copies[served].writes(), lacking)
-        for undone in (self.beginnings[number] for number in range(step["to"] + 1, origin + 1)):
-            returned = {c: each for c, each in returned.items() if c not in undone.returned}
-            returned |= undone.set_aside
+        undone = [self.beginnings[number] for number in range(step["to"] + 1, origin + 1)]
+        returned = _owed([*undone, Outcome({}, {}, withdrawn=present.withdrawn)], returned)
         file = restored.as_held().file
         merged = _merged(file, file, _of(returned | writes, TABLES[step["program"]]), writes, returned)
         strands = is_stranded or not _fit(writes, step["program"])
+        revived = merged.returned.difference(writes)
+        spared = revived.union(c for c in writes if c in present.spared or present.file.get(c) != file.get(c))
+        merged = replace(merged, revived=revived, spared=spared)
         return replace(merged, file=restored.file, strands=strands, kept_file=restored.kept_file)
 
     def _strands(self, served: int) -> bool:
