@@ -72,6 +72,7 @@ One that is *superseded in part* says at its top by what.
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
 - [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md)
+- [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)
 - [A row's count is named by its oldest key](decisions/counts-follow-their-rows.md)
 - [A source row is known by its match](decisions/a-source-row-is-known-by-its-match.md)
 
@@ -249,7 +250,6 @@ One that is *superseded in part* says at its top by what.
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
-- [An undo can keep a file's row that equals a deleted one](bugs/entries-and-cells/an-undo-keeps-a-trimmed-rows-twin.md)
 - [An upgrade reorders the flows to a rack that is slow to restart](bugs/packet-order/a-slow-restart-reorders-an-upgrade.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)

@@ -332,7 +332,7 @@ class Change:
             new = version.converted(serving.shape, table, key, row, may_drop=False)
         elif is_written and (whole := self._untrimmed(table, key, row)):
             row, shape = whole, replace(self.latest.shape, has_offset=True)
-            new = version.converted(shape, table, key, row, may_drop=True)
+            new = version.converted(shape, table, key, row, may_drop=not is_default)
         elif not is_filled:
             new = self._converted(table, key, row)
         elif new := version.converted(self.latest.shape, table, key, row, may_drop=True):
@@ -519,7 +519,7 @@ class Model:
         self, version: Version, keeps: bool | None = None, undone: list[Version] | None = None
     ) -> Change:
         """An undo of all the versions that are held starts from the one that serves."""
-        latest, written = self.latest, frozenset()
+        latest, written, version.passes_over = self.latest, frozenset(), 0
         if undone is not None and self.is_paused and len(undone) >= self.held > 0:
             latest, undone = self.serving, undone[: -self.held]
             version.passes_over, written = self.held, frozenset(self.written_while_held)

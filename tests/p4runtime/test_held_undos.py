@@ -51,6 +51,15 @@ def test_an_undo_to_a_held_version_has_the_rows_that_it_had(switch):
         assert undo(switch, version) == rows
 
 
+def test_an_undo_to_a_held_undo_ranks_the_rows_as_that_did(new_switch):
+    first, second = rule(1, 11), rule(1, 22, mask=1)
+    switch = new_switch(**PLAIN.keys(first, second))
+    switch.deploy(**PLAIN.keys(second, keep_entries=True))
+    switch.deploy(**PLAIN.keys(keep_entries=False))
+    switch.rig.client.pause(switch.name)
+    assert undo(switch, 2) == undo(switch, 4) == [first, second]
+
+
 @pytest.mark.parametrize("value", [11, 12])
 def test_a_row_that_is_written_again_behind_the_undo_stays(switch, value):
     write(switch, modify=[rule(1, value)])

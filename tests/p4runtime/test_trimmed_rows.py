@@ -69,13 +69,14 @@ def test_an_argument_that_an_undo_did_without_comes_back_when_that_is_taken_back
     assert (answer.discarded_rows, [met(switch, key).route for key in (1, 2)]) == (0, [17, 0])
 
 
-def test_an_edit_that_follows_a_held_undo_need_not_have_the_parameter_that_it_gave_up(new_switch):
+def test_only_an_edit_that_keeps_a_held_undos_rows_may_lack_the_parameter_that_it_gave_up(new_switch):
     switch = new_switch(**PLAIN.keys())
     switch.deploy(**OFFSET_KEYS)
     write(switch, insert=[offset_route(1, 10, 7)])
     switch.rig.client.pause(switch.name)
     switch.rig.client.restore(switch.name, 1)
-    submit(switch, **Shape(key_bits=16).keys())
+    assert losses(switch, **Shape(key_bits=16).keys()) == [("entry_does_not_fit",)]
+    submit(switch, **Shape(key_bits=16).keys(keep_entries=True))
     resume(switch)
     assert met(switch, 1).route == 10
 

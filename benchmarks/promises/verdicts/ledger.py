@@ -179,6 +179,15 @@ def _ranked_anew(origin: Outcome, expected: Outcome, read: Rows) -> list[Cell]:
     return own + others + inserted
 
 
+def _ranked_as(restored: Outcome, ranking: list[Cell], inserted: Container[Cell]) -> list[Cell]:
+    """An undo goes back to the restored version's order, where that was not its file's."""
+    had = [cell for cell in _ranking(restored.rows) if cell not in restored.inserted]
+    if had == [cell for cell in _ranking(restored.as_held().file) if cell in had]:
+        return ranking
+    first = [cell for cell in had if cell in ranking and cell not in inserted]
+    return first + [cell for cell in ranking if cell not in first]
+
+
 @dataclass
 class Model:
     version: int = 0
@@ -200,6 +209,8 @@ class Model:
         ranking = _ranking(expected.rows)
         if is_done and step["action"] != "write" and not step.get("keeps"):
             ranking = _ranked_anew(self._origin(step), expected.as_held(), read)
+        if is_done and step["action"] == "undo":
+            ranking = _ranked_as(self.beginnings[step["to"]], ranking, expected.inserted)
         if expected.rows != read or _ranking(read) != ranking:
             flaws.append(f"left {read}, and not {expected.rows}")
         self.present = replace(expected, rows=read)

@@ -16,7 +16,7 @@
 | option | why not |
 |---|---|
 | Set the withdrawn rows aside like writes. | An undo to the serving version, which never had them, would bring them back. |
-| Withdraw arguments that were given back, too. | A write of the same value is not told from no write, and would be lost. They stay if the next version has their parameters, and the model allows that. |
+| Withdraw arguments that were given back, too. | A write of the same value is not told from no write, and would be lost. It [was done later](../../decisions/recording-what-a-difference-cannot-show.md), once such a write left a note. |
 
 **Test.** `tests/p4runtime/test_held_undos.py`, `test_trimmed_rows.py` and `held_versions.py`.
 

@@ -18,7 +18,7 @@ One with `added_params` notes the rows that it filled in (`entries/filling.py`).
 | Let a held `keep_entries: false` stand, as it did. | A version that never served then loses confirmed writes. |
 | Do the same with no pause. | Two quick edits would give other rows if the first had flipped in between. |
 
-Two traces are left. A write that gives a filled row the very same arguments is not told from no write. An edit that gives no value for an added parameter takes the held one, and is not refused.
+Two traces are left. A write that gives a filled row the very same arguments is not told from no write ([since mended](../../decisions/recording-what-a-difference-cannot-show.md)). An edit that gives no value for an added parameter takes the held one, and is not refused.
 
 **Test.** `tests/p4runtime/held_versions.py`, `test_keeping.py` and `test_unserved_versions.py`.
 

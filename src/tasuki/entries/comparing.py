@@ -126,21 +126,21 @@ def written_rows(present: Rows, file: Rows, schema: Schema, space: Space) -> Ste
 
 def originals_of(
     present: Rows,
-    saved: Sequence[EarlierRows],
-    trimmed: Sequence[EarlierRows],
+    needed: Sequence[EarlierRows],
+    optional: Sequence[EarlierRows],
     edit: Follower,
     space: Space,
 ) -> Steps[dict[bytes, Original]]:
     """Find the present rows that are copies of writes to other versions, and lack some of their arguments.
 
-    Both lists have the latest first. The edit must keep the arguments of writes to `saved` configs. An undo
-    has given up those of the `trimmed` rows, so the edit keeps what it has parameters for.
+    Both lists have the latest first. The edit must keep the arguments of the `needed` rows. An undo has
+    given up those of the `optional` ones, so the edit keeps what it has parameters for.
     """
     found: dict[bytes, Original | None] = {}
     step = items.Step(ITEMS_IN_A_STEP)
-    for number, (schema, writes, were_filled) in enumerate((*saved, *trimmed)):
+    for number, (schema, writes, were_filled) in enumerate((*needed, *optional)):
         copying, whole = Follower(schema, edit.origin, drops_arguments=True), Follower(schema, edit.origin)
-        onward = Follower(schema, edit.schema, drops_arguments=number >= len(saved))
+        onward = Follower(schema, edit.schema, drops_arguments=number >= len(needed))
         for key, row in writes.items():
             if step.is_full_after(row.body if row else None):
                 yield
@@ -151,7 +151,7 @@ def originals_of(
                     filled = filled_in(were_filled, key, row.body)
                     if not _can_follow(whole, space, own_key, row.body, filled):
                         found.setdefault(own_key, Original(onward, row.body, filled))
-                    elif number < len(saved):
+                    elif number < len(needed):
                         found.setdefault(own_key, None)
     return {key: original for key, original in found.items() if original}
 

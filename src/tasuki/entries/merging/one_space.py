@@ -71,7 +71,11 @@ class SpaceMerge:
             present, before = yield from job.present_and_file(space)
             writes = yield from written_rows(present, before, job.origin, space)
             rows = {key: present[key] for key in (*writes, *self._written_while_held) if key in present}
-            self._originals = yield from originals_of(rows, [], trimmed, job.follower, space)
+            is_guarded = (
+                self._mode is Mode.MERGE and self._edit.is_held
+            )  # Only a held undo has given them up.
+            needed, optional = (trimmed, []) if is_guarded else ([], trimmed)
+            self._originals = yield from originals_of(rows, needed, optional, job.follower, space)
         if saved := [each.rows_of(space) for each in self._edit.saved if space in each.writes]:
             present, _ = yield from job.present_and_file(space)
             needed, optional = ([], saved) if self._mode is Mode.UNDO else (saved, [])
@@ -114,8 +118,10 @@ class SpaceMerge:
         present, before = yield from job.present_and_file(space)
         if withdrawn := job.withdrawn(space):
             self._own.withdrawn[space] = withdrawn
-        if present and has_ranks(job.origin, space) and (order := (yield from kept_order(present, before))):
-            self._own.ranks[space] = order
+        if space in job.old_spaces and has_ranks(job.origin, space):
+            as_read = (yield from rows_in(job.contents.spaces, job.origin, space)) if withdrawn else present
+            if order := (yield from kept_order(as_read, before)):
+                self._own.ranks[space] = order
         yield from self._uncover_writes(present, before)
         unrated = yield from self._take_back_what_an_undo_completed(present)
         writes = yield from written_rows(present, before, job.origin, space)

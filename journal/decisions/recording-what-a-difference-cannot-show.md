@@ -1,0 +1,54 @@
+# Recording only the writes that a difference cannot show
+
+## The problem
+
+[A write is whatever the entries differ by from the last file](writes-are-a-difference-from-the-file.md). Held versions and undos make differences that nobody wrote, and 0.6.0 had five faults from that.
+
+| seen | found by |
+|---|---|
+| After eleven held versions, an undo lost a written row in silence. | A model that wrote none of the code. |
+| The version that went live in that run had `discarded_rows` 0. | The same. |
+| An argument that a held undo gave back outlasted that undo. | The same. The model test had been weakened to allow it. |
+| An undo kept an undone file's row, which equalled a deleted one. | `held_versions --seed 9` |
+| `discarded_rows` was 3 where the model had 2. | `one_switch --seed 21` |
+
+## The options
+
+They were compared on paper. Only the last was built.
+
+| option | outcome |
+|---|---|
+| Only the serving version has entries, and a held one is a file that is merged when it is released. | A write is judged by the latest version, and P4Runtime's `VERIFY_AND_SAVE` needs that: the writes that follow go to the saved config. A refusal would also come at the release, long after the acknowledgement. |
+| Every row records its origin, and a deletion leaves a tombstone. | For a version that has served it says nothing that the difference does not. It adds to each of ten million rows, and tombstones have no bound. |
+| Behind a pause, every edit starts from the serving rows, and a journal of the writes since. | The cleanest. It would end `revived`, `spared` and `withdrawn`, about 350 lines for 150 new ones. But `keep_entries: true` and a controller's settings must start from the rows that reads show, and an edit that overtakes another with no pause still needs stranded writes. A store of 0.6.0 that is paused has no journal, so the inference would live on in its migration. |
+| Refuse each edit over a held undo that gave arguments back. | It loses nothing, but makes the user resume a version that they want to be rid of. |
+| **Record the one fact that no difference shows.** | Chosen. |
+
+That fact is a write of the very value that a held version already had. Every write reaches the serving version, so its rows show all else. They lack only the arguments for which it has no parameter.
+So a write notes those beside the serving row, as an item in the same log (`entries/written_arguments.py`). It is durable with the write, and needs no record type, compaction or migration of its own.
+An edit can then take a row that a held undo completed from the serving version, unless a note says that it was written. The same note keeps a written value from being replaced by the next `added_params`.
+
+A note takes about as much as its row, and is made only while a newer version has a parameter that an older one lacks. The next edit from that lineage leaves the notes out of its branch.
+
+## The long pause
+
+| option | outcome |
+|---|---|
+| Each held version sets aside all that it lacks of the serving rows. | Bounded, but it stores the rows once for each version, and is a second way to work out what is owed. |
+| Forget no version that has set rows aside. | The history would have no bound, and would list versions at random. |
+| **The version before the gap takes over the blobs.** | Chosen (`rollout/model/history.py`). An undo gives what it would with no gap. Equal neighbours are kept once. Past 100 blobs, or across a gap that 0.6.0 left, the undo is refused. |
+
+## Wrong guesses
+
+- Seed 21 was taken for a fault of the cluster. It was the model's: a const entry brought a deleted row back, which the entries page counts as discarded. The cluster did miss that if a key's mask and width changed together.
+- A trimmed row was thought to need a guard against getting its argument twice. That guard lost the argument whenever a held version had given it back and was replaced, and it is gone.
+- A run of the promise check seemed to lose two rows in an edit. They had come from a held undo, and its model lacked the rule that withdraws them. With the rule, all 413 steps agree.
+
+Fresh seeds of the strict models found two more faults. An edit over a held undo could lack a parameter that only that undo had dropped, which a test had demanded. And an undo to a held undo changed the order of revived rows.
+The model of one switch had a fault too: an undo copied `passes_over` from the version that it restored.
+
+Reading found one more race. An edit copied the serving rows before it took the deployment's turn, so a deletion that came in between could be undone. Both versions are now read in one turn.
+
+## What it did not do
+
+The merge is no shorter. Its 885 lines are now ten files by job in `entries/merging/`, with one object for each space, but `SetAside` has one field more.
