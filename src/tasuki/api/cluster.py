@@ -131,11 +131,16 @@ class Tenant(Document):
     deployments: int
     senders: tuple[str, ...] | None = None
     receivers: tuple[str, ...] | None = None
+    warnings: tuple[str, ...] = ()
 
 
 class NewTenant(Tenant):
     token: str
     """Shown only this once. Only its hash is stored."""
+
+
+class SignInCode(Document):
+    code: str
 
 
 class Caller(Document):
