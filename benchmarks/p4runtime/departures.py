@@ -68,6 +68,11 @@ def _ignores_const_entries(d: Difference) -> bool:
     return _is(d, "entry", "PERMISSION_DENIED", "UNKNOWN", "NOT_FOUND")
 
 
+def _needs_an_action(d: Difference) -> bool:
+    is_without_one = (d.verb, d.part.flaw) == ("MODIFY", "no action")
+    return is_without_one and any(_is(d, "entry", ours, "INVALID_ARGUMENT") for ours in ("OK", "NOT_FOUND"))
+
+
 def _repeats_members(d: Difference) -> bool:
     distinct = {each.SerializeToString(): each for each in d.stock.found}
     return _is(d, "member", "OK", "OK") and tuple(distinct.values()) == d.ours.found
@@ -190,6 +195,7 @@ DEPARTURES = (
         "It lets a counter be deleted",
         lambda d: d.verb == "DELETE" and "counter" in d.part.subject and _is(d, "", "INVALID_ARGUMENT", "OK"),
     ),
+    Departure("A `MODIFY` of a row needs an action", _needs_an_action),
     Departure("Of an update's two faults, each names another", _has_two_faults),
     Departure("Counters are set after a batch's entries", _counts_an_entry_of_its_batch),
 )
