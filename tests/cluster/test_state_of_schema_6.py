@@ -6,8 +6,8 @@
 - `acme.app`, whose mark one write has made 8, and `held`, which has the mark 5. Each has had 20 packets.
   `held` is paused, and a second version with the mark 6 waits.
 
-After the backup, acme got a new token and gone was removed. `acme.app` and `deleted` got a second version, and
-`deleted` was deleted. A planned stop then left the folder.
+After the backup, acme got a new token and gone was removed. `acme.app` and `deleted` got a second version,
+and `deleted` was deleted. A planned stop then left the folder.
 """
 
 import lzma
