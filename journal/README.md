@@ -168,6 +168,8 @@ One that is *superseded in part* says at its top by what.
 - [Strings follow their fields](decisions/strings-follow-their-fields.md)
 - [One function says whether a node may go, and its queues go to the store](decisions/letting-a-node-go.md)
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
+- [Deep expressions, repeated names and a lab's routers](decisions/unusual-programs-and-labs.md)
+- [The page's rows are worded and searched by the server](decisions/rows-on-the-page.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
 - [Send only what has changed, and only what is awaited](decisions/a-thin-southbound.md)
 - [The reconciler works in time slices](decisions/the-reconciler-works-in-time-slices.md)

@@ -8,6 +8,7 @@ from google.protobuf import json_format
 from grpclib.exceptions import GRPCError
 
 from tasuki import p4
+from tasuki.control.compiling.request import read_sent_request
 from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.p4runtime import arrays
@@ -16,7 +17,7 @@ from tasuki.p4runtime.p4info import packet_out_fields, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.pipeline import Array, load_pipeline
 from tests.support import externs
-from tests.support.p4runtime import P4INFO, P4INFO_TEXT, PROGRAM
+from tests.support.p4runtime import P4INFO, P4INFO_TEXT, PROGRAM, document
 
 
 def pipeline(p4info):
@@ -174,3 +175,14 @@ def test_keys_parameters_and_packet_metadata_are_bound_by_name_whatever_their_or
         fields.reverse()
     bound = pipeline(json_format.MessageToJson(stale))
     assert bound == replace(pipeline(P4INFO_TEXT), p4info=stale.SerializeToString())
+
+
+@pytest.mark.parametrize("ending", ["\r", "\r\n"])
+def test_a_comment_ends_with_its_line_however_lines_end(ending):
+    assert read_p4info(f"# proto-message: p4.config.v1.P4Info\n{P4INFO_TEXT}".replace("\n", ending)) == P4INFO
+
+
+@pytest.mark.parametrize("text", ["", "# Nothing was written.\n", '{"table_entries": []}'])
+def test_a_p4info_that_describes_nothing_is_not_taken(text):
+    with pytest.raises(InputError, match="describes nothing"):
+        read_sent_request("mine", document(1, p4info=text))

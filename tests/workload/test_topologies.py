@@ -163,6 +163,14 @@ def test_a_mininet_topology_keeps_its_hosts_links_and_speeds(tmp_path, topology)
         load_fabric(topology)
 
 
+def test_a_label_gives_one_name_however_its_accents_are_encoded(tmp_path):
+    composed, decomposed = (
+        imported(tmp_path / "zoo.graphml", GRAPHML.replace("New York", city))[0]
+        for city in ("Z\u00fcrich", "Zu\u0308rich")
+    )
+    assert composed.switches == decomposed.switches
+
+
 def test_topohub_gives_each_city_a_rack():
     fabric = made("import", "topohub:topozoo/Abilene")
     assert (len(fabric.switches), len(fabric.links)) == (11, 14)
@@ -173,6 +181,12 @@ def test_topohub_gives_each_city_a_rack():
     ("name", "text", "complaint"),
     [
         ("a.graphml", "<graphml><graph", "a.graphml is not GraphML"),
+        ("a.graphml", "", "has 0 graphs"),
+        (
+            "a.graphml",
+            GRAPHML.replace("</graph>", '</graph><graph edgedefault="undirected"></graph>'),
+            "has 2 graphs",
+        ),
         ("a.yml", "name: lab", "a.yml has no `topology` of containerlab"),
         (
             "a.json",

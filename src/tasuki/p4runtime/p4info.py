@@ -47,6 +47,7 @@ def read_p4info(text: str) -> p4i.P4Info:
 
 def _parsed(text: str) -> p4i.P4Info:
     text = text.removeprefix("\N{BYTE ORDER MARK}").lstrip()
+    text = re.sub(r"\r(?!\n)", "\n", text)  # Protobuf ends a comment only at a line feed.
     try:
         if text.startswith(p4.BINARY_P4INFO_PREFIX):
             return p4i.P4Info.FromString(base64.b64decode(text.removeprefix(p4.BINARY_P4INFO_PREFIX)))
@@ -55,6 +56,14 @@ def _parsed(text: str) -> p4i.P4Info:
         return text_format.Parse(text, p4i.P4Info(), allow_unknown_field=True)
     except (json_format.ParseError, text_format.ParseError, DecodeError, ValueError, RecursionError) as error:
         raise InputError(f"The deployment's `p4info` cannot be read: {str(error)[:300]}") from None
+
+
+def require_some_content(p4info: str | None) -> None:
+    """Raise for an empty P4Info, or another kind of file. Either would hide every table from controllers."""
+    if p4info is not None and not read_p4info(p4info).ByteSize():
+        raise InputError(
+            "The deployment's `p4info` describes nothing. Give p4c's P4Info, or leave the key out."
+        )
 
 
 def as_described(program: bytes, p4info: str | None) -> bytes:

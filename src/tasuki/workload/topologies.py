@@ -5,6 +5,7 @@ given, every link one speed. Where a topology has no hosts, every switch gets a 
 """
 
 import re
+import unicodedata
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -141,9 +142,12 @@ def _from_topohub(key: str) -> Topology:
 def _from_graphml(path: Path) -> Topology:
     """Reads the Topology Zoo's `label` and `LinkSpeedRaw`, and our own `role`, `domain` and `mbps`."""
     try:
-        graph = rustworkx.read_graphml(str(path))[0]
+        graphs = rustworkx.read_graphml(str(path))
     except Exception as error:  # The library raises nothing narrower.
         raise InputError(f"{path} is not GraphML that can be read: {error}.") from error
+    if len(graphs) != 1:
+        raise InputError(f"{path} has {len(graphs)} graphs, and a topology is one.")
+    graph = graphs[0]
     nodes = {str(index): graph[index] for index in graph.node_indices()}
     return Topology(
         path.stem,
@@ -233,7 +237,8 @@ def _from_saved_network(name: str, network: _SavedNetwork) -> Topology:
 def _legal_names(labels: Mapping[str, str]) -> dict[str, str]:
     """Labels that would clash are numbered, after a colon, which no other name has."""
     stems = {
-        node: re.sub(r"[^A-Za-z0-9_.]+", "-", label).strip("-.")[:_LONGEST_NAME] or "node"
+        node: re.sub(r"[^A-Za-z0-9_.]+", "-", unicodedata.normalize("NFC", label)).strip("-.")[:_LONGEST_NAME]
+        or "node"
         for node, label in labels.items()
     }
     uses = Counter(stems.values())

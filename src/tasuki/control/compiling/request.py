@@ -27,7 +27,13 @@ from tasuki.p4.bmv2.enums import Enums, enums_in
 from tasuki.p4.faults import Place, Value, decode
 from tasuki.p4.limits import MAX_NAME_LENGTH
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
-from tasuki.p4runtime.p4info import Members, as_described, enum_members, has_string_types
+from tasuki.p4runtime.p4info import (
+    Members,
+    as_described,
+    enum_members,
+    has_string_types,
+    require_some_content,
+)
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
@@ -187,6 +193,7 @@ def read_sent_request(
     plain, texts = to_store(body, plain_request, earlier)
     plain, accepts_loss = take_accept_loss_out(plain)
     request = replace(read_request(name, plain), accepts_loss=accepts_loss)
+    require_some_content(request.p4info)
     if texts and not (earlier and texts is earlier.texts):
         request = request.with_row_texts(texts)
     return request, None if plain is sent else plain
