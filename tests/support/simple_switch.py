@@ -6,6 +6,7 @@ import shutil
 import struct
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
@@ -198,7 +199,15 @@ def run_until_quiet(folder: Path, interfaces: list[str], commands: Sequence[str]
     if commands and not _cli().exists():
         pytest.skip("needs simple_switch_CLI beside simple_switch")
     wait_s = _CONTROLLER_S if commands else 0
-    command = [*_ISOLATED, BINARY, f"--use-files={wait_s}", *interfaces, "program.json"]
+    device = threading.get_native_id()  # With nanomsg, two switches of one id share a socket in /tmp.
+    command = [
+        *_ISOLATED,
+        BINARY,
+        f"--use-files={wait_s}",
+        f"--device-id={device}",
+        *interfaces,
+        "program.json",
+    ]
     log = folder / "log"
     with (
         log.open("wb") as output,
@@ -215,6 +224,7 @@ def run_until_quiet(folder: Path, interfaces: list[str], commands: Sequence[str]
                 quiet = quiet + 1 if _is_asleep(switch.pid) else 0
         finally:
             switch.kill()
+            Path(f"/tmp/bmv2-{device}-notifications.ipc").unlink(missing_ok=True)
 
 
 def _cli() -> Path:
