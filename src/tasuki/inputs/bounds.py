@@ -14,7 +14,7 @@ LARGEST_SERVICE_BYTES = 8 << 20
 """The limit on all but the program and entries: room for demand between every two of 300 ports."""
 
 
-def require_bounded(keys: Mapping[str, msgspec.Raw]) -> None:
+def require_bounded(body: bytes, keys: Mapping[str, msgspec.Raw]) -> None:
     """Raise if a part of a document is too large. A large file's rows have been taken out of it already."""
     program, entries = (memoryview(keys.get(key, b"")) for key in ("program", "entries"))
     if len(program) > MAX_DOCUMENT_BYTES:
@@ -25,6 +25,10 @@ def require_bounded(keys: Mapping[str, msgspec.Raw]) -> None:
             f"Beside `table_entries`, a deployment's entries may have {MAX_DOCUMENT_BYTES >> 20} MiB."
         )
     keys_bytes = sum(len(key) + len(value) for key, value in keys.items())
+    if len(body) - keys_bytes > MAX_DOCUMENT_BYTES:
+        raise InputError(
+            f"A deployment may have {MAX_DOCUMENT_BYTES >> 20} MiB of white space between its keys."
+        )
     if keys_bytes - len(program) - len(entries) > LARGEST_SERVICE_BYTES:
         raise InputError(
             f"Beside its program and entries, a deployment may have {LARGEST_SERVICE_BYTES >> 20} MiB."

@@ -12,7 +12,7 @@ import msgspec
 from tasuki.collector import collector_paused
 from tasuki.errors import InputError
 from tasuki.fabric import parse_document, parse_value
-from tasuki.inputs.bounds import LARGEST_SERVICE_BYTES, require_bounded
+from tasuki.inputs.bounds import require_bounded
 from tasuki.inputs.commands import are_commands, entries_from_commands
 from tasuki.inputs.packet_tests import read_tests
 from tasuki.inputs.runtime_files import is_plain, plain_entries
@@ -154,13 +154,16 @@ def plain_request(body: bytes) -> bytes:
 
     A body that has those forms is returned as it is, and so is one that is no deployment at all.
     """
-    if len(body) > LARGEST_SERVICE_BYTES:  # White space counts against no bound.
-        body = compact(body)
     try:
         keys = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     except (ValueError, RecursionError):
         return body
-    require_bounded(keys)
+    try:
+        require_bounded(body, keys)
+    except InputError:  # A document is stored as it was sent, unless its white space takes it over a bound.
+        if (smaller := compact(body)) is body:
+            raise
+        return plain_request(smaller)
     if keys.pop(_DERIVED_KEY, None) is not None:
         body = _encode(keys, "The deployment")
     program, entries, p4info = (bytes(keys.get(key, b"{}")) for key in ("program", "entries", "p4info"))

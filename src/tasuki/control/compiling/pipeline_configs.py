@@ -98,7 +98,7 @@ def with_config(
         keys["cookie"] = config.cookie.cookie
     keys["keep_entries"] = keep_entries
     document = msgspec.json.encode(keys)
-    require_bounded(_keys_in(document))
+    require_bounded(document, _keys_in(document))
     return document
 
 
