@@ -98,5 +98,5 @@ def test_registers_that_an_earlier_version_saved_become_pages():
         "saved_cells/app@1:wide.1": msgspec.msgpack.encode(cells),
     }
     migrated = {key: value for key, value in schema.migrated(stored).items() if key.startswith("saved_cells")}
-    pages = ledger.load_state(migrated).saved_cells["app@1:wide.1"]
+    pages = ledger.load_state(migrated).saved_cells["app@1:wide.1"].pages
     assert [page.nonzero() for page in pages] == [{0: 5}, {70_000: 1 + (2 << 72)}]

@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from tasuki.control import recovery
 from tasuki.control.persistence import ledger, schema
-from tasuki.forwarding import Page
+from tasuki.forwarding import Page, Snapshot
 from tasuki.store import Backup, read_backup, write_backup
 from tests.cluster.test_backups import store
 from tests.cluster.test_planned_stop import with_a_written_register
@@ -45,7 +45,7 @@ def test_a_backup_with_no_leader_replaces_no_file_whose_cells_the_store_lacks(tm
     without = recovery.state_of(copy := read_backup(file))
     [register] = {register for each in without.generations.values() for register in each.routing.holders}
     state = without.draft()
-    state.saved_cells[register] = (Page(0, 1, b"cells", term=(1, 0)),)
+    state.saved_cells[register] = Snapshot(pages=(Page(0, 1, b"cells"),))
     better = replace(copy, values=schema.applied(copy.values, ledger.changes(without, state)))
     asyncio.run(write_backup(better, file))
     assert "was not replaced" in store(rig, "backup", file).stderr
@@ -66,4 +66,5 @@ def test_a_backup_that_reaches_only_the_standby_warns(tmp_path):
         finally:
             rig.cluster.signal(signal.SIGCONT, *silent)
     assert "could not all be stored" in done.stderr
-    assert recovery.state_of(read_backup(file)).saved_cells == before.saved_cells
+    old, new = before.saved_cells[register], recovery.state_of(read_backup(file)).saved_cells[register]
+    assert new.pages == old.pages and new.stamp >= old.stamp

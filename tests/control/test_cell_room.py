@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock
 
 from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.tenants import saving
-from tasuki.forwarding import Page
+from tasuki.forwarding import Page, Snapshot
 from tasuki.rollout import CellsRead, ReadCellsJob, State, reconciler
 from tasuki.rollout.routing import custody
 from tasuki.rollout.wishes import intent
@@ -22,7 +22,7 @@ NO_ROOM = CellsRead(lacks_room=True)
 
 
 def cells(size_mib: int, fill: bytes = b"x") -> CellsRead:
-    return CellsRead(pages=(Page(0, 1, fill * size_mib * MIB),), answered=frozenset("s"))
+    return CellsRead(Snapshot(pages=(Page(0, 1, fill * size_mib * MIB),)), answered=frozenset("s"))
 
 
 def fitting(admitted) -> set[str]:
@@ -37,7 +37,7 @@ async def test_a_stop_stores_only_the_cells_that_leave_room_for_their_checkpoint
     state = State()
     assert in_a_stop(huge=cells(4), large=cells(3), small=cells(1)) == {"small"}
     assert in_a_stop(large=cells(3)) == {"large"}
-    state.saved_cells["large"] = cells(3).pages
+    state.saved_cells["large"] = cells(3).snapshot
     await term.commit({"large": random.Random(0).randbytes(3 * MIB)})  # No measurement shows this yet.
     assert in_a_stop(large=cells(3), small=cells(1), empty=cells(0)) == {"large", "empty"}
     assert in_a_stop(large=cells(3, b"y")) == {"large"}
@@ -52,11 +52,6 @@ async def test_cells_that_are_being_committed_keep_their_room_from_others(term):
         assert (fitting(first), fitting(second)) == ({"a"}, set())
     with room.reserve(State(), {"b": cells(3)}) as later:
         assert fitting(later) == {"b"}
-
-
-async def test_left_cells_need_room_for_one_copy(term):
-    term.usage = Usage(0, 8 * MIB)
-    assert fitting(CellRoom(term).admit_left(State(), {"huge": cells(8), "large": cells(6)})) == {"large"}
 
 
 def test_a_stop_saves_all_else_and_names_the_register_that_lacks_room():

@@ -1,11 +1,13 @@
 """A write to a register goes to its owner in pieces. Their number is bounded, and each needs a good token."""
 
+from collections import defaultdict
 from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
 from tasuki.control.callers import OpenCalls
+from tasuki.control.inspection.register_orders import Request
 from tasuki.control.inspection.registers import RegisterWrite, write_register
 from tasuki.errors import EndedTokenError, OvertakenError
 from tests.rollout.test_custody import counting_cluster
@@ -27,11 +29,17 @@ def leader():
     )
 
 
+def unrepeatable() -> Request:
+    return Request("", defaultdict(set), is_repeatable=False)
+
+
 async def write(leader, *writes):
     deployment = leader.state.deployments["a"]
     [register] = leader.state.target(deployment).chain.segments[0].registers
     build = leader.state.target(deployment).build
-    await write_register(leader, deployment, build, [RegisterWrite(register.name, *w) for w in writes], "")
+    await write_register(
+        leader, deployment, build, [RegisterWrite(register.name, *w) for w in writes], unrepeatable()
+    )
     return register
 
 
@@ -62,6 +70,10 @@ async def test_a_write_for_a_version_that_was_overtaken_never_reaches_the_regist
     chain = replace(build.chain, segments=(replace(segment, registers=(register,)),))
     with pytest.raises(OvertakenError):
         await write_register(
-            leader, deployment, replace(build, chain=chain), [RegisterWrite(register.name, range(1), 5)], ""
+            leader,
+            deployment,
+            replace(build, chain=chain),
+            [RegisterWrite(register.name, range(1), 5)],
+            unrepeatable(),
         )
     assert leader.orders == []

@@ -18,6 +18,7 @@ from tasuki.forwarding import (
     Phase,
     Resume,
     Run,
+    Snapshot,
 )
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, TURN_BYTES
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
@@ -446,7 +447,7 @@ def test_saved_cells_replace_what_a_switch_still_has_only_if_no_holder_is_left(r
     scene.run()
     saved = DictCells(COUNT.width_bits, COUNT.size)
     saved.values = {0: 100}
-    scene.nodes["b"].restore_cells(COUNT, 2, Page(0, 0, saved.snapshot()))
+    scene.nodes["b"].restore_cells(COUNT, 2, Snapshot(pages=(Page(0, 0, saved.snapshot()),)))
     second["b"] = dataclasses.replace(second["b"], obsolete_registers=frozenset(replaced))
     scene.prepare(second)
     assert sum(scene.nodes["b"].cells(COUNT.id).values.values()) == expected

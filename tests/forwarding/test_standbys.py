@@ -9,6 +9,7 @@ from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Page, Phase
 from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
 from tasuki.forwarding.messages import Writes
 from tasuki.forwarding.packets import EXCESS, record
+from tasuki.forwarding.snapshots import OrderId, Snapshot
 from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import fence, retry, send, wake
@@ -343,7 +344,7 @@ def write_while_the_standbys_side_is_frozen(scene):
         scene.pump(awake)
     scene.run()
     scene.nodes["b"].cells(COUNT.id).increment(0)
-    scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
+    scene.nodes["b"].note_order(COUNT.id, 1, OrderId(1))
     scene.pump("b")
     scene.run()
     scene.paused.clear()
@@ -617,7 +618,7 @@ def test_an_owner_that_no_packet_can_reach_still_serves_controllers():
         scene.commit(name, "tenant", (1,))
     scene.run()
     assert scene.nodes["b"].owns(COUNT.id, 1)
-    scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
+    scene.nodes["b"].note_order(COUNT.id, 1, OrderId(1))
     scene.nodes["b"].when_safe(COUNT.id, 1, outcomes.append)
     scene.pump("b")
     scene.run()
@@ -627,7 +628,7 @@ def test_an_owner_that_no_packet_can_reach_still_serves_controllers():
 @pytest.mark.parametrize("is_cut_off", [False, True])
 def test_a_controllers_write_is_safe_only_once_the_standby_has_it(is_cut_off):
     scene, outcomes = Scene(stateful(1, "b")), []
-    scene.nodes["b"].note_order(COUNT.id, 1, ("the request", 0.0))
+    scene.nodes["b"].note_order(COUNT.id, 1, OrderId(1))
     scene.nodes["b"].when_safe(COUNT.id, 1, outcomes.append)
     scene.pump("b")
     assert not outcomes
@@ -725,12 +726,12 @@ def test_a_holder_that_has_lost_the_other_shows_only_what_the_arbiter_has(lost, 
 
 
 def test_a_whole_copy_brings_the_names_of_the_orders_that_are_in_it():
-    scene, order = Scene(stateful(1, "b")), ("the request", 0.0)
+    scene, order = Scene(stateful(1, "b")), OrderId(1)
     fence(scene, "d")
     scene.nodes["b"].note_order(COUNT.id, 1, order)
     wake(scene, "d")
     retry(scene)
-    assert scene.nodes["d"].has_carried_out(COUNT.id, order)
+    assert scene.nodes["d"].has_carried_out(COUNT.id, order.name)
 
 
 def test_links_that_carry_only_register_writes_come_back_after_every_break():
@@ -803,7 +804,7 @@ def test_stored_cells_bring_back_the_marks_that_they_had_met():
     before, after = Scene(alone(1, "b")), Scene(stateless(1))
     send(before, 10)
     node = before.nodes["b"]
-    page = Page(0, 0, node.cells(COUNT.id).snapshot(), marks=node.marks(COUNT.id))
-    after.nodes["b"].restore_cells(COUNT, 2, page)
+    stored = Snapshot(pages=(Page(0, 0, node.cells(COUNT.id).snapshot()),), marks=node.marks(COUNT.id))
+    after.nodes["b"].restore_cells(COUNT, 2, stored)
     after.prepare(alone(2, "b"))
-    assert after.nodes["b"].marks(COUNT.id) == page.marks != b""
+    assert after.nodes["b"].marks(COUNT.id) == stored.marks != b""

@@ -31,6 +31,7 @@ class SafeTerms(Terms):
     def _must_lose_nothing(self, state: State) -> bool:
         """Each shown write is on two members, so it outlasts the loss of any one node."""
         losses = self.start.restarts - state.restarts + self.start.give_ups - state.give_ups
+        losses += self.start.power_losses - state.power_losses
         is_one_node = self.failing is not None and len(self.failing) < 2 and not self.start.give_ups
         return is_one_node or (losses < 2 and all(each.standby for each in self.segments))
 

@@ -88,7 +88,10 @@ class Recovery(NamedTuple):
 
 
 class Holder(NamedTuple):
-    """One node's part in one segment. It `is_gone` once it has restarted, or been fenced."""
+    """One node's part in one segment. It `is_gone` once it has restarted empty, or been fenced.
+
+    It `is_unsure` if it has come back from a log that may lack writes.
+    """
 
     base: tuple[Recovery, ...] = ()  # For each register, once it has them all.
     round: int = 0
@@ -98,6 +101,7 @@ class Holder(NamedTuple):
     closed_at: tuple[Stamp, ...] = ()
     is_over: bool = False
     is_gone: bool = False
+    is_unsure: bool = False
     gate: tuple[Lot, ...] = ()
 
 
@@ -108,6 +112,7 @@ class Arbiter(NamedTuple):
     winner: str = ""
     has_left: bool = False
     is_gone: bool = False
+    is_unsure: bool = False
 
 
 class Message(NamedTuple):
@@ -125,11 +130,12 @@ class Offer(NamedTuple):
     round: int
     is_decisive: bool
     committed: int  # The newest generation when it was made.
+    is_sure: bool = True
 
 
 @dataclass
 class State:
-    """`packets`, `restarts` and `give_ups` are what is left of the bounds. `shown` has left a gate."""
+    """`packets` and the numbers of failures are what is left of the bounds. `shown` has left a gate."""
 
     copies: dict[tuple[str, str], Copy]
     holders: dict[tuple[Segment, str], Holder]
@@ -138,6 +144,8 @@ class State:
     packets: int
     restarts: int
     give_ups: int
+    crashes: int = 0
+    power_losses: int = 0
     committed: int = 1
     said: frozenset[Message] = frozenset()
     shown: frozenset[tuple[str, Copy]] = frozenset()

@@ -50,6 +50,7 @@ class Fault(enum.Enum):
     ONLY_ITS_MAKER_KNOWS_OF_A_RECOVERY = enum.auto()
     PARTNER_IS_NOT_TOLD_OF_A_RECOVERY = enum.auto()
     NO_FENCE = enum.auto()
+    A_CUT_LOG_COUNTS = enum.auto()
 
 
 class Step(NamedTuple):
@@ -72,7 +73,10 @@ def _new_holder(segment: Segment) -> Holder:
 
 
 class Terms:
-    """With `failing`, only those nodes restart and only their links fail, however often."""
+    """With `failing`, only those nodes restart and only their links fail, however often.
+
+    `restarts` lose a node's disk, `crashes` keep it, and `power_losses` take the end of its log.
+    """
 
     def __init__(
         self,
@@ -81,6 +85,8 @@ class Terms:
         packets: int = 2,
         restarts: int = 0,
         give_ups: int = 0,
+        crashes: int = 0,
+        power_losses: int = 0,
         rounds: int = 0,
         failing: str | None = None,
         has_leader: bool = True,
@@ -97,7 +103,9 @@ class Terms:
         oldest_kept = {
             (each.generation, register): 0 for each in self.segments for register in each.registers
         }
-        self.start = State(copies, holders, arbiters, oldest_kept, packets, restarts, give_ups)
+        self.start = State(
+            copies, holders, arbiters, oldest_kept, packets, restarts, give_ups, crashes, power_losses
+        )
         self.start.said = frozenset(self.messages(self.start))
 
     def after(self, state: State, step: Step) -> State:
@@ -134,7 +142,9 @@ class Terms:
                         yield Message("receipt", segment, node, (register, stamp))
                 if holder.is_over:
                     is_decisive = self._is_decisive(state, segment, node)
-                    offer = Offer(register, stamp, holder.round, is_decisive, state.committed)
+                    offer = Offer(
+                        register, stamp, holder.round, is_decisive, state.committed, not holder.is_unsure
+                    )
                     yield Message("offer", segment, node, offer)
             if not (holder.is_over and self._planted is Fault.NO_ASKING_WHEN_OVER):
                 yield Message("ask", segment, node, holder.round)
@@ -156,7 +166,12 @@ class Terms:
             if follows and arbiter.winner and stamp[:2] == (segment.generation, arbiter.round + 1):
                 yield Message("receipt", segment, node, (register, stamp))
             if arbiter.has_left:
-                yield Message("offer", segment, node, Offer(register, stamp, 0, False, state.committed))
+                yield Message(
+                    "offer",
+                    segment,
+                    node,
+                    Offer(register, stamp, 0, False, state.committed, not arbiter.is_unsure),
+                )
 
     def _is_decisive(self, state: State, segment: Segment, node: str) -> bool:
         for theirs in state.heard("closed", segment, segment.other(node)):
@@ -407,6 +422,9 @@ class Terms:
     def _is_concluded(self, state: State, earlier: Segment, offers: dict[str, list[Offer]]) -> bool:
         """Any two members' offers will do. So will one holder's, if it cannot have been left behind."""
         vote = state.arbiters.get(earlier, Arbiter(has_left=True))
+        if self._planted is not Fault.A_CUT_LOG_COUNTS:
+            offers = {member: [each for each in made if each.is_sure] for member, made in offers.items()}
+            vote = Arbiter() if vote.is_unsure else vote
         for holder in earlier.holders:
             for offer in offers[holder]:
                 has_lost = vote.winner == earlier.other(holder) and vote.round >= offer.round
@@ -434,6 +452,10 @@ class Terms:
         for node in self.nodes:
             if state.restarts and self.may_lose(node, node):
                 yield Step(self.restart, (node,))
+            if state.crashes:
+                yield Step(self.crash, (node,))
+            for register, earlier in self._earlier_copies(state, node) if state.power_losses else ():
+                yield Step(self.lose_power, (node, register, earlier))
         for segment, node, holder in self.taking_part(state):
             if (segment, node) in state.written_off - state.returned:
                 yield Step(self.hear_of_being_given_up, (segment, node))
@@ -474,6 +496,37 @@ class Terms:
                     is_gone=is_gone
                 )
                 state.written_off |= {(segment, node)}
+
+    def crash(self, state: State, node: str) -> None:
+        state.crashes -= 1
+        self._come_back(state, node, is_log_whole=True)
+
+    def _earlier_copies(self, state: State, node: str) -> Iterator[tuple[str, Copy]]:
+        """A disk has a generation's first cells before they are confirmed."""
+        for (name, register), own in state.copies.items():
+            for copy in sorted(state.heard("cells", None, register)) if name == node else ():
+                if copy.stamp <= own.stamp and copy.stamp.generation == own.stamp.generation:
+                    yield register, copy
+
+    def lose_power(self, state: State, node: str, register: str, earlier: Copy) -> None:
+        state.power_losses -= 1
+        self._come_back(state, node, is_log_whole=False)
+        state.copies[node, register] = earlier._replace(
+            knows_of_a_loss=state.copies[node, register].knows_of_a_loss
+        )
+
+    def _come_back(self, state: State, node: str, *, is_log_whole: bool) -> None:
+        """The node's next process is over in each generation. It goes on offering the cells of its log."""
+        for segment, name, holder in list(self.taking_part(state)):
+            if name == node:
+                is_unsure = holder.is_unsure or not is_log_whole
+                state.change(segment, node, runs=False, is_over=True, gate=(), is_unsure=is_unsure)
+        for segment, arbiter in list(state.arbiters.items()):
+            if segment.generation <= state.committed and node == segment.arbiter and not arbiter.is_gone:
+                if not arbiter.has_left:
+                    self.remove_from_arbiter(state, segment)
+                is_unsure = arbiter.is_unsure or not is_log_whole
+                state.arbiters[segment] = state.arbiters[segment]._replace(is_unsure=is_unsure)
 
     def give_up(self, state: State, node: str) -> None:
         """The operator says that a node is off, although it keeps running."""

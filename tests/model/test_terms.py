@@ -44,6 +44,15 @@ def test_one_crash_beside_any_pauses_and_cuts_costs_no_shown_write(generations, 
 
 
 @pytest.mark.parametrize("generations", SEVERAL_GENERATIONS)
+@pytest.mark.parametrize(
+    "failures", [{"crashes": 6}, {"crashes": 3, "restarts": 1}, {"power_losses": 4}], ids=str
+)
+def test_crashes_that_keep_the_disks_cost_no_write_and_losses_of_power_are_reported(generations, failures):
+    outcome = walk(SafeTerms(generations, packets=6, rounds=2, **failures), range(100))
+    assert not outcome.violation, outcome
+
+
+@pytest.mark.parametrize("generations", SEVERAL_GENERATIONS)
 @pytest.mark.parametrize("failing", [None, "a", "b", "x"])
 def test_no_one_node_costs_a_write_or_needs_a_leader(generations, failing):
     options = {"packets": 4, "rounds": 2, "failing": failing, "restarts": int(bool(failing))}
@@ -90,6 +99,7 @@ PLANTED = {
     Fault.ONLY_ITS_MAKER_KNOWS_OF_A_RECOVERY: (UNREPORTED, "a > cdy", {"restarts": 2}),
     Fault.PARTNER_IS_NOT_TOLD_OF_A_RECOVERY: (UNREPORTED, "a > cdy", {"restarts": 2}),
     Fault.THE_LIST_SHRINKS: (FORK, "a > bcx > d", {}),
+    Fault.A_CUT_LOG_COUNTS: (FORK, "a > b", {"power_losses": 1}),
     Fault.NO_FENCE: (UNFENCED, "a > b", {"give_ups": 1}),
 }
 

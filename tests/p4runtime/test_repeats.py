@@ -10,6 +10,7 @@ from finsy.proto import p4r
 
 from tasuki.control.http.queues import SERVED_AT_ONCE
 from tasuki.wire.p4runtime import calls
+from tests.cluster.test_backups import store
 from tests.p4runtime.conftest import Switch
 from tests.p4runtime.test_one_switch import status_of
 from tests.p4runtime.test_truthfulness import HOST, cell, with_key
@@ -122,3 +123,18 @@ def test_a_write_that_found_no_deployment_through_a_follower_does_not_change_a_l
     assert keyed.write((DELETE, HOST)) == ["NOT_FOUND"]
     new_switch().primary().write((INSERT, HOST))
     assert keyed.write((DELETE, HOST)) == ["NOT_FOUND"]
+
+
+def test_a_register_knows_a_repeat_after_a_stop_and_a_restore_that_forgets_its_outcome(tmp_path):
+    with running_rig(tmp_path / "state") as rig, ExitStack() as stack:
+        switch = Switch(rig, "app", rig.vni(), None, stack)
+        rig.client.wait_until_live("app", rig.client.apply("app", document(switch.vni)).version)
+        store(rig, "backup", tmp_path / "file").check_returncode()
+        assert with_key(first := switch.primary(), "early").write((MODIFY, cell(1))) == ["OK"]
+        assert with_key(first, "late").write((MODIFY, cell(2))) == ["OK"]
+    store(rig, "restore", tmp_path / "file", "--yes").check_returncode()
+    with running_rig(tmp_path / "state") as rig, ExitStack() as stack:
+        controller = Switch(rig, "app", switch.vni, None, stack).primary()
+        eventually(lambda: rig.client.deployment("app").serving)
+        assert with_key(controller, "early").write((MODIFY, cell(1))) == ["OK"]
+        assert controller.read(cell(0)) == [cell(2)]

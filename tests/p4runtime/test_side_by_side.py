@@ -23,7 +23,7 @@ from tasuki.control.p4runtime.kinds import Plan
 from tasuki.control.p4runtime.outbox import Outbox
 from tasuki.control.p4runtime.switch import Controllers
 from tasuki.entries import Contents, Kind, Schema, Space, View, items
-from tasuki.errors import NotFoundError, UnavailableError
+from tasuki.errors import NotFoundError
 from tasuki.forwarding.controller_queue import Batch, Message
 from tasuki.forwarding.cpu_port import Origin
 from tasuki.p4runtime.data_types import DataType
@@ -273,9 +273,7 @@ def test_a_repeated_set_pipeline_that_is_older_than_its_deployment_is_rejected(s
     assert switch.rig.client.deployment(switch.name).version == 1
 
 
-async def write_cells(
-    writes: list[registers.RegisterWrite], taken: list[str], age_s: int = 0, running_s: int = 1000
-) -> None:
+async def write_cells(writes: list[registers.RegisterWrite], taken: list[str]) -> None:
     """Write a batch that has only these plans, and add to `taken` what is stored of its progress."""
 
     async def note_progress(*_, leaves_cells=False):
@@ -285,9 +283,8 @@ async def write_cells(
     batch.plans = {at: Plan(register=write) for at, write in enumerate(writes)}
     entries = Mock(earlier_answer=AsyncMock(return_value=None), note_progress=note_progress)
     basis = Mock()
-    switch = Mock(controllers=Controllers(), wait_for_what_was_cut_short=AsyncMock(), age_s=age_s)
+    switch = Mock(controllers=Controllers(), wait_for_what_was_cut_short=AsyncMock(), age_s=0)
     switch.leader.entries, switch.leader.state.target.return_value = entries, basis.release
-    switch.deployment.started_s, switch.leader.situation.return_value.now_s = 0, running_s
     planner = planning.Planner(switch, p4r.WriteRequest(), framing.Parts(p4r.Update, []), basis)
     planner.plan = AsyncMock(return_value=batch)
     await batches._write_once(planner, Write((), repeatable=Repeatable("key", "request")), None)
@@ -314,16 +311,6 @@ async def test_a_batch_of_cells_that_ends_after_its_calls_deadline_is_stored_as_
     call = asyncio.create_task(write_cells([registers.RegisterWrite("a", range(1))], taken))
     await asyncio.wait([call])
     assert call.cancelled() and taken == ["written", "done"]
-
-
-@pytest.mark.parametrize(
-    "times", [{"age_s": 45}, {"age_s": 15, "running_s": 5}], ids=["late", "after a stop"]
-)
-async def test_a_repeat_of_one_cell_is_not_made_once_its_owner_may_have_forgotten_it(monkeypatch, times):
-    monkeypatch.setattr(registers, "write_register", written := AsyncMock())
-    with pytest.raises(UnavailableError, match="no longer known"):
-        await write_cells([registers.RegisterWrite("a", range(1))], [], **times)
-    written.assert_not_called()
 
 
 async def test_a_batch_whose_cells_are_all_rejected_is_stored_as_done(monkeypatch):

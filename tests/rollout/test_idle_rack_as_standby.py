@@ -175,12 +175,6 @@ def test_the_crash_of_a_machine_with_every_host_and_every_rack_undoes_no_shown_w
     expect_once_mended(includes(shown[REGISTER], before) and not has_a_loss)
 
 
-@known_issue("A cluster's only machine is no risk group, so its registers are not stored while they run.")
-def test_a_register_on_a_clusters_only_machine_is_stored_against_its_crash():
-    cluster = counting(elsewhere=())
-    expect_once_mended(REGISTER in custody.to_store(cluster.situation, cluster.stored.current("a")))
-
-
 def test_a_keeper_that_has_left_the_fabric_is_written_off():
     cluster = counting()
     current = replace(cluster.stored.current("a"), keepers={REGISTER: (ReplicaSet(("retired",), 1),)})

@@ -23,6 +23,8 @@ def reopen_as_schema_4(world: Scenario, *, is_stopped: bool = False, **flags: ob
             value = msgspec.msgpack.encode(
                 record | (flags if table == "deployments" else {"stopped": is_stopped})
             )
+        if table == "saved_cells":
+            value = msgspec.msgpack.encode(msgspec.msgpack.decode(value)["pages"])
         if table not in ("stops", schema.VERSION_KEY):
             old[key] = value
     state = ledger.load_state(schema.migrated(old))

@@ -7,7 +7,8 @@ from msgspec import msgpack
 
 from tasuki.control.persistence import ledger, schema
 from tasuki.forwarding import Page
-from tasuki.forwarding.terms import ReplicaSet
+from tasuki.forwarding.snapshots import Snapshot
+from tasuki.forwarding.terms import ReplicaSet, Stamp
 from tasuki.place import single_failures
 from tasuki.rollout import AdminState, CellsRead, State
 from tasuki.rollout.routing import custody
@@ -274,11 +275,12 @@ def test_a_register_gets_its_arbiter_once_another_has_given_the_room_back():
 
 
 def test_a_reading_with_no_written_cell_replaces_the_cells_of_an_earlier_term():
-    state = State(saved_cells={REGISTER: (Page(0, 1, b"cells", term=(7, 0)),)})
-    custody.save_unless_older(state, REGISTER, CellsRead(term=(6, 0)))
-    assert state.saved_cells
-    custody.save_unless_older(state, REGISTER, CellsRead(term=(9, 0)))
-    assert not state.saved_cells
+    state = State(saved_cells={REGISTER: Snapshot(Stamp(7, 0, 5), (Page(0, 1, b"cells"),))})
+    for older in (Stamp(6, 0, 9), Stamp(7, 0, 4)):
+        custody.save_unless_older(state, REGISTER, CellsRead(Snapshot(older), frozenset("s")))
+        assert state.saved_cells[REGISTER].pages
+    custody.save_unless_older(state, REGISTER, CellsRead(Snapshot(Stamp(9, 0, 0)), frozenset("s")))
+    assert not state.saved_cells[REGISTER].pages
 
 
 def test_a_restore_reports_no_loss_of_cells_that_a_later_stop_stored_unchanged():

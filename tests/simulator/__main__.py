@@ -14,6 +14,7 @@ from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
 from tests.simulator.moves import MovingWorld
+from tests.simulator.outages import OutageWorld
 from tests.simulator.paths import ReturningWorld
 from tests.simulator.ports import PortMovingWorld
 from tests.simulator.promises import LOSS, ORDER, PROGRESS, BrokenPromiseError
@@ -43,6 +44,7 @@ WORLDS = {
     "interruptions": (InterruptedWorld, "a few at a time, with rest between"),
     "unheard": (UnheardWorld, "only the control plane is cut off, and no packet may be lost"),
     "registers": (RegisterWorld, "pauses, kills and partitions are aimed at registers"),
+    "outages": (OutageWorld, "nodes keep their disks, all may be killed at once, and the store is restored"),
 }
 CLASSES = {
     FORK: "fork",

@@ -17,7 +17,7 @@ from tasuki.control.domain.holdings import Holdings, Wanted
 from tasuki.control.persistence import ledger
 from tasuki.emulator.device.arbitration import Client
 from tasuki.errors import NotFoundError, TasukiError
-from tasuki.forwarding import NodeConfig, NodeReport, Page
+from tasuki.forwarding import NodeConfig, NodeReport, Page, Snapshot
 from tasuki.forwarding.reports import (
     NO_REPORT,
     UNAWAITED_WITHIN_S,
@@ -38,7 +38,7 @@ from tasuki.rollout import (
     State,
     reconciler,
 )
-from tasuki.rollout.routing import custody, left_cells
+from tasuki.rollout.routing import custody
 from tasuki.wire.p4runtime.externs import DeviceConfig
 from tasuki.wire.p4runtime.service import ElectionId
 from tests.simulator.nodes import Process
@@ -153,7 +153,6 @@ class Leader:
             expect(is_deposed or not self.reconciler.frozen, DURABLE, "a node has seen what was never stored")
             self._tick()
             self._stand_in_for_standbys()
-            self._retry_left_cells()
         expect(False, PROGRESS, "the reconciler spins")
 
     def _stand_in_for_standbys(self) -> None:
@@ -170,13 +169,6 @@ class Leader:
                 self._storing.add(current.number)
                 store = partial(custody.store_cells, read_in=current, found=found)
                 self.ask(reconciler.Change(store), lambda _, done=current.number: self._storing.remove(done))
-
-    def _retry_left_cells(self) -> None:
-        if any(self.world.wiring.disks.values()):
-            sources = left_cells.to_read(self.situation(self.world.now_s))
-            found = self._solve(ReadCellsJob(sources, are_left=True))
-            if any(read.answered for read in found.values()):
-                self.ask(reconciler.Change(partial(left_cells.store, found=found)))
 
     def wake(self) -> None:
         """Wakes a leader that was deposed while it was paused. It carries on as if it still led."""
@@ -255,20 +247,13 @@ class Leader:
         latest = max(machines.values(), key=lambda machine: machine.stamp(register))
         may_change = any(machine.may_write(register) for machine in machines.values())
         marks = b"" if may_change else latest.marks(register)
-        page = Page(0, 0, latest.cells(register).snapshot(), term=latest.stamp(register).term, marks=marks)
-        return CellsRead((page,), frozenset(machines), may_change, page.term)
-
-    def _read_left_cells(self, register: str, nodes: tuple[str, ...]) -> CellsRead:
-        for process in filter(None, map(self.world.wiring.processes.get, nodes)):
-            if register in process.left and not process.paused:
-                _, page = process.left[register]
-                return CellsRead((page,), frozenset([process.name]), term=page.term)
-        return CellsRead()
+        pages = (Page(0, 0, latest.cells(register).snapshot()),)
+        snapshot = Snapshot(latest.stamp(register), pages, marks, latest.orders(register), may_change)
+        return CellsRead(snapshot, frozenset(machines), may_change)
 
     def _solve(self, job) -> object:
         if isinstance(job, ReadCellsJob):
-            read = self._read_left_cells if job.are_left else self._read_cells
-            return {register: read(register, each) for register, each in job.holders.items()}
+            return {register: self._read_cells(register, each) for register, each in job.holders.items()}
         try:
             return (
                 self.world.compile(job) if isinstance(job, CompileJob) else job.run(self.reconciler.network)
@@ -450,7 +435,7 @@ class Driver:
                 return
             contents = {key.digest: b"" for key in holdings.banks_to_add(wanted)}
             for order in holdings.cells_to_restore(wanted):
-                process.machine.restore_cells(order.register, order.generation, order.page)
+                process.machine.restore_cells(order.register, order.generation, order.part)
             process.apply(change := holdings.change(wanted, contents))
             holdings.note_written(wanted, change)
             if change.is_urgent or change.sweeps:

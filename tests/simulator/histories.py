@@ -74,6 +74,7 @@ class Death:
     failures: tuple[int, ...]
     is_given_up: bool
     returned_s: float = math.inf
+    has_lost_power: bool = False
 
 
 @dataclass(frozen=True)

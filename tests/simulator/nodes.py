@@ -4,7 +4,7 @@ import json
 import random
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
@@ -14,8 +14,9 @@ from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
 from tasuki.forwarding.messages import Rebind
 from tasuki.forwarding.packets import split_records
-from tasuki.forwarding.terms import Holding, LeftCopy
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
+from tests.simulator.disks import Disk
 from tests.simulator.promises import Promises, Sighting
 
 FENCE_S = 0.9
@@ -44,6 +45,10 @@ class Cells:
 
     def snapshot(self) -> bytes:
         return json.dumps(self.values, sort_keys=True).encode()
+
+    def freeze(self):
+        pages = (Page(0, 0, self.snapshot()),)
+        return lambda: pages
 
     def take_changes(self) -> bytes:
         changes, self.changed = {key: self.values[key] for key in sorted(self.changed)}, set()
@@ -78,6 +83,7 @@ class Process:
 
     def __init__(self, name: str, boot: str, fabric: Fabric, promises: Promises) -> None:
         self.name, self.boot, self.fabric, self.promises = name, boot, fabric, promises
+        self.disk = Disk()
         self.machine = NodeMachine(
             name,
             fabric,
@@ -85,6 +91,7 @@ class Process:
             new_cells=self._new_cells,
             new_loop=self._new_loop,
             empty_sockets=self._empty_sockets,
+            log=self.disk,
         )
         self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
@@ -102,10 +109,10 @@ class Process:
         self.revision = self._sequence = 0
         self._last_report: tuple = ()
         self.inherited_notes: tuple[BufferNote, ...] = ()
-        self.disk: dict[str, tuple[LeftCopy, Page]] = {}
-        """What terminated processes of this node have left, by register."""
-        self.left: dict[str, tuple[LeftCopy, Page]] = {}
-        """What the `disk` had at the start. A process goes on offering it, even once the disk is cleared."""
+
+    def recover(self, disk: Disk) -> None:
+        self.machine.recover(disk.checkpoint, disk.records, is_log_whole=disk.is_whole)
+        self.disk.compact(self.machine.freeze(is_final=True)())
 
     def _new_cells(self, width_bits: int, size: int) -> Cells:
         cells = Cells(self.name, width_bits, size)
@@ -150,16 +157,6 @@ class Process:
         check_room(self.name, switch and switch.model, routes.values(), self.stages)
         apply_routes(self.machine, change, self.routes, routes)
         self.routes, self.revision, self.stirred = routes, change.revision, True
-        for register in self.disk.keys() - change.kept_registers:
-            del self.disk[register]
-
-    def leave_cells(self) -> None:
-        for register, holding in self.machine.holdings().items():
-            if cells := self.machine.cells(register):
-                standings = {n: replace(each, is_over=True) for n, each in holding.standings.items()}
-                stamp, marks = self.machine.stamp(register), self.machine.marks(register)
-                page = Page(0, 0, cells.snapshot(), term=stamp.term, marks=marks)
-                self.disk[register] = LeftCopy(stamp, standings), page
 
     def report(self, *, even_if_unchanged: bool = False) -> NodeReport | None:
         if not self.stirred and not even_if_unchanged:
@@ -184,7 +181,7 @@ class Process:
             probed=content[4],
             strays=content[5],
             last_transfer=content[6],
-            registers={name: Holding(left=left) for name, (left, _) in self.left.items()} | content[7],
+            registers=content[7],
             waiting=content[8],
             has_left=self.has_left,
             once_admitted=self.machine.once_admitted(),
@@ -202,7 +199,7 @@ class Process:
             return
         if writes and not machine.awaits_standby(register, generation):
             write = histories.write(register, cells)
-            machine.note_order(register, generation, (str(write.number), histories.now_s))
+            machine.note_order(register, generation, OrderId(write.number))
         read, self.stirred = histories.begin_read(register, cells), True
         machine.when_safe(register, generation, lambda is_safe: is_safe and histories.answer(read))
 
@@ -231,7 +228,8 @@ class Wiring:
         self.after_reading: Callable[[], None] | None = None
         """Is called between each node's reading and its sending. It may kill or pause any node."""
         self._posted_notes: dict[str, tuple[BufferNote, ...]] = {}
-        self.disks: dict[str, dict[str, tuple[LeftCopy, Page]]] = {}
+        self.disks: dict[str, Disk] = {}
+        """Of the nodes whose process has ended, and that have kept theirs."""
         for name in fabric.neighbours:
             self.start(name)
 
@@ -243,14 +241,20 @@ class Wiring:
     def start(self, name: str) -> None:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
         self.processes[name].inherited_notes = self._posted_notes.get(name, ())
-        self.processes[name].disk = self.disks.setdefault(name, {})
-        self.processes[name].left = dict(self.disks[name])
+        if disk := self.disks.pop(name, None):
+            self.processes[name].recover(disk)
+
+    def leave_cells(self, name: str) -> None:
+        """Does what SIGTERM does before the process ends."""
+        if checkpoint := self.processes[name].machine.freeze(is_final=True)():
+            self.disks[name] = Disk(checkpoint)
 
     def terminate(self, name: str) -> None:
-        self.processes[name].leave_cells()
+        self.leave_cells(name)
         self.kill(name)
 
     def kill(self, name: str) -> None:
+        """The node loses its disk too, unless the caller keeps that in `disks`."""
         process = self.processes.pop(name)
         self.promises.killed_boots.add(process.boot)
         for neighbour in list(process.sessions):

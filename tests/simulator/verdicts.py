@@ -141,6 +141,8 @@ class Judge:
         """Says whether the failures up to a death are enough to leave a branch on no switch."""
         if not death.failures or self._has_one_copy:
             return bool(death.failures)
+        if death.has_lost_power:  # Only in `outages.py`, where one failure may take every member.
+            return True
         earlier = death.failures[:-1]
         of_holders = [each for each in deaths if includes(each.held.get(self._register), lost)]
         # What a later failure took from a second switch needs no other explanation. The rest does.

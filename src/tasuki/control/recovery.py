@@ -11,7 +11,7 @@ from tasuki.control.persistence import ledger, lineage, opening, schema
 from tasuki.fabric import Fabric
 from tasuki.rollout import State
 from tasuki.rollout.model.records import Home, Topology, pack
-from tasuki.rollout.operations import restoring, reverting
+from tasuki.rollout.operations import restored_registers, restoring, reverting
 from tasuki.store import Backup, BackupBlobs
 from tasuki.wire.directory import NodeAddresses
 from tasuki.writes import log as write_log
@@ -44,23 +44,25 @@ async def converted(copy: Backup) -> tuple[Backup, list[str]]:
 def with_cells_on_switches(copy: Backup) -> list[str]:
     """Name the deployments that have a register whose latest cells were on the switches."""
     state = state_of(copy)
-    return [each.name for each in state.deployments.values() if restoring.in_switches(state, each.id)]
+    return [
+        each.name for each in state.deployments.values() if restored_registers.in_switches(state, each.id)
+    ]
 
 
 def has_registers(copy: Backup) -> bool:
     """Say whether any tenant's program declares a register."""
     state = state_of(copy)
-    return any(restoring.registers_of(state, each) for each in state.deployments.values())
+    return any(restored_registers.registers_of(state, each) for each in state.deployments.values())
 
 
 def lacks_cells_of(copy: Backup, earlier: Backup, deployments: Collection[str]) -> bool:
     """Say whether an `earlier` backup has better cells of a register that these deployments still use."""
     new, old = state_of(copy), state_of(earlier)
     named = (each for each in new.deployments.values() if each.name in deployments)
-    in_use = {register for each in named for register in restoring.in_switches(new, each.id)}
+    in_use = {register for each in named for register in restored_registers.in_switches(new, each.id)}
     for register in in_use & old.saved_cells.keys():
         ours, theirs = new.saved_cells.get(register), old.saved_cells[register]
-        if theirs and (not ours or ours[0].term < theirs[0].term):
+        if theirs.pages and (ours is None or ours.stamp < theirs.stamp):
             return True
     return False
 

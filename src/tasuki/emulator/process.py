@@ -44,8 +44,8 @@ def run_switch(
     A neighbour that is silent for `fence_s` is taken for dead.
 
     With `exact_timing` no batches are gathered, and links keep next to no unused capacity. The caller may
-    name the `boot`, to tell this process from the node's earlier and later ones. SIGTERM makes it leave its
-    registers in the folder `disk`.
+    name the `boot`, to tell this process from the node's earlier and later ones. It logs its registers in
+    the folder `disk`.
     """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
@@ -113,7 +113,7 @@ def _terminate(device: Device) -> None:
     """No packet runs and no receipt leaves after the registers are copied, so the copies are final."""
     with device.node.exclusive():
         try:
-            device.left_cells.leave(device.node)
+            device.node.finish_log()
         finally:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             signal.raise_signal(signal.SIGTERM)

@@ -50,6 +50,7 @@ from tasuki.forwarding.node import (
     SenderRule,
 )
 from tasuki.forwarding.pages import Page, Shape, cell_words, cells_in_a_page
+from tasuki.forwarding.snapshots import Snapshot
 
 __all__ = [
     "NOT_DROPS",
@@ -95,6 +96,7 @@ __all__ = [
     "Run",
     "SenderRule",
     "Shape",
+    "Snapshot",
     "TooBig",
     "cell_words",
     "cells_in_a_page",

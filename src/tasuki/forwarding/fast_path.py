@@ -38,6 +38,7 @@ class SteadyHolder:
     What it sends along its `way` `goes_back` or not. `bytes_per_s` is the speed of its stream's slowest link.
     It `is_shared` while another generation names its registers. Its exports then cost their receivers more.
     `digest_counts` has, for each kind of digest, the word in which its segment counts the digests made.
+    Each export goes to the `log_ring`, if there is one, before its receipt is sent or acted on.
     """
 
     number: int
@@ -52,12 +53,13 @@ class SteadyHolder:
     is_shared: bool = False
     subscribers: Sequence[Subscriber] = ()
     digest_counts: Sequence[memoryview] = ()
+    log_ring: Any = None
 
 
 class AwaitedExport(NamedTuple):
     """An export that has had no receipt for some `ticks`, and the packets that wait behind it.
 
-    `digests_made` is how many digests of each kind had been made by then.
+    `digests_made` is how many digests of each kind had been made by then. The export is not logged yet.
     """
 
     updates: Sequence[Update]

@@ -7,10 +7,8 @@ from collections.abc import Mapping
 import msgspec
 
 from tasuki.forwarding.node import NodeRoutes
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import Stamp, Standing, Vote
-
-Order = tuple[str, float]
-"""A controller's write of a register: its name, and the time of day at the leader that ordered it."""
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -165,17 +163,19 @@ class _OnAStream(_Message, frozen=True):
 class Update(msgspec.Struct, frozen=True, array_like=True):
     """The cells of a register that have changed `since` a stamp, or with None all of them.
 
-    `orders` are the recent orders that are in these cells, and `marks` the highest marks that the cells have
+    `orders` are the orders that are in these cells, and `marks` the highest marks that the cells have
     met. `recovered_in` is the last generation that began on them although a holder may have had later writes.
+    Whole cells may be those of a snapshot that `is_fuzzy`.
     """
 
     register: str
     since: Stamp | None
     stamp: Stamp
     cells: bytes
-    orders: tuple[Order, ...] = ()
+    orders: tuple[OrderId, ...] = ()
     marks: bytes = b""
     recovered_in: int = 0
+    is_fuzzy: bool = False
 
 
 class Writes(_OnAStream, frozen=True):

@@ -10,7 +10,7 @@ import msgspec
 from tasuki.fabric import Demand, Layout, Port, StageUse
 from tasuki.forwarding.cpu_port import UNREAD
 from tasuki.forwarding.entries import Entry, Forward, Register, Run
-from tasuki.forwarding.pages import Page
+from tasuki.forwarding.snapshots import Snapshot
 from tasuki.forwarding.terms import Holding, ReplicaSet
 
 TICK_S = 0.05
@@ -114,12 +114,8 @@ class NodeRoutes:
     ports: tuple[Port, ...]
     tenant_mtu_bytes: int
     waits: tuple[tuple[int, int], ...] = ()
-    saved_cells: Mapping[str, tuple[Page, ...]] = field(default_factory=dict)
-    """The saved cells by register.
-
-    They go to the node page by page, ahead of the routes. A register that the node already has is left as it
-    is.
-    """
+    saved_cells: Mapping[str, Snapshot] = field(default_factory=dict)
+    """The stored snapshots by register. They go to the node page by page, ahead of the routes."""
     obsolete_registers: frozenset[str] = frozenset()
     """The registers in `saved_cells` that have no holder.
 

@@ -98,9 +98,7 @@ class Span(NamedTuple):
 class Page(msgspec.Struct, frozen=True, array_like=True):
     """A compressed `Span` of `count` cells, with only the presets of those cells.
 
-    A meter's cells hold times, which count from the time of day `booted_us`. A page that was read for the
-    store has the `term` of the copy that it is from: see `terms.py`. If no packet could run on that copy any
-    more, its first page also has its `marks`, since a packet may outlast a stop on a paused switch.
+    A meter's cells hold times, which count from the time of day `booted_us`.
     """
 
     start: int
@@ -109,8 +107,6 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     booted_us: int | None = None
     shape: Shape = Shape(0, 0)
     presets: bytes = b""
-    term: tuple[int, int] = (0, 0)
-    marks: bytes = b""
 
     @property
     def stop(self) -> int:

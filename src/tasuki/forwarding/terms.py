@@ -45,23 +45,23 @@ RESTORED = Stamp(0, 0, 1)
 """The stamp of stored cells whose term is unknown. Two copies with this stamp may differ."""
 
 
-def stamp_of_stored(term: tuple[int, int]) -> Stamp:
-    """Rank stored cells above every copy of an earlier term, and below every copy of their own."""
-    return max(RESTORED, Stamp(*term, serial=-1))
-
-
 @dataclass(frozen=True, slots=True)
 class Standing:
     """Where a member stands in one generation. `round` is the last paired one that a holder was part of.
 
     A member that `is_over` will never again run a packet or send a receipt in that generation. A holder that
     `is_decisive` has all of the generation's visible writes, and the other holder can add none without it.
+
+    A holder that `is_ungated` shows writes before it has logged them. A member `may_lack_writes` if it has
+    come back from a log that need not have all that it had: see `machine/custody/log.py`.
     """
 
     round: int = 0
     is_running: bool = False
     is_over: bool = False
     is_decisive: bool = False
+    is_ungated: bool = False
+    may_lack_writes: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,21 +85,12 @@ NO_VOTE = Vote(is_final=True)
 
 
 @dataclass(frozen=True, slots=True)
-class LeftCopy:
-    """A copy that a node's earlier process left on its disk, with its last standing in each generation."""
-
-    stamp: Stamp
-    standings: Mapping[int, Standing]
-
-
-@dataclass(frozen=True, slots=True)
 class Holding:
     """What a node reports of one register: the generation of its cells' stamp, and its part in each."""
 
     cells_of: int = 0
     standings: Mapping[int, Standing] = field(default_factory=dict)
     votes: Mapping[int, Vote] = field(default_factory=dict)
-    left: LeftCopy | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,6 +99,7 @@ class ReplicaSet:
 
     The leader writes off a member that is dead, or that the operator has given up, and leaves it out. A set
     that has lost a holder so `is_short`. `vote` is the arbiter's last, once there can be no other.
+    The `unsure` members have reported that they `may_lack_writes`.
     """
 
     switches: tuple[str, ...]
@@ -115,16 +107,31 @@ class ReplicaSet:
     arbiter: str | None = None
     vote: Vote | None = None
     is_short: bool = False
+    unsure: tuple[str, ...] = ()
 
     @property
     def members(self) -> tuple[str, ...]:
         return (*self.switches, self.arbiter) if self.arbiter else self.switches
 
+    @property
+    def sure_members(self) -> tuple[str, ...]:
+        return tuple(member for member in self.members if member not in self.unsure)
+
+    @property
+    def may_need_a_recovery(self) -> bool:
+        """Whether the members that are left could all lack a visible write."""
+        sure = self.sure_members
+        has_every_write = len(sure) >= 2 or (self.vote == NO_VOTE and not set(sure).isdisjoint(self.switches))
+        return (self.is_short or bool(self.unsure)) and not has_every_write
+
 
 class Conclusion(enum.IntEnum):
     OPEN = enum.auto()
     RECOVERED = enum.auto()
-    """The members that were written off may have had later writes. That must be reported."""
+    """Members that were written off, or that lost the end of their log, may have had later writes.
+
+    That must be reported.
+    """
     WHOLE = enum.auto()
 
 
@@ -134,11 +141,12 @@ def concluded(replicas: ReplicaSet, standings: Mapping[str, Standing]) -> Conclu
     Any two members between them have every visible write, and the third can show none without them.
     """
     over = {member: each for member, each in standings.items() if each.is_over}
-    if len(over) >= 2:
+    sure = {member: each for member, each in over.items() if not each.may_lack_writes}
+    if len(sure) >= 2:
         return Conclusion.WHOLE
-    for holder in over.keys() & replicas.switches:
-        if over[holder].is_decisive or (replicas.vote and replicas.vote.spares(holder, over[holder])):
+    for holder in sure.keys() & replicas.switches:
+        if sure[holder].is_decisive or (replicas.vote and replicas.vote.spares(holder, sure[holder])):
             return Conclusion.WHOLE
     if not over.keys() >= set(replicas.members):
         return Conclusion.OPEN
-    return Conclusion.RECOVERED if replicas.is_short else Conclusion.WHOLE
+    return Conclusion.RECOVERED if replicas.is_short or sure != over else Conclusion.WHOLE

@@ -6,7 +6,7 @@ a crash is therefore the same as carrying on.
 
 from collections import defaultdict
 
-from tasuki.forwarding import Pipeline
+from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.rollout.background.wanted_moves import forget_what_is_unstuck
 from tasuki.rollout.counts import accounts, counters, losses, settlement
 from tasuki.rollout.draining import switches
@@ -19,7 +19,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import deadlines, restoring, stopping
-from tasuki.rollout.routing import drain_plan, ended_routes, generations, left_cells, links, routes
+from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, routes
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.routing.routes import Need
@@ -36,7 +36,6 @@ def step(given: Situation) -> Procedure[State]:
     if stopping.has_restarted(given):
         return stopping.resume(given)
     situation = given.draft()
-    yield from left_cells.take_up(situation)
     situation.memory.orders.forget_unused(situation.now_s)
     clock.restart_future_timers(situation)
     yield from _take_in_reports(situation, before=given.state)
@@ -123,7 +122,7 @@ def _take_in_reports(situation: Situation, before: State) -> Procedure[None]:
         if report.boot != before.node(node).boot:
             if before.node(node).boot:
                 restarted.append(node)
-            _admit_boot(situation, node, report.boot)
+            _admit_boot(situation, node, report)
         accounts.absorb(
             situation.state, node, report, situation.observed.before_restart.get(node), situation.now_s
         )
@@ -151,10 +150,11 @@ def _date_absences(situation: Situation, reporters: list[str]) -> None:
             situation.update_node(name, missed_s=None)
 
 
-def _admit_boot(situation: Situation, name: str, boot: str) -> None:
+def _admit_boot(situation: Situation, name: str, report: NodeReport) -> None:
     """Store a node's new boot. Only a config that names it counts, and a deposed leader cannot store one."""
     state, before = situation.state, situation.state.node(name)
-    situation.update_node(name, boot=boot, pipeline=Pipeline(), blocked=())
+    on_disk = frozenset(number for holding in report.registers.values() for number in holding.standings)
+    situation.update_node(name, boot=report.boot, pipeline=Pipeline(), blocked=(), on_disk=on_disk)
     for generation in state.generations.on(name):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]

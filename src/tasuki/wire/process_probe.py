@@ -27,7 +27,8 @@ from tasuki.wire.overload import LARGEST_NOTICE_BYTES, NoticeForwarder
 
 LEAVE_SIGNAL = signal.SIGUSR2
 """From a supervisor to a node, which then says goodbye to its neighbours and ends."""
-LEFT_CELLS_FILE = "cells"
+CELLS_FILE, RING_FILE = "cells", "cells.ring"
+"""A node's log of registers. A process that is terminated removes the ring."""
 """The file on a node's disk in which its terminated process has left its registers."""
 
 # A node's device id, when it was asked about by the asker's clock, and a `ProcessState`.

@@ -4,6 +4,7 @@ import finsy
 import pytest
 
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.wire.p4runtime.externs import Fill, FillOrder, RegisterQuery
 from tests.control.domain.rig import SEEN, bank
 from tests.support.waiting import until
@@ -61,7 +62,7 @@ async def test_a_read_says_what_is_missing(rig, leader):
 
 async def test_a_register_write_that_a_new_leader_repeats_undoes_no_packets_write(leader, hosts):
     await leader.deploy(1, bank(11), hosts.address)
-    order = FillOrder(SEEN.id, 1, (Fill(3, 4, "5"),), "the request")
+    order = FillOrder(SEEN.id, 1, (Fill(3, 4, "5"),), OrderId(1))
     await leader.fleet.fill_cells("s0", order)
     await hosts.pass_through(1)
     await leader.fleet.fill_cells("s0", order)
@@ -74,5 +75,5 @@ async def test_a_register_write_that_a_new_leader_repeats_undoes_no_packets_writ
 async def test_a_switch_sets_no_cell_of_an_order_that_does_not_fit_its_register(leader, hosts, misfit):
     await leader.deploy(1, bank(11), hosts.address)
     with pytest.raises(ConflictError, match="cells of"):
-        await leader.fleet.fill_cells("s0", FillOrder(SEEN.id, 1, (Fill(3, 4, "5"), misfit), "the request"))
+        await leader.fleet.fill_cells("s0", FillOrder(SEEN.id, 1, (Fill(3, 4, "5"), misfit), OrderId(1)))
     assert (await leader.fleet.read_page("s0", RegisterQuery(SEEN.id, 0))).page is None

@@ -385,4 +385,4 @@ def test_a_replaced_owner_gives_the_digests_of_just_the_packets_that_it_let_out(
         scene.nodes["b"].withhold_digests()
         records, _ = scene.rings["b"][0].empty()
         assert (len(scene.delivered), len(records)) == (7, 7)
-        assert scene.nodes["b"].counts()["tenant"].get("digest_switch_failure", 0) == unreceipted
+        assert scene.nodes["b"].counts().get("tenant", {}).get("digest_switch_failure", 0) == unreceipted

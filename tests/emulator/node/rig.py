@@ -115,6 +115,7 @@ class Rig:
         elsewhere=(),
         keys=None,
         senders_file=None,
+        disks=None,
         **options,
     ):
         self.fabric = fabric
@@ -123,7 +124,9 @@ class Rig:
         )
         options = {"fence_s": PATIENT_FENCE_S, "segments": segments, "on_change": lambda: None} | options
         names = [name for name in fabric.neighbours if name not in elsewhere]
-        self._new_node = lambda name: Node(name, fabric, self.directory, **options)
+        self._new_node = lambda name: Node(
+            name, fabric, self.directory, disk=disks and disks / name, **options
+        )
         self.nodes = {name: self._new_node(name) for name in names}
         self.host = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self.host.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)

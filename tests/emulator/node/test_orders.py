@@ -7,15 +7,16 @@ import pytest
 
 from tasuki.errors import ConflictError
 from tasuki.forwarding import Phase
-from tasuki.forwarding.machine.custody.copies import ORDERS_LAST_S
+from tasuki.forwarding.machine.custody.orders import MOST_ORDERS
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import ReplicaSet
 from tests.support.graphs import COUNT, alone, stateful
 from tests.support.waiting import until
 
 
-async def write(node, generation, value, *, at_s=0.0):
+async def write(node, generation, value):
     await node.write_once(
-        COUNT.id, generation, ("the request", at_s), lambda cells: cells.apply(cells.records_for([0], value))
+        COUNT.id, generation, OrderId(1), lambda cells: cells.apply(cells.records_for([0], value))
     )
 
 
@@ -46,14 +47,20 @@ async def test_a_repeated_register_write_is_passed_over_by_a_new_owner_too(start
         await rig.flip(alone(2, "d", **moved, deliver_to=rig.deliver_to))
     await rig.reach(1, Phase.CLOSED)
     await until(lambda: COUNT.id in rig.progress(2)["d"].confirmed)
-    await write(rig.nodes["d"], 2, value, at_s=1)
+    await write(rig.nodes["d"], 2, value)
     assert rig.nodes["d"].cells(COUNT.id)[0] == value + 1
 
 
-async def test_an_orders_name_may_be_used_again_once_the_leader_has_forgotten_the_order(start_rig):
+async def test_settled_orders_never_push_out_one_whose_outcome_is_unknown(start_rig):
     rig = await written_and_counted(start_rig, 5)
-    await write(rig.nodes["b"], 1, 5, at_s=ORDERS_LAST_S)
-    assert rig.nodes["b"].cells(COUNT.id)[0] == 5
+    owner, standby = rig.nodes["b"], rig.nodes["d"]
+    with owner.exclusive():
+        for name in range(2, MOST_ORDERS + 10):
+            owner._machine.note_order(COUNT.id, 1, OrderId(name), settled=[name - 1] * (name > 2))
+    await until(lambda: standby.orders(COUNT.id) == owner.orders(COUNT.id))
+    assert len(owner.orders(COUNT.id)) == MOST_ORDERS + 2
+    await write(owner, 1, 5)
+    assert owner.cells(COUNT.id)[0] == 6
 
 
 async def test_a_write_waits_unmade_while_the_standby_has_yet_to_get_the_cells(start_rig):
@@ -84,5 +91,5 @@ async def test_a_read_shows_no_write_before_the_standby_has_it(start_rig):
     owner, standby = rig.nodes["b"], rig.nodes["d"]
     with owner.exclusive():
         owner.cells(COUNT.id).preset({0: b"\7"})
-        owner._machine.note_order(COUNT.id, 1, ("another", 0.0))
+        owner._machine.note_order(COUNT.id, 1, OrderId(2))
     assert await owner.use_cells(COUNT.id, 1, lambda cells: cells[0]) == standby.cells(COUNT.id)[0] == 7

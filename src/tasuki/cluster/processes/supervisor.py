@@ -26,7 +26,7 @@ from tasuki.fabric import load_fabric
 from tasuki.fabric.changes import limits_of
 from tasuki.software import INCOMPATIBLE_EXIT_CODE
 from tasuki.wire.peers import is_listening
-from tasuki.wire.process_probe import LEAVE_SIGNAL, LEFT_CELLS_FILE, ProcessState, state_of_process
+from tasuki.wire.process_probe import CELLS_FILE, LEAVE_SIGNAL, RING_FILE, ProcessState, state_of_process
 
 if TYPE_CHECKING:
     from tasuki.cluster.etcd import Member
@@ -248,14 +248,22 @@ class Supervisor:
             return ProcessState.GONE
         if child.running:
             return state_of_process(child.pid)
-        has_left_cells = os.access(self._state.disk(name) / LEFT_CELLS_FILE, os.F_OK)
-        return ProcessState.GONE_WITH_CELLS if has_left_cells else ProcessState.GONE
+        return ProcessState.GONE_WITH_CELLS if self._are_cells_awaited(name) else ProcessState.GONE
+
+    def _are_cells_awaited(self, name: str) -> bool:
+        """A killed node that stays down stands for a switch that has failed, and its disk with it."""
+        has_log, has_crashed = (
+            os.access(self._state.disk(name) / each, os.F_OK) for each in (CELLS_FILE, RING_FILE)
+        )
+        return has_log and (self._is_due_back(name) or not has_crashed)
+
+    def _is_due_back(self, name: str) -> bool:
+        return self._turns[name].locked() or (self._restart and name not in self._stopped)
 
     def keeps_running(self, role: Role) -> bool:
         """Say whether any process of this role is alive here, or is about to be started again."""
         for name, child in self._latest.items():
-            is_due_back = self._turns[name].locked() or (self._restart and name not in self._stopped)
-            if self._share[name].role is role and (child.running or is_due_back):
+            if self._share[name].role is role and (child.running or self._is_due_back(name)):
                 return True
         return False
 

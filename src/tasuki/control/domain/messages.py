@@ -27,8 +27,8 @@ class PackedRoutes(msgspec.Struct, frozen=True, array_like=True):
         orders = []
         for binding in routes.bindings.values():
             for register in binding.registers:
-                pages = routes.saved_cells.get(register.id, ())
-                orders += [RestoreOrder(register, routes.generation, page) for page in pages]
+                if stored := routes.saved_cells.get(register.id):
+                    orders += [RestoreOrder(register, routes.generation, part) for part in stored.parts()]
         encoded = pack(replace(routes, saved_cells={}) if routes.saved_cells else routes)
         return cls(routes.deployment, routes.generation, banks_of(routes), encoded, tuple(orders))
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import bisect
-import contextlib
 import time
 from collections import defaultdict
 from collections.abc import (
@@ -21,9 +20,9 @@ from typing import TypeVar
 
 from tasuki import api
 from tasuki.control.callers import commit_guard
+from tasuki.control.inspection.register_orders import Request
 from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.stored_cells import cells_of_unused
-from tasuki.digests import digest
 from tasuki.errors import ConflictError, NotFoundError, OvertakenError, UnavailableError
 from tasuki.forwarding import Page, Register, cell_words, cells_in_a_page
 from tasuki.forwarding.pages import cast_number, presets_of
@@ -121,7 +120,7 @@ def _only_declared(
     for register in build.unused_registers:
         own, is_on_its_way = (
             build.sharding.slice_of(register.name),
-            current and (register.id in current.keepers or register.id in current.left_on),
+            current and register.id in current.keepers,
         )
         if own.array == named or register.presets or register.id in state.saved_cells or is_on_its_way:
             found[own] = register
@@ -302,7 +301,7 @@ async def _next_page(leader: Leader, deployment: Deployment, register: Register,
 
 
 async def write_register(
-    leader: Leader, deployment: Deployment, build: Build, writes: Sequence[RegisterWrite], request: str
+    leader: Leader, deployment: Deployment, build: Build, writes: Sequence[RegisterWrite], request: Request
 ) -> None:
     """Write to one register at its owner, as a packet would, once it serves in the form it has in `build`.
 
@@ -310,7 +309,7 @@ async def write_register(
     OvertakenError if a later edit has replaced that form.
 
     Packets wait while a switch writes, so long work is given to it in pieces. The owner skips the pieces of
-    a `request` that were just written, by whichever owner and for whichever leader.
+    a `request` that were written before, by whichever owner and for whichever leader.
     """
     name = writes[0].name
     held, by_slice = _by_slice(build), _writes_by_slice(build.sharding, name, writes)
@@ -335,7 +334,11 @@ def _writes_by_slice(
 
 
 async def _write_slice(
-    leader: Leader, deployment: Deployment, register: Register, writes: Sequence[RegisterWrite], request: str
+    leader: Leader,
+    deployment: Deployment,
+    register: Register,
+    writes: Sequence[RegisterWrite],
+    request: Request,
 ) -> None:
     piece: list[Fill] = []
     pieces_done = 0
@@ -343,10 +346,13 @@ async def _write_slice(
     async def order(owner: str, generation: int) -> None:
         commit_guard()(leader.state)
         # Values and ends are left out of its name, since they follow the register's width and size.
-        once = digest(f"{request} {pieces_done} {[fill.start for fill in piece]}".encode())[:24]
-        await leader.fleet.fill_cells(
-            owner, FillOrder(register.id, generation, tuple(piece), once, time.time())
-        )
+        with request.ordering(register.id, f"{pieces_done} {[fill.start for fill in piece]}") as (
+            once,
+            settled,
+        ):
+            await leader.fleet.fill_cells(
+                owner, FillOrder(register.id, generation, tuple(piece), once, settled)
+            )
 
     filled, is_ready = 0, partial(_serves_yet, deployment, register)
     for fill in _fills(register, writes):
@@ -418,12 +424,14 @@ async def _ask_owner(
 
     `ask` is given the owner, and the generation in which it is the owner.
     """
-    deadline_s = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S
+    deadline_s, why = time.monotonic() + LONGEST_WAIT_FOR_AN_OWNER_S, ""
     while time.monotonic() < deadline_s:
         situation = leader.situation()
         current = situation.state.current(deployment.id)
         if is_ready(situation.state) and current and (owner := _owner(situation, deployment, register)):
-            with contextlib.suppress(ConflictError, UnavailableError):
+            try:
                 return await ask(owner, current.number)
+            except (ConflictError, UnavailableError) as error:
+                why = f" {error}"
         await asyncio.sleep(_RETRY_AFTER_S)
-    raise UnavailableError(f"Register {register.name!r} has no owner at present, or its standby lags.")
+    raise UnavailableError(f"Register {register.name!r} has no owner at present, or its standby lags.{why}")

@@ -53,30 +53,18 @@ async def _store_the_rest(
     situation = leader.situation()
     if (current := situation.state.current(deployment)) is None:
         return True
-    rest = {*current.routing.holders, *current.keepers} - stored - current.stored_whole
+    rest = {*current.routing.holders, *current.keepers} - stored
     sources = {each: custody.with_latest_writes(situation, current, each) for each in sorted(rest)}
     in_reach = {each: tuple(filter(situation.up, switches)) for each, switches in sources.items()}
     found = await read_cells(leader.fleet, in_reach)
     whole = {each for each, read in found.items() if read.answered.issuperset(sources[each])}
-    found = {
-        each: read
-        for each, read in found.items()
-        if read.answered and (each in whole or (is_last_try and _is_no_older(situation, each, read)))
-    }
+    found = {each: read for each, read in found.items() if read.answered and (each in whole or is_last_try)}
     if found:
-        take_room(sum(len(page.packed) for each in found.values() for page in each.pages))
+        take_room(sum(each.snapshot.size_bytes for each in found.values()))
         await leader.change(partial(_with_cells, read_in=current, found=found))
         if (latest := leader.state.current(deployment)) and latest.number == current.number:
             stored.update(whole.intersection(found))
-    return rest <= stored and not current.left_on
-
-
-def _is_no_older(situation: Situation, register: str, read: CellsRead) -> bool:
-    """Say whether a copy has all that the store's has. Within a term, only the running holder is sure to."""
-    saved = situation.state.saved_cells.get(register)
-    holdings = (custody.holding_of(situation, node, register) for node in read.answered)
-    is_running = any(each.is_running for holding in holdings for each in holding.standings.values())
-    return is_running or not saved or saved[0].term < read.term
+    return rest <= stored
 
 
 def _with_cells(given: Situation, read_in: Generation, found: Mapping[str, CellsRead]) -> State:

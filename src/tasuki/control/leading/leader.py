@@ -359,7 +359,6 @@ class Leader:
                 self._tasks.create_task(self._refresh_mirrors())
                 self._tasks.create_task(self.checkpoints.keep_up())
                 self._tasks.create_task(self.checkpoints.stand_in_for_standbys())
-                self._tasks.create_task(self.checkpoints.retry_left_cells())
                 self._tasks.create_task(self.checkpoints.follow_returns())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
                 while True:
@@ -493,10 +492,9 @@ class Leader:
                 routings = await self.workers.route(order.job) or {}
                 left_out = tuple(job for job in order.job.jobs if job.deployment not in routings)
                 return routings | await self._route_here(order.ticket, replace(order.job, jobs=left_out))
-            case ReadCellsJob(holders, are_left):
-                found = await read_cells(self.fleet, holders, are_left=are_left)
-                admit = self._cell_room.admit_left if are_left else self._cell_room.admit_for_a_stop
-                return admit(self.state, found)
+            case ReadCellsJob(holders):
+                found = await read_cells(self.fleet, holders)
+                return self._cell_room.admit_for_a_stop(self.state, found)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)

@@ -11,10 +11,12 @@ import contextlib
 import time
 from functools import partial
 
+from msgspec import structs
+
 from tasuki.control.compiling.presets import converted_for
 from tasuki.control.leading.leader import Leader
 from tasuki.errors import NotFoundError, UnavailableError
-from tasuki.forwarding import Page, Register
+from tasuki.forwarding import Page, Register, Snapshot
 from tasuki.p4 import is_added
 from tasuki.rollout import Build, Deployment, Situation, State
 
@@ -32,8 +34,8 @@ async def cells_of_unused(leader: Leader, deployment: Deployment, register: Regi
         segments = serving.chain.segments if serving else ()
         if any(each.id == register.id for segment in segments for each in segment.registers):
             return None
-        if current is None or not (current.keepers.get(register.id) or register.id in current.left_on):
-            return leader.state.saved_cells.get(register.id, ())
+        if current is None or not current.keepers.get(register.id):
+            return leader.state.saved_cells.get(register.id, Snapshot()).pages
         await asyncio.sleep(_RETRY_AFTER_S)
     raise UnavailableError(f"The cells of register {register.name!r} have yet to be stored.")
 
@@ -47,17 +49,17 @@ async def convert_ahead_of(leader: Leader, deployment: Deployment, coming: Build
         if is_added(register.name) or heirs.get(register.id, register) == register:
             continue
         await cells_of_unused(leader, deployment, register)
-        if pages := leader.state.saved_cells.get(register.id):
+        if (stored := leader.state.saved_cells.get(register.id)) and (pages := stored.pages):
             with contextlib.suppress(NotFoundError):  # The bank is damaged, and this very edit may repair it.
                 name = serving.bank_with_presets_of(register)
                 bank = await leader.blobs.get(name) if register.presets else b"{}"
                 converted = await leader.workers.run(partial(converted_for, register, bank, pages), tenant)
                 if converted != pages:
-                    await leader.change(partial(_replace_pages, deployment, register, pages, converted))
+                    await leader.change(partial(_replace_pages, deployment, register, stored, converted))
 
 
 def _replace_pages(
-    deployment: Deployment, register: Register, old: Pages, new: Pages, given: Situation
+    deployment: Deployment, register: Register, old: Snapshot, new: Pages, given: Situation
 ) -> State:
     """Later cells may have been stored meanwhile, or another version may serve. Then nothing changes."""
     serving = _serving_build(given.state, deployment)
@@ -68,10 +70,7 @@ def _replace_pages(
     ):
         return given.state
     state = given.draft().state
-    if new:
-        state.saved_cells[register.id] = new
-    else:
-        del state.saved_cells[register.id]
+    state.saved_cells[register.id] = structs.replace(old, pages=new, is_fuzzy=True)  # No node has just these.
     return state
 
 

@@ -27,15 +27,15 @@ from grpclib.exceptions import GRPCError
 
 from tasuki import api, p4
 from tasuki.control.inspection import arrays, baselines, registers
+from tasuki.control.inspection.register_orders import Request
 from tasuki.control.p4runtime import configs, framing, missing, numbering
 from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
 from tasuki.control.p4runtime.switch import Switch, binding, deposed_midway
 from tasuki.control.pacing import BulkPace, Pace
 from tasuki.entries import Verb, View
 from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
-from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenError, UnavailableError
+from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenError
 from tasuki.forwarding.epochs import of_epoch
-from tasuki.forwarding.machine.custody.copies import ORDERS_LAST_S
 from tasuki.p4runtime.pipeline import Pipeline
 from tasuki.p4runtime.runs import table_forms
 from tasuki.wire.p4runtime import calls
@@ -53,7 +53,6 @@ MOST_UNUSED_CELLS = 1 << 16
 The leader keeps such cells, so no switch's memory bounds them.
 """
 _FEWEST_READ_IN_RUNS = 32
-_REGISTERS_ARE_REPEATED_FOR_S = ORDERS_LAST_S - registers.LONGEST_WAIT_FOR_AN_OWNER_S
 
 
 @dataclass(frozen=True, slots=True)
@@ -160,6 +159,8 @@ async def _write_once(planner: Planner, how: Write, earlier: Written | None) -> 
 async def _store_as_done(switch: Switch, batch: Batch, repeatable: Repeatable | None) -> None:
     if repeatable and not batch.is_stored_as_done:
         await switch.leader.entries.note_progress(switch.deployment, repeatable, batch.progress(is_done=True))
+    if batch.of_registers:
+        batch.of_registers.settle()
 
 
 async def _write_in_runs(planner: Planner, how: Write) -> Batch | None:
@@ -231,7 +232,6 @@ async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Writte
         batch.follow(earlier)
         if batch.baseline:
             await baselines.add_replaced_rows(batch.baseline, planner.switch.leader, batch.revision)
-    _require_remembered_by_owners(planner.switch, batch, has_begun=earlier is not None)
     # Counts are read first, so that what a new entry counts from now on is added to its given value.
     counts = await _read_counts(planner, batch)
     if counts and not earlier:
@@ -248,25 +248,6 @@ async def _carry_out(planner: Planner, batch: Batch, how: Write, earlier: Writte
     steps = _write_in_order(planner, batch, how, earlier, counts)
     store = partial(_store_as_done, planner.switch, batch, how.repeatable)
     await (_to_the_end(steps, if_cancelled=store) if counts or batch.has_checks_or_registers else steps)
-
-
-def _require_remembered_by_owners(switch: Switch, batch: Batch, *, has_begun: bool) -> None:
-    """Raise if an earlier try may have written a register, and its owner would write it again.
-
-    An owner forgets a write after a while, and cells that come from the store bring no such memory.
-    """
-    plans = batch.plans.values()
-    if not (switch.age_s and any(plan.register for plan in plans)):
-        return
-    running_s = switch.leader.situation().now_s - switch.deployment.started_s
-    if switch.age_s <= min(_REGISTERS_ARE_REPEATED_FOR_S, running_s):
-        return
-    begins_with_a_receipt = batch.sets_cells_in_steps or any(plan.update for plan in plans)
-    if has_begun or not begins_with_a_receipt:
-        raise UnavailableError(
-            f"This write was first sent {switch.age_s:.0f} s ago, and whether its registers were set is no "
-            "longer known. They are not set again."
-        )
 
 
 async def _to_the_end(
@@ -349,7 +330,11 @@ async def _write_in_order(
         await arrays.write_counters(
             switch.leader, switch.deployment, counts, _counter_writes(batch), request=name
         )
-    await planner.finish(batch, partial(_write_registers, planner, batch, name or how.claim))
+    if any(plan.register for plan in batch.plans.values()):
+        batch.of_registers = Request(
+            name or how.claim, switch.controllers.settled_orders, is_repeatable=bool(name)
+        )
+        await planner.finish(batch, partial(_write_registers, planner, batch, batch.of_registers))
 
 
 async def _keep_turn(switch: Switch, batch: Batch, repeatable: Repeatable) -> None:
@@ -498,7 +483,7 @@ async def _write_entries(planner: Planner, batch: Batch, how: Write) -> None:
     batch.follow(await switch.leader.entries.write(name, updates, how, planner.confirm, tenant))
 
 
-async def _write_registers(planner: Planner, batch: Batch, request: str) -> None:
+async def _write_registers(planner: Planner, batch: Batch, request: Request) -> None:
     """Write one register after another. The updates of each leave `plans`, so that none is made twice."""
     switch, by_register = planner.switch, dict[str, dict[int, registers.RegisterWrite]]()
     for position, plan in batch.plans.items():

@@ -19,6 +19,7 @@ from grpclib.exceptions import GRPCError
 
 from tasuki.control.inspection.arrays import CounterWrite
 from tasuki.control.inspection.baselines import Baseline
+from tasuki.control.inspection.register_orders import Request
 from tasuki.control.p4runtime import framing
 from tasuki.control.p4runtime.kinds import Plan, kind_of
 from tasuki.control.p4runtime.switch import Switch
@@ -72,6 +73,8 @@ class Batch:
         """The positions at which it inserts a row that it has deleted."""
         self.revision = 0
         """The revision that has its entries, once they are written."""
+        self.of_registers: Request | None = None
+        """Names its orders to registers, once it has begun to write those."""
         self._size = size
         self._cleared: set[int] = set()
         self._deleted: set[Hashable] = set()

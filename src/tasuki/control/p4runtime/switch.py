@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import copy
 import time
+from collections import defaultdict
 from collections.abc import Callable, Coroutine, Hashable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -18,6 +19,7 @@ from grpclib.exceptions import GRPCError
 from tasuki.control.callers import require_token
 from tasuki.control.compiling.pipeline_configs import Config, load_config
 from tasuki.control.http.access import RequestContext
+from tasuki.control.inspection.register_orders import Settled
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
 from tasuki.control.tenants.gates import Gates
@@ -81,6 +83,7 @@ class Controllers:
     arbiter: Arbiter = field(default_factory=Arbiter)
     streams: dict[str, Hashable] = field(default_factory=dict)
     cells_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    settled_orders: Settled = field(default_factory=lambda: defaultdict(set))
     arrays: Gates = field(default_factory=Gates)
     """By a counter's or a register's name. Reads share one, and a Write that sets cells has it alone."""
     settings_turn: asyncio.Lock = field(default_factory=asyncio.Lock)

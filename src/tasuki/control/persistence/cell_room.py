@@ -4,12 +4,11 @@ Each method returns the readings that it is given, with one that `lacks_room` in
 fit. The smallest go first.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 
 import structlog
 
-from tasuki.forwarding import Page
 from tasuki.rollout import CellsRead, State
 from tasuki.store import Term
 
@@ -49,18 +48,14 @@ class CellRoom:
         used_bytes = self._term.used_bytes + self._term.live_bytes
         return self._admit(state, found, used_bytes, lambda new, old: 2 * max(0, new - old))[0]
 
-    def admit_left(self, state: State, found: Readings) -> Readings:
-        """A deployment waits for what ended processes have left, so one copy's room is enough."""
-        return self._admit(state, found, self._term.used_bytes, lambda new, _: new)[0]
-
     def _admit(self, state: State, found: Readings, used_bytes: int, cost: _Cost) -> tuple[Readings, int]:
         room_bytes = _SHARE_WITH_CELLS * self._term.usage.capacity_bytes - used_bytes - self._reserved_bytes
         admitted, taken_bytes = dict(found), 0
-        for register in sorted(found, key=lambda each: _size_bytes(found[each].pages)):
-            new, old = found[register].pages, state.saved_cells.get(register, ())
-            if not new or new == old:
+        for register in sorted(found, key=lambda each: found[each].snapshot.size_bytes):
+            new, old = found[register].snapshot, state.saved_cells.get(register)
+            if not (new.size_bytes and new.is_news_to(old)):
                 continue
-            needed_bytes = cost(_size_bytes(new), _size_bytes(old))
+            needed_bytes = cost(new.size_bytes, old.size_bytes if old else 0)
             if taken_bytes + needed_bytes <= room_bytes:
                 taken_bytes += needed_bytes
             else:
@@ -72,7 +67,3 @@ class CellRoom:
         if register not in self._turned_away:
             self._turned_away.add(register)
             log.warning("the store has no room for a register's cells", register=register)
-
-
-def _size_bytes(pages: Iterable[Page]) -> int:
-    return sum(len(page.packed) for page in pages)

@@ -14,6 +14,7 @@ from tasuki.control.persistence.old_entries import SET_BY_A_CONTROLLER
 from tasuki.digests import digest
 from tasuki.forwarding import Register
 from tasuki.forwarding.pages import Page, Presets, Shape, cast_presets, presets_of
+from tasuki.forwarding.snapshots import Snapshot
 from tasuki.p4.access import signed_registers
 from tasuki.p4.presets import write_presets
 from tasuki.p4.runtime import load_presets
@@ -34,7 +35,8 @@ async def note_presets(conversion: Conversion) -> None:
     for register, build in _saved_registers(conversion):
         if register.presets:
             had = presets_of(await _presets(conversion, build, register))
-            saved_cells[register.id] = _having_had(saved_cells[register.id], had)
+            stored = saved_cells[register.id]
+            saved_cells[register.id] = structs.replace(stored, pages=_having_had(stored.pages, had))
 
 
 async def hand_on_cells_of_forgotten_release(conversion: Conversion) -> None:
@@ -58,7 +60,7 @@ async def hand_on_cells_of_forgotten_release(conversion: Conversion) -> None:
             )
             cells = msgspec.msgpack.decode(conversion.stored[keys[name]])
             pages = (Page(*page, shape=shape) for page in schema.pages_of(cells, array.bits))
-            state.saved_cells[register.id] = _having_had(pages, had)
+            state.saved_cells[register.id] = Snapshot(pages=_having_had(pages, had))
 
 
 async def clear_for_waiting_config(conversion: Conversion) -> None:
@@ -90,12 +92,14 @@ async def note_signs(conversion: Conversion) -> None:
             conversion.replace_build(release, _with_registers(release.build, marked))
     for register, _ in _saved_registers(conversion):
         if register.is_signed:
-            state.saved_cells[register.id] = tuple(
+            stored = state.saved_cells[register.id]
+            pages = tuple(
                 structs.replace(page, shape=structs.replace(page.shape, is_signed=True))
                 if page.shape.width_bits == register.width_bits
                 else page
-                for page in state.saved_cells[register.id]
+                for page in stored.pages
             )
+            state.saved_cells[register.id] = structs.replace(stored, pages=pages)
 
 
 async def inherit_in_waiting_edit(conversion: Conversion) -> None:
@@ -158,7 +162,7 @@ def _saved_registers(conversion: Conversion) -> list[tuple[Register, Build]]:
     found = {}
     for release in reversed(conversion.state.releases_of(conversion.deployment)):
         found.update({each.id: (each, release.build) for each in release.build.registers})
-    return [each for register_id, each in found.items() if conversion.state.saved_cells.get(register_id)]
+    return [each for register_id, each in found.items() if register_id in conversion.state.saved_cells]
 
 
 async def _unrecorded_signs(conversion: Conversion, release: Release) -> set[str]:

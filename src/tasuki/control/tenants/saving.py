@@ -14,12 +14,12 @@ from tasuki.control.persistence.cell_room import CellRoom
 from tasuki.control.tenants.gates import Gates
 from tasuki.errors import TasukiError
 from tasuki.fabric import Fabric
-from tasuki.forwarding import Page
+from tasuki.forwarding import Page, Snapshot
 from tasuki.rollout import CellsRead, Generation, Situation, State, owner_of, packet_counts
 from tasuki.rollout.counts.counters import CopyId, counting_copies, take_checkpoints
 from tasuki.rollout.model.count_records import Arrays
 from tasuki.rollout.model.indexed import mapped
-from tasuki.rollout.routing import custody, left_cells
+from tasuki.rollout.routing import custody
 from tasuki.wire.p4runtime.externs import NextPage, RegisterQuery
 
 _REGISTERS_AT_ONCE = 8
@@ -42,15 +42,13 @@ Each is stored less often if there are many, or they are large.
 Read = dict[CopyId, Arrays]
 
 
-async def read_cells(
-    fleet: Fleet, holders: Mapping[str, tuple[str, ...]], *, are_left: bool = False
-) -> dict[str, CellsRead]:
+async def read_cells(fleet: Fleet, holders: Mapping[str, tuple[str, ...]]) -> dict[str, CellsRead]:
     """Carry out a `ReadCellsJob`. It takes as long as pages keep coming, and each has its own time limit."""
     turn = asyncio.Semaphore(_REGISTERS_AT_ONCE)
 
     async def read(register: str) -> CellsRead:
         async with turn:
-            return await _read_register(fleet, RegisterQuery(register, 0, are_left), holders[register])
+            return await _read_register(fleet, RegisterQuery(register, 0), holders[register])
 
     return dict(zip(holders, await asyncio.gather(*map(read, holders)), strict=True))
 
@@ -65,15 +63,20 @@ async def _read_register(fleet: Fleet, query: RegisterQuery, holders: tuple[str,
     while firsts:
         switch = max(firsts, key=lambda each: firsts[each].stamp)
         pages: list[Page] = []
-        page = firsts[switch].page
+        first = last = firsts[switch]
         try:
-            while page:
-                pages.append(structs.replace(page, term=firsts[switch].stamp.term))
-                page = (await fleet.read_page(switch, structs.replace(query, start=page.stop))).page
+            while last.page:
+                pages.append(last.page)
+                last = await fleet.read_page(switch, structs.replace(query, start=last.page.stop))
         except TasukiError:
             del firsts[switch]
         else:
-            return CellsRead(tuple(pages), frozenset(firsts), may_change, firsts[switch].stamp.term)
+            # Marks move with every packet, and would make each snapshot of a register in use a new one.
+            is_fuzzy = may_change or last.stamp != first.stamp
+            snapshot = Snapshot(
+                first.stamp, tuple(pages), b"" if is_fuzzy else last.marks, last.orders, is_fuzzy
+            )
+            return CellsRead(snapshot, frozenset(firsts), may_change)
     return CellsRead()
 
 
@@ -161,37 +164,22 @@ class Checkpoints:
         found = await read_cells(self._fleet, holders)
         found = {each: read for each, read in found.items() if read.answered.issuperset(holders[each])}
         state = self._situation().state
-        cost_s = sum(len(read.pages) for read in found.values()) / _PAGES_PER_S
+        cost_s = sum(len(read.snapshot.pages) for read in found.values()) / _PAGES_PER_S
         with self._room.reserve(state, found) as admitted:
             changed = [
-                read.pages
+                read.snapshot
                 for register, read in admitted.items()
-                if not read.lacks_room and read.pages != state.saved_cells.get(register, ())
+                if not read.lacks_room and read.snapshot.is_news_to(state.saved_cells.get(register))
             ]
             # Keepers do not wait for room if a new owner has the cells. Those of an unused register must.
             owned = current.routing.holders
             settled = {each: read for each, read in admitted.items() if each in owned or not read.lacks_room}
             if changed or not settled.keys().isdisjoint(current.keepers):
-                size_bytes = sum(len(page.packed) for new in changed for page in new)
+                size_bytes = sum(new.size_bytes for new in changed)
                 cost_s += 1 / _COMMITS_PER_S + size_bytes / _STORED_BYTES_PER_S
                 with contextlib.suppress(TasukiError):
                     await self._change(partial(custody.store_cells, read_in=current, found=settled))
         return time.monotonic() + max(_STORE_LONE_CELLS_EVERY_S, cost_s * sharing)
-
-    async def retry_left_cells(self) -> None:
-        """Until cancelled, try again to store the cells that wait on the nodes' disks."""
-        while True:
-            rest_s = await self._store_left_cells()
-            await asyncio.sleep(max(_STORE_LONE_CELLS_EVERY_S, rest_s))
-
-    async def _store_left_cells(self) -> float:
-        """Return how long to rest after the reading."""
-        found = await read_cells(self._fleet, left_cells.to_read(self._situation()), are_left=True)
-        admitted = self._room.admit_left(self._situation().state, found)
-        if any(read.answered for read in admitted.values()):
-            with contextlib.suppress(TasukiError):
-                await self._change(partial(left_cells.store, found=admitted))
-        return sum(len(read.pages) for read in found.values()) / _PAGES_PER_S
 
     async def follow_returns(self) -> None:
         """Until cancelled, read each copy that had cells set without it, as soon as it is back."""

@@ -60,6 +60,7 @@ class NativeFastPath:
             holder.origins,
             holder.bytes_per_s,
             self._pacing._replace(least_rest_s=rest_s),
+            holder.log_ring,
         )
 
     def reclaim(self, number: int, /) -> Reclaimed:

@@ -9,7 +9,6 @@ from typing import TypeVar
 
 import msgspec
 from finsy.proto import p4r
-from msgspec import structs
 
 from tasuki import p4
 from tasuki.emulator.device.state import Device
@@ -61,11 +60,11 @@ async def answer(device: Device, query: Query) -> bytes:
             return externs.pack(await _next_page(device, query))
         case externs.CaptureQuery():
             return msgspec.json.encode(await _capture(device, query))
-        case externs.RestoreOrder(register, generation, page):
-            device.node.restore_cells(register, generation, page)
+        case externs.RestoreOrder(register, generation, part):
+            device.node.restore_cells(register, generation, part)
             return b""
-        case externs.FillOrder(register_id, generation, fills, name, at_s):
-            await device.node.write_once(register_id, generation, (name, at_s), partial(_fill, fills))
+        case externs.FillOrder(register_id, generation, fills, order, settled):
+            await device.node.write_once(register_id, generation, order, partial(_fill, fills), settled)
             return b""
         case externs.NumberedPacketsOrder():
             return msgspec.json.encode(device.node.enter_numbered(query))
@@ -126,21 +125,22 @@ async def _next_page(device: Device, query: externs.RegisterQuery | externs.Owne
         stop = query.stop if isinstance(query, externs.OwnerQuery) else cells.size
         return cells, cells.copy_of(cells.next_written(query.start, stop))
 
-    if isinstance(query, externs.RegisterQuery) and query.is_left:
-        return device.left_cells.next_page(query.register_id, query.start)
-    may_change, marks = device.node.may_write(query.register_id), b""
+    node, register = device.node, query.register_id
     if isinstance(query, externs.OwnerQuery):
-        cells, span = await device.node.use_cells(query.register_id, query.generation, copy)
+        cells, span = await node.use_cells(register, query.generation, copy)
+        found = externs.NextPage(None, node.stamp(register))
     else:
-        with device.node.exclusive():
-            if not (held := device.node.cells(query.register_id)):
-                raise NotFoundError(f"{device.name} holds no register {query.register_id}.")
+        with node.exclusive():
+            if not (held := node.cells(register)):
+                raise NotFoundError(f"{device.name} holds no register {register}.")
             cells, span = copy(held)
-            if not (may_change or query.start):
-                marks = device.node.marks(query.register_id)
-    page = structs.replace(cells.page_of(span), marks=marks) if span.marks else None
-    now_us = PROGRAM_CLOCK.now_us()
-    return externs.NextPage(page, device.node.stamp(query.register_id), now_us, may_change)
+            found = externs.NextPage(None, node.stamp(register), may_change=node.may_write(register))
+            if not span.marks:
+                found = msgspec.structs.replace(
+                    found, marks=node.marks(register), orders=node.orders(register)
+                )
+    page = cells.page_of(span) if span.marks else None
+    return msgspec.structs.replace(found, page=page, now_us=PROGRAM_CLOCK.now_us())
 
 
 def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:

@@ -22,7 +22,6 @@ from tasuki.emulator.device.buffer_notes import BufferNotes
 from tasuki.emulator.device.compiling import BackgroundCompiler
 from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
-from tasuki.emulator.device.left_cells import LeftCells
 from tasuki.emulator.device.loader_slots import LoaderSlots
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
@@ -74,7 +73,6 @@ class Device:
         self.reporter = Reporter(self._look_at_counts, self._is_a_source)
         self.readers = OneAtATime()
         self.tables = Tables()
-        self.left_cells = LeftCells(disk)
         self.routes: dict[int, NodeRoutes] = {}
         self.node = Node(
             name,
@@ -88,6 +86,7 @@ class Device:
             fence_s=fence_s,
             catch_up_s=EXACT_CATCH_UP_S if exact_timing else CATCH_UP_S,
             may_batch=not exact_timing,
+            disk=disk,
         )
         self.replicas = Replicas(self.node)
         self._digests = DigestCollector(self.node)
@@ -212,7 +211,7 @@ class Device:
             waiting=self.node.waiting_packets(),
             strays=self.node.strays(),
             last_transfer=self.node.last_transfer(),
-            registers=self.left_cells.holdings() | self.node.holdings(),
+            registers=self.node.holdings(),
             queued_packet_ins={} if self._model else self._queued(running),
             queued_digests=self._queued(running) if self._model else {},
             inherited_notes=self._notes.inherited if self._notes else (),
@@ -286,7 +285,6 @@ class Device:
                 apply_routes(self.node, change, before, routes)
             self._digests.follow(routes, tables)
             self._drop_cleared_counts(change.commits)
-            self.left_cells.keep_only(change.kept_registers)
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()

@@ -19,7 +19,17 @@ native                   the C behind them
 """
 
 from tasuki.emulator.engine._native import Datapath as NativeDatapath
-from tasuki.emulator.engine._native import count_ticks, fingerprint, make_packets, note_progress, sift_packets
+from tasuki.emulator.engine._native import (
+    append_to_ring,
+    count_ticks,
+    fingerprint,
+    make_packets,
+    note_progress,
+    read_ring,
+    sift_packets,
+    take_from_ring,
+    touch_ring,
+)
 from tasuki.emulator.engine.cells import Cells
 from tasuki.emulator.engine.datagrams import (
     connected_socket,
@@ -55,6 +65,7 @@ __all__ = [
     "RunningSegment",
     "Segment",
     "SegmentImage",
+    "append_to_ring",
     "connected_socket",
     "count_ticks",
     "fingerprint",
@@ -62,10 +73,13 @@ __all__ = [
     "make_packets",
     "note_progress",
     "overflow_count",
+    "read_ring",
     "receive_datagrams",
     "send_datagrams",
     "set_clock_origin",
     "sift_packets",
     "spread_datagrams",
+    "take_from_ring",
+    "touch_ring",
     "translate",
 ]

@@ -172,6 +172,7 @@ class Datapath:
         origins: bytes,
         bytes_per_s: float,
         pacing: tuple[float, float, float, float, float, int],
+        log_ring: mmap | None,
         /,
     ) -> None: ...
     def reclaim_holder(
@@ -193,6 +194,18 @@ def collect_cells(values: mmap, marks: memoryview, value_bytes: int, mark: int, 
 
 def apply_cells(values: mmap, marks: memoryview, value_bytes: int, records: bytes, replace: bool, /) -> bool:
     """Returns False, and changes nothing, if the records do not fit."""
+
+def append_to_ring(ring: mmap, record: bytes, /) -> bool:
+    """Appends the record's length and the record, or returns False if there is no room."""
+
+def read_ring(ring: mmap | bytes, /) -> tuple[int, bytes]:
+    """Returns the position of the bytes that have not been taken, and those bytes."""
+
+def take_from_ring(ring: mmap, position: int, /) -> None:
+    """Frees the bytes before a position. Only the thread that appends may name one beyond the last byte."""
+
+def touch_ring(ring: mmap, length: int, /) -> None:
+    """Takes the page faults of the next bytes to be appended, and changes none."""
 
 def fingerprint(frame: bytes, /) -> int: ...
 def divide_batch(records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]:

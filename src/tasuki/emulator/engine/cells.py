@@ -10,7 +10,7 @@ and however often it is done.
 import mmap
 import struct
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
@@ -160,7 +160,15 @@ class Cells:
 
     def page_of(self, span: Span) -> Page:
         """Packs what `copy_of` has returned."""
+        _native.note_progress()
         return span.packed()
+
+    def freeze(self) -> Callable[[], tuple[Page, ...]]:
+        """Copies the cells now, and returns a function that packs the copy. A page always has the shape."""
+        spans = [self.copy_of(self.next_written(0, self.size))]
+        while written := self.next_written(spans[-1].indexes.stop, self.size):
+            spans.append(self.copy_of(written))
+        return lambda: tuple(map(self.page_of, spans))
 
     def restore(self, page: Page) -> None:
         """Sets the cells of a page, and gives all cells its shape. The cells do not count as changes."""

@@ -11,6 +11,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import TypeVar, cast
 
 from tasuki.emulator.datapath import DROPPED, GATED, NewDatapath, Upcall, native_datapath
@@ -25,6 +26,7 @@ from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload
+from tasuki.emulator.node.register_log import RegisterLog
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric
 from tasuki.forwarding import (
@@ -39,18 +41,19 @@ from tasuki.forwarding import (
     NodeMachine,
     NodeRoutes,
     Outgrown,
-    Page,
     Progress,
     Register,
     Rewritten,
     SenderRule,
+    Snapshot,
 )
 from tasuki.forwarding.cpu_port import Entered, PacketsIn
 from tasuki.forwarding.machine import Notice
-from tasuki.forwarding.messages import Order
+from tasuki.forwarding.machine.custody import NO_LOG
 from tasuki.forwarding.node import RETRY_S
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import Holding, Stamp
 from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
@@ -89,6 +92,7 @@ class Node:
         catch_up_s: float = CATCH_UP_S,
         may_batch: bool = True,
         new_datapath: NewDatapath = native_datapath,
+        disk: Path | None = None,
     ) -> None:
         self.name = name
         self.has_left = False
@@ -99,6 +103,7 @@ class Node:
         self._datapath, packet_loop, fast_path = new_datapath(
             fabric.metadata_budget_bytes, fence_s, lambda: load.export_interval_s(time.monotonic())
         )
+        self._log = RegisterLog(disk) if disk else None
         self._machine = NodeMachine(
             name,
             fabric,
@@ -110,6 +115,7 @@ class Node:
             digests=digests,
             fast_path=fast_path,
             empty_sockets=self._empty_sockets,
+            log=self._log or NO_LOG,
         )
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
@@ -131,6 +137,8 @@ class Node:
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._datapath.doorbell(), self._answer_doorbell)
         with self._locked():
+            if self._log:
+                self._log.start(self._machine, self.exclusive)
             if awaits_ports:
                 self._machine.await_ports(None)
             self._links = Links(
@@ -163,8 +171,15 @@ class Node:
         with self._locked():
             self._links.close()
             self._grown.close()
+            if self._log:
+                self._log.close()
             if self._hosts:
                 self._hosts.close()
+
+    def finish_log(self) -> None:
+        """Syncs every register. The caller holds a turn, and ends the process within it."""
+        if self._log:
+            self._log.finish()
 
     async def leave(self) -> None:
         """Returns once the node has handled the last packet from each neighbour.
@@ -271,8 +286,8 @@ class Node:
     def keep_registers(self, register_ids: frozenset[str]) -> None:
         self._machine.keep_registers(register_ids)
 
-    def restore_cells(self, register: Register, generation: int, page: Page) -> None:
-        self._machine.restore_cells(register, generation, page)
+    def restore_cells(self, register: Register, generation: int, part: Snapshot) -> None:
+        self._machine.restore_cells(register, generation, part)
 
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
@@ -288,7 +303,7 @@ class Node:
         self._senders = rules
 
     def take_down(self) -> None:
-        """Ends every session, refuses new ones, and forgets routes and cells. Counts survive."""
+        """Ends every session, refuses new ones, and forgets the routes. Counts survive."""
         with self.exclusive():
             self._links.in_service = False
             self._machine.reset()
@@ -356,24 +371,34 @@ class Node:
         return answer
 
     async def write_once(
-        self, register_id: str, generation: int, order: Order, write: Callable[[Cells], None]
+        self,
+        register_id: str,
+        generation: int,
+        order: OrderId,
+        write: Callable[[Cells], None],
+        settled: Iterable[int] = (),
     ) -> None:
-        """Writes as `use_cells` does, unless this or an earlier owner has just had the same order.
+        """Writes as `use_cells` does, unless this or an earlier owner has had the same order.
 
-        While the standby has yet to get the cells, the write is not made, since it could otherwise be
-        reported as failed and still take effect.
+        Returns once the disk has the write. `settled` names earlier orders that are settled by now. While
+        the standby has yet to get the cells, or the disk fails, the write is not made, since it could
+        otherwise be reported as failed and still take effect.
         """
 
         def carry_out(cells: Cells) -> None:
             if self._machine.awaits_standby(register_id, generation):
                 raise ConflictError(f"{self.name} has no standby for {register_id} at present.")
-            if not self._machine.has_carried_out(register_id, order):
+            if self._log and self._log.is_failing:
+                raise ConflictError(f"{self.name} cannot write {register_id} to its disk.")
+            if not self._machine.has_carried_out(register_id, order.name):
                 write(cells)
-                self._machine.note_order(register_id, generation, order)
+            self._machine.note_order(register_id, generation, order, settled)
 
         if self._machine.awaits_standby(register_id, generation):
             await self.use_cells(register_id, generation, lambda _: None)
         await self.use_cells(register_id, generation, carry_out)
+        if self._log and not await self._log.sync():
+            raise ConflictError(f"{self.name} cannot write {register_id} to its disk.")
 
     def _count_unfetched(self, deployment: str, reason: str, packets: int) -> None:
         self._machine.count_outside(deployment, reason, packets)
@@ -440,6 +465,9 @@ class Node:
 
     def marks(self, register_id: str) -> bytes:
         return self._machine.marks(register_id)
+
+    def orders(self, register_id: str) -> tuple[OrderId, ...]:
+        return self._machine.orders(register_id)
 
     def may_write(self, register_id: str) -> bool:
         return self._machine.may_write(register_id)

@@ -19,7 +19,7 @@ from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.custody import Copies, Custody, NewCells
+from tasuki.forwarding.machine.custody import NO_LOG, Copies, Custody, Log, NewCells
 from tasuki.forwarding.machine.dead_ends import DeadEnds
 from tasuki.forwarding.machine.doubts import Doubts
 from tasuki.forwarding.machine.generation import Digests, Generation
@@ -52,8 +52,8 @@ from tasuki.forwarding.messages import (
 )
 from tasuki.forwarding.node import RETRY_S, Binding, NodeRoutes, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
-from tasuki.forwarding.pages import Page
 from tasuki.forwarding.sampling import SegmentRun
+from tasuki.forwarding.snapshots import Snapshot
 
 _REMEMBERED_GENERATIONS = 32
 
@@ -94,6 +94,7 @@ class NodeMachine(Inspection):
         digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
         fast_path: FastPath | None = None,
         empty_sockets: Callable[[], bool] = lambda: True,
+        log: Log = NO_LOG,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
@@ -101,7 +102,7 @@ class NodeMachine(Inspection):
         all the datagrams that hosts have sent so far, and says whether it could.
         """
         traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
-        copies = Copies(new_cells, new_buckets or new_cells, traffic.marks)
+        copies = Copies(new_cells, new_buckets or new_cells, traffic.marks, log)
         super().__init__(name, traffic, copies, Custody(traffic, copies, fast_path))
         self.reports_passing_packets = False
         """Whether a packet that is not dropped can change its counts or progress. It never turns False."""
@@ -283,8 +284,8 @@ class NodeMachine(Inspection):
         """Keeps these registers' cells even if no generation names them, and drops other unnamed cells."""
         self._custody.keep(register_ids)
 
-    def restore_cells(self, register: Register, generation: int, page: Page) -> None:
-        self._copies.restore(register, generation, page)
+    def restore_cells(self, register: Register, generation: int, part: Snapshot) -> None:
+        self._copies.restore(register, generation, part)
 
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""
@@ -294,9 +295,9 @@ class NodeMachine(Inspection):
         self._closing.deliveries.forget(deployment)
 
     def reset(self) -> None:
-        """Ends every session, and forgets all but the counts."""
+        """Ends every session, and forgets all but the counts and, until the next config, the copies."""
         self.probe(frozenset())
-        self._custody.keep(())
+        self._custody.keep_all()
         for number in list(self._generations):
             self.remove(number)
         for neighbour in self._traffic.links.numbers:

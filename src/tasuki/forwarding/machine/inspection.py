@@ -1,17 +1,16 @@
 """What a node's machine shows of its counts, routes and registers. Nothing here changes a generation."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.machine.custody import Cells, Copies, Custody
+from tasuki.forwarding.machine.custody.log import Checkpoint, Record
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import (
-    Order,
-)
 from tasuki.forwarding.node import BufferNote, NodeRoutes, Progress
 from tasuki.forwarding.packets import Runner
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Holding, Stamp
 
 
@@ -155,6 +154,23 @@ class Inspection:
     def marks(self, register_id: str) -> bytes:
         return self._copies.by_id[register_id].marks
 
+    def orders(self, register_id: str) -> tuple[OrderId, ...]:
+        return tuple(self._copies.by_id[register_id].orders)
+
+    def freeze(self, *, is_final: bool = False) -> Callable[[], Checkpoint]:
+        """Copies the registers just as the log has them now. Any thread may call the result, to pack them.
+
+        After a checkpoint that `is_final`, the node must not run again.
+        """
+        self._custody.offload.reclaim_all()
+        self._custody.account()
+        return self._copies.freeze(is_final=is_final)
+
+    def recover(self, checkpoint: Checkpoint, records: Iterable[Record], *, is_log_whole: bool) -> None:
+        """Takes up the copies of this node's last process, and keeps them until the first config."""
+        self._copies.recover(checkpoint, records, is_log_whole=is_log_whole)
+        self._custody.keep_all()
+
     def may_write(self, register_id: str) -> bool:
         """Says whether packets of the committed generations could yet be run on a register's cells here."""
         return self._custody.may_write(register_id)
@@ -163,13 +179,21 @@ class Inspection:
         """Says whether a packet of this generation would use these cells here, now."""
         return self._custody.serving(register_id, generation) is not None
 
-    def has_carried_out(self, register_id: str, order: Order) -> bool:
+    def has_carried_out(self, register_id: str, name: int) -> bool:
         """Says whether a register that this node `owns` has had an order, here or at an earlier owner."""
-        return self._copies.by_id[register_id].has_carried_out(order)
+        return name in self._copies.by_id[register_id].orders
 
-    def note_order(self, register_id: str, generation: int, order: Order) -> None:
-        """Passes on, as a packet's, what an order has just written to cells that this node `owns`."""
-        self._custody.publish(register_id, generation, {register_id: order})
+    def note_order(
+        self, register_id: str, generation: int, order: OrderId, settled: Iterable[int] = ()
+    ) -> None:
+        """Passes on, as a packet's, what an order has just written to cells that this node `owns`.
+
+        The `settled` orders are earlier ones.
+        """
+        earlier = (
+            OrderId(name, is_settled=True) for name in settled if self.has_carried_out(register_id, name)
+        )
+        self._custody.publish(register_id, generation, {register_id: (*earlier, order)})
 
     def awaits_standby(self, register_id: str, generation: int) -> bool:
         """Says whether this node's standby has yet to get a register's cells."""

@@ -17,7 +17,7 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import custody, generations, left_cells
+from tasuki.rollout.routing import custody, generations
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 
@@ -43,7 +43,6 @@ def waiting_for(situation: Situation, node: str, departure: Departure) -> Wait |
         held_by_traffic(situation, node, departure)
         or _held_unheard(situation, node, departure)
         or _held_by_queues(situation, node, departure)
-        or _held_by_its_disk(situation, node, departure)
     )
 
 
@@ -54,9 +53,8 @@ def may_go(situation: Situation, node: str, departure: Departure) -> bool:
 def blocks(situation: Situation, node: str, departure: Departure) -> tuple[Reason, ...]:
     """Say why a node cannot go, however long the operation waits."""
     wait = _held_unheard(situation, node, departure) or _held_by_queues(situation, node, departure)
-    wait = wait or _held_by_its_disk(situation, node, departure)
     if node in situation.fabric.endpoints:
-        wait = wait or _held_by_registers(situation, node)
+        wait = wait or _held_by_registers(situation, node, departure)
     return wait.reasons if wait else ()
 
 
@@ -77,19 +75,21 @@ def allows_drops(state: State, node: str) -> bool:
 
 def held_by_traffic(situation: Situation, node: str, departure: Departure) -> Wait | None:
     held_by = _held_by_switch if node in situation.fabric.switches else _held_by_rack
-    return _held_by_registers(situation, node) or held_by(situation, node, departure)
+    return _held_by_registers(situation, node, departure) or held_by(situation, node, departure)
 
 
-def _held_by_registers(situation: Situation, node: str) -> Wait | None:
+def _held_by_registers(situation: Situation, node: str, departure: Departure) -> Wait | None:
     """Cells end with their node's process, so neither a restart nor leave to drop packets excuses them.
 
     A switch's drain says why it is blocked. A rack has no drain, so its wait has the reasons.
     """
     what = f"{node} to hand its registers over"
+    keeps_its_disk = departure in (Departure.REPROGRAMMING, Departure.RESTART)
+    is_keeper = custody.is_keeper(situation, node, keeps_its_disk=keeps_its_disk)
     if node in situation.fabric.switches:
-        return Wait(what) if custody.is_keeper(situation, node) else None
+        return Wait(what) if is_keeper else None
     resting = _resting_on(situation, node)
-    if not (resting or custody.is_keeper(situation, node)):
+    if not (resting or is_keeper):
         return None
     reasons = custody.held_for_silent_holders(situation, node)
     reasons = reasons or custody.held_for_want_of_an_owner(situation, node)
@@ -192,14 +192,6 @@ def _held_unheard(situation: Situation, node: str, departure: Departure) -> Wait
     elif allows_drops(situation.state, node):
         return None
     return Wait(f"{node} to answer", reasons) if reasons else None
-
-
-def _held_by_its_disk(situation: Situation, node: str, departure: Departure) -> Wait | None:
-    """Say whether a node would take away cells that its earlier process left, and that the store lacks."""
-    if departure in (Departure.REPROGRAMMING, Departure.RESTART):
-        return None
-    reasons = left_cells.held_on(situation.state, node)
-    return Wait(f"the store to take the cells on the disk of {node}", reasons) if reasons else None
 
 
 def _held_by_queues(situation: Situation, node: str, departure: Departure) -> Wait | None:

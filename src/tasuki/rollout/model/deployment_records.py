@@ -345,8 +345,6 @@ class Deployment:
     """No packet that enters at any other port gets a version older than `reachable_version`."""
     committed_epoch: int = 0
     """The counter epoch of the last clearing that was committed, and that no undo has called off."""
-    started_s: float = 0.0
-    """When it last came out of a planned stop."""
     reverted_version: int = 0
     """No version that a restore has taken back had a higher number. Later versions skip those numbers."""
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from tasuki.forwarding import Deliver, Run
-from tasuki.forwarding.terms import NO_VOTE, ReplicaSet, Stamp
+from tasuki.forwarding.terms import NO_VOTE, ReplicaSet
 from tasuki.place import (
     Routing,
 )
@@ -72,12 +72,6 @@ class Generation:
     """The releases whose reserved room this detour uses. They do not need the room before their flip."""
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
-    stored_whole: frozenset[str] = frozenset()
-    """The registers whose members have ended, and left every write to the store. See `left_cells.py`."""
-    left_on: Mapping[str, Mapping[str, Stamp]] = field(default_factory=dict)
-    """By register and node: the left copies that the store has yet to take. Such a register gets no owner."""
-    restore_serial: int = 0
-    """A restore has ended the generations below this number. Their `keepers` hand over through the store."""
     fenced: frozenset[str] = frozenset()
     """The switches that the operator has given up. A switch that returns is to drop these routes."""
     awaits_machine_code: bool = False
@@ -106,7 +100,7 @@ class Generation:
     def is_usual(self) -> bool:
         """Whether it is committed, with a path for every flow, and holds nothing beyond its own routes."""
         lacks_paths = self.routing.stranded or self.waits or self.silent_waits
-        holds_more = self.keepers or self.left_on or self.borrows_from or self.routing.cells_only
+        holds_more = self.keepers or self.borrows_from or self.routing.cells_only
         return self.stage is Stage.COMMITTED and not (lacks_paths or holds_more)
 
 
@@ -154,7 +148,7 @@ class Generations(IndexedTable[int, Generation]):
 def as_stored(generation: Generation | None, register: str) -> Iterator[ReplicaSet]:
     """Yield the replica sets that have a register in custody, with no member newly written off."""
     holders = generation.routing.holders.get(register) if generation else None
-    if generation and holders and register not in generation.stored_whole:
+    if generation and holders:
         arbiter = generation.routing.arbiters.get(register)
         yield ReplicaSet(holders, generation.number, arbiter, None if arbiter else NO_VOTE)
     yield from generation.keepers.get(register, ()) if generation else ()

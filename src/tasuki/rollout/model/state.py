@@ -6,7 +6,7 @@ from functools import cached_property
 
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Reason
-from tasuki.forwarding import Page, Pipeline
+from tasuki.forwarding import Pipeline, Snapshot
 from tasuki.forwarding.node import QueueSummary
 from tasuki.rollout.model.count_records import Checkpoint, StoredQueue, Tallies, Totals
 from tasuki.rollout.model.deployment_records import (
@@ -60,6 +60,11 @@ class Node:
     """Why a switch under maintenance cannot be drained before the fabric is at rest, and since when."""
     missed_s: float | None = None
     """When any leader first found a switch out of reach, if it has not answered since."""
+    on_disk: frozenset[int] = frozenset()
+    """The generations whose registers it had a part in before this boot, or before a restore.
+
+    It has those copies on its disk, so they outlast a reprogramming: see `routing/custody.py`.
+    """
 
     @property
     def is_restarting(self) -> bool:
@@ -264,7 +269,7 @@ class State:
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict)
     totals: dict[str, Totals] = field(default_factory=dict)
     events: IndexedTable[int, Event] = field(default_factory=IndexedTable)
-    saved_cells: dict[str, tuple[Page, ...]] = field(default_factory=dict)
+    saved_cells: dict[str, Snapshot] = field(default_factory=dict)
     strings: dict[str, Mapping[str, Mapping[bytes, int]]] = field(default_factory=dict)
     string_types: dict[str, Mapping[str, str]] = field(default_factory=dict)
     steps: dict[str, tuple[Step, ...]] = field(default_factory=dict)

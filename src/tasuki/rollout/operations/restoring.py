@@ -15,19 +15,18 @@ from msgspec import structs
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding.node import WAITING
-from tasuki.p4 import is_added
 from tasuki.place import Network, gate
 from tasuki.rollout.counts import accounts, counters
 from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.model.count_records import Tally, Totals
 from tasuki.rollout.model.deployment_records import Deployment, Release
-from tasuki.rollout.model.generation_records import Generation, Generations, Stage, as_stored
+from tasuki.rollout.model.generation_records import Generation, Generations, Stage
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import Event, State, version_key
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
+from tasuki.rollout.operations import restored_registers
 from tasuki.rollout.operations.restore_sources import with_hardware
 from tasuki.rollout.operations.reverting import keep_history
-from tasuki.rollout.routing.custody import is_the_tenants
 from tasuki.rollout.routing.generations import empty_generation, empty_successor
 from tasuki.rollout.routing.vnis import vnis_of
 from tasuki.rollout.view.misfits import conflicts_of_edit, require_settled_racks
@@ -64,11 +63,14 @@ def restored(
     running = replaced
     if latest and latest.serial < saved.serial:  # It is an old copy. Serials never fall, even in a restore.
         latest, running = None, State()
-    _book_unsaved_registers(situation, latest if is_its_past else None)
+    successor = latest if is_its_past else None
+    going_on = restored_registers.going_on(saved, successor)
     for deployment in saved.deployments.values():
+        if deployment.id not in going_on:
+            restored_registers.book_wound_back(situation, deployment, successor)
         _take_back(situation, deployment, latest, running)
-        if latest and is_its_past and _has_same_versions(deployment, saved, latest):
-            _keep_in_custody(situation, deployment.id, in_switches(saved, deployment.id), latest)
+        if successor and deployment.id in going_on:
+            restored_registers.go_on(situation, deployment.id, successor)
     forget_lost_detours(state, fabric)
     state = with_hardware(state, replaced, fabric, latest=latest, running=running)
     situation = replace(situation, state=state)
@@ -104,22 +106,9 @@ def _take_back(situation: Situation, deployment: Deployment, latest: State | Non
         _end_routes(situation, replaced, running)
     if saved_current:
         empty = empty_successor(situation, saved_current)
-        state.generations[empty.number] = replace(empty, left_on=saved_current.left_on)
+        state.generations[empty.number] = empty
     situation.change_run_state(deployment, RunCause.RESTORE)
     situation.update_deployment(deployment, stuck=())
-
-
-def _keep_in_custody(situation: Situation, deployment: str, registers: set[str], latest: State) -> None:
-    """Make the members of registers their keepers, as a stop does. They may be running, silent or ended."""
-    empty, replaced = situation.state.current(deployment), latest.current(deployment)
-    if empty and replaced:
-        keepers = {
-            register: kept
-            for register in filter(is_the_tenants, sorted(registers))
-            if (kept := tuple(as_stored(replaced, register)))
-        }
-        left_on = {each: copies for each, copies in replaced.left_on.items() if each in registers}
-        situation.update_generation(empty, keepers=keepers, left_on=left_on, restore_serial=empty.number)
 
 
 def _keep_routes_that_the_backup_lacks(situation: Situation, latest: State) -> None:
@@ -300,68 +289,6 @@ def _raise_packet_counts(state: State, saved: State) -> None:
         if counts["entered"] > present[name]["entered"]:
             del counts[WAITING]
             add_to_totals(state, name, counts=counts - present[name])
-
-
-def _book_unsaved_registers(situation: Situation, latest: State | None) -> None:
-    """Book the registers whose cells in the backup may not be the latest.
-
-    Those were on the switches during the backup, or have been since, or the store that would know is lost.
-    Whatever cells the backup has are used all the same, since they are nearer to the truth than none.
-    A deployment that ran during the backup, and has the same version now, goes on with its latest cells.
-    """
-    state = situation.state
-    for name, deployment in state.deployments.items():
-        lost, current = in_switches(state, name), state.current(name)
-        doubtful = registers_of(state, deployment) - lost
-        outdated = {each for each in doubtful if latest and _has_changed(each, name, state, latest)}
-        if latest and _has_same_versions(deployment, state, latest):
-            state.saved_cells.update(
-                {each: latest.saved_cells[each] for each in lost & latest.saved_cells.keys()}
-            )
-            lost = {each for each in lost if not _goes_on_whole(each, name, latest)}
-        lost |= outdated if latest else doubtful
-        if current:
-            accounts.book_lost_registers(situation, current, lost)
-        elif lost:
-            accounts.report_lost_registers(situation, name, lost)
-
-
-def _goes_on_whole(register: str, deployment: str, latest: State) -> bool:
-    """Say whether a register's latest cells outlast the restore, or else custody will report their loss.
-
-    A recovery that is under way would be reported by a generation that the restore ends.
-    """
-    if register not in in_switches(latest, deployment):
-        return register in latest.saved_cells
-    return all(
-        len(each.members) >= 2 for each in as_stored(latest.current(deployment), register) if each.is_short
-    )
-
-
-def _has_same_versions(deployment: Deployment, saved: State, latest: State) -> bool:
-    """Say whether a deployment serves and awaits the same versions in both states."""
-    present = latest.deployments.get(deployment.id)
-    versions = {each.version for each in latest.releases_of(present)} if present else None
-    return versions == {each.version for each in saved.releases_of(deployment)}
-
-
-def registers_of(state: State, deployment: Deployment) -> set[str]:
-    """Return the tenant's registers in each version that has served or could."""
-    releases = state.releases_of(deployment)
-    return {each.id for release in releases for each in release.build.registers if not is_added(each.name)}
-
-
-def in_switches(state: State, deployment: str) -> set[str]:
-    current = state.current(deployment)
-    return {*current.routing.holders, *current.keepers, *current.left_on} if current else set()
-
-
-def _has_changed(register: str, deployment: str, saved: State, latest: State) -> bool:
-    is_in_use = register in in_switches(latest, deployment)
-    then, now = (
-        [(p.start, p.packed) for p in each.saved_cells.get(register, ())] for each in (saved, latest)
-    )
-    return is_in_use or then != now
 
 
 def misfits(state: State, fabric: Fabric) -> list[Reason]:

@@ -16,7 +16,6 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import Maintenance, Node
 from tasuki.rollout.operations import deadlines
-from tasuki.rollout.routing import left_cells
 from tasuki.rollout.routing.generations import kept_open_unheard
 from tasuki.rollout.view.situation import Situation
 
@@ -164,8 +163,6 @@ def waiting_for(situation: Situation, deployment: Deployment, *, naming_others: 
         return "its registers and counts to be saved, in a planned stop"
     if situation.state.stop:
         return "the cluster to start again"
-    if on_disks := left_cells.awaited_by(situation.state, deployment.id):
-        return on_disks
     if situation.state.is_held(deployment):
         return "someone to resume it" if deployment.paused else "the version that serves to move"
     if lacking := _lacking(situation, target, naming_others=naming_others):

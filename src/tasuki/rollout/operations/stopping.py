@@ -7,8 +7,7 @@ any other time, but those routes are ended in the save that commits them, and so
 
 The holders of the registers become the keepers of the empty generation, and are let go once the cells are
 stored. What could not be stored stays in their custody. So it is handed over if they are still there at the
-start. If they were terminated, it is taken from their disks (`left_cells.py`). Otherwise it is booked as
-lost.
+start. They have it on their disks if they were restarted meanwhile.
 
 Each deployment later starts again with the release that served, from its saved cells. That happens when the
 operator says so, or once every node in reach has been restarted.
@@ -29,7 +28,7 @@ from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import PlannedStop, State
 from tasuki.rollout.model.totals import owner_of
-from tasuki.rollout.routing import custody, generations, left_cells
+from tasuki.rollout.routing import custody, generations
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import CellsRead, ForJob, Procedure, ReadCellsJob, commit, until
 from tasuki.rollout.view.situation import Situation
@@ -46,7 +45,7 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
     It waits for the packets with no limit. It gives up only on nodes that do not answer, once all else is
     done. To repeat it does no harm, and saves what has been missed.
     """
-    yield from until(lambda: now().observed.is_complete and not left_cells.newly_offered(now()))
+    yield from until(lambda: now().observed.is_complete)
     may_have_strays = _has_unopened_port(now())
     yield from commit(lambda situation: _begin(situation, author))
     if may_have_strays:
@@ -254,8 +253,6 @@ def _unsaved(situation: Situation, deployment: Deployment, too_large: Collection
             switches = ", ".join(sorted(custody.with_latest_writes(situation, empty, register)))
             why = " (the store has no room for it)" if register in too_large else ""
             unsaved.append(f"the register {register} on {switches}{why}")
-        for register, nodes in sorted(empty.left_on.items()):
-            unsaved.append(f"the register {register} on the disk of {', '.join(sorted(nodes))}")
     unsaved += (
         f"the messages for controllers on {node}" for node in sorted(_with_messages(situation, deployment))
     )
@@ -295,7 +292,6 @@ def resume(given: Situation, author: str | None = None) -> State:
     if state.stop:
         state.stops.clear()
         for deployment in list(state.deployments.values()):
-            situation.update_deployment(deployment, started_s=situation.now_s)
             situation.change_run_state(deployment, RunCause.START)
             _call_off_pending_routes(state, deployment)
         situation.record("started", "The cluster starts again.", author=author)

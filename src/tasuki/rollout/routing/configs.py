@@ -16,7 +16,7 @@ from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.routing.buffering import has_register_ahead
-from tasuki.rollout.routing.custody import keepers_of, may_need_stored_cells
+from tasuki.rollout.routing.custody import keepers_of, kept_on_disk, may_need_stored_cells
 from tasuki.rollout.routing.relocations import relocating_entries
 
 
@@ -53,7 +53,7 @@ class NodeConfigs:
                 invited={n: each.invited for n, each in inviting.items() if each.deployment in commits},
                 sweeps=node.sweeps,
                 probes=node.probes,
-                kept_registers=frozenset(kept.get(name, ())),
+                kept_registers=frozenset(kept.get(name, ())).union(kept_on_disk(state, name)),
                 ports=_served_ports(state, name, starting[name] + deployments) if is_endpoint else {},
                 transfers=unheard_transfers(state, name),
                 closed=frozenset(

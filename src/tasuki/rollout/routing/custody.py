@@ -7,9 +7,10 @@ tell each generation of all earlier ones that may have the latest writes. Those 
    drained.
 2. They are let go when both new holders have cells of their own generation. If the owner has no standby, or
    one failure could take both, the store takes the standby's place. So it does for a register that is still
-   declared and no longer used, and for one whose keepers a restore is to load afresh.
-3. A member is *written off* only if it is known to have lost its memory, or the operator has given it up.
-   Silence is not death. That is the one decision here on which a right answer depends.
+   declared and no longer used.
+3. A member is *written off* only if it is known to have lost its copy, or the operator has given it up.
+   Silence is not death. That is the one decision here on which a right answer depends. A member that has
+   restarted has its copy `on_disk`. It stays a member, and may be reprogrammed, as may any after a restore.
 4. With `copies` above 1, no owner runs without a standby, for it would show writes that have one copy.
 
 The rest only foresees what the nodes will find. A generation gets an owner if the owner is expected to
@@ -35,7 +36,7 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import early_routes
 from tasuki.rollout.routing.returned_hosts import without_returned_hosts
-from tasuki.rollout.view.giving_up import is_given_up, is_gone
+from tasuki.rollout.view.giving_up import is_given_up, is_gone, is_gone_with_its_cells
 from tasuki.rollout.view.jobs import CellsRead
 from tasuki.rollout.view.situation import Situation, in_words
 
@@ -57,8 +58,15 @@ def _as_it_is_now(situation: Situation, register: str, replicas: ReplicaSet) -> 
     survivors = tuple(each for each in replicas.switches if not _is_lost(situation, each, register, number))
     if survivors != replicas.switches:
         replicas = replace(replicas, switches=survivors, is_short=True)
-    if arbiter is None or _is_lost(situation, arbiter, register, number):
-        return replace(replicas, arbiter=None)
+    if arbiter and _is_lost(situation, arbiter, register, number):
+        replicas, arbiter = replace(replicas, arbiter=None), None
+    standings = {
+        each: holding_of(situation, each, register).standings.get(number) for each in replicas.members
+    }
+    if unsure := {each for each, standing in standings.items() if standing and standing.may_lack_writes}:
+        replicas = replace(replicas, unsure=tuple(sorted(unsure.union(replicas.unsure))))
+    if arbiter is None:
+        return replicas
     holding = holding_of(situation, arbiter, register)
     if not (vote := holding.votes.get(number, Vote())).is_final:
         return replicas
@@ -74,13 +82,17 @@ def holding_of(situation: Situation, node: str, register: str) -> Holding:
 
 
 def _is_lost(situation: Situation, node: str, register: str, generation: int) -> bool:
-    """Say if a node has died, restarted, been reprogrammed or left since a generation, or is given up."""
+    """Say if a node has died, left or lost its copy of a generation, or is given up."""
     if node not in situation.fabric.neighbours:
         return True
-    if node in situation.observed.dead_and_empty or situation.state.node(node).pipeline.number > generation:
+    observed, known = situation.observed, situation.state.node(node)
+    if node in (observed.dead_and_empty if is_the_tenants(register) else observed.dead):
+        return True  # No flow waits for a disk with a meter's buckets.
+    is_on_disk = generation in known.on_disk
+    if known.pipeline.number > generation and not is_on_disk:
         return True
-    report, holding = situation.observed.reports.get(node), holding_of(situation, node, register)
-    if report and report.revision >= generation and generation not in holding.standings:
+    report, holding = observed.reports.get(node), holding_of(situation, node, register)
+    if report and (is_on_disk or report.revision >= generation) and generation not in holding.standings:
         return True
     return is_given_up(situation, node)
 
@@ -97,30 +109,31 @@ def _standings(situation: Situation, register: str, replicas: ReplicaSet) -> dic
 def _expected_to_conclude(situation: Situation, register: str, replicas: ReplicaSet) -> tuple[str, ...]:
     """List the holders that can each conclude a generation without the other, if nothing more fails."""
     standings, vote = _standings(situation, register, replicas), replicas.vote
-    if vote is None and replicas.arbiter and situation.up(replicas.arbiter):
+    if vote is None and replicas.arbiter in replicas.sure_members and situation.up(replicas.arbiter):
         vote = holding_of(situation, replicas.arbiter, register).votes.get(replicas.generation, Vote())
     last_round = max((standing.round for standing in standings.values()), default=0)
     return tuple(
         switch
         for switch, standing in standings.items()
-        if standing.round == last_round and (standing.is_decisive or (vote and vote.spares(switch, standing)))
+        if standing.round == last_round
+        and switch not in replicas.unsure
+        and (standing.is_decisive or (vote and vote.spares(switch, standing)))
     )
 
 
 def _quorum(situation: Situation, register: str, replicas: ReplicaSet) -> list[tuple[str, ...]]:
     """List the sets of members of which one each is needed to conclude a generation."""
     either = _expected_to_conclude(situation, register, replicas)
-    holders = tuple(_standings(situation, register, replicas))
     if any(map(situation.up, either)):
         return [either]
-    in_reach = list(filter(situation.up, dict.fromkeys((*holders, *replicas.members))))
-    if len(in_reach) >= 2:
+    members = list(dict.fromkeys((*_standings(situation, register, replicas), *replicas.members)))
+    sure = [each for each in members if each not in replicas.unsure]
+    if len(in_reach := list(filter(situation.up, sure))) >= 2:
         return [(each,) for each in in_reach[:2]]
     if either:
         return [either]
     # Any two will do, or all that are left.
-    members = dict.fromkeys((*holders, *replicas.members))
-    return list(combinations(members, max(1, len(members) - 1)))
+    return list(combinations(sure, len(sure) - 1) if len(sure) >= 2 else combinations(members, 1))
 
 
 def _latest(
@@ -159,18 +172,18 @@ def with_latest_writes(situation: Situation, generation: Generation, register: s
             if switch in standings
             and concluded(without_the_other, {switch: standings[switch]}) is Conclusion.WHOLE
         ]
-        in_reach = list(filter(situation.up, replicas.members))
-        switches += certain[:1] or (in_reach if len(in_reach) >= 2 else replicas.members)[:2]
+        sure = replicas.sure_members
+        in_reach = list(filter(situation.up, sure))
+        any_two = (in_reach if len(in_reach) >= 2 else sure)[:2]
+        switches += certain[:1] or (any_two if len(any_two) == 2 else replicas.members)
     return tuple(dict.fromkeys(switches))
 
 
 def irreplaceable(situation: Situation, generation: Generation, register: str, gone: Set[str]) -> set[str]:
     """Return the members that are `gone`, of each replica set whose other members may lack a shown write."""
-    on_disks = generation.left_on.get(register, {})
-    best = {node for node, stamp in on_disks.items() if stamp == max(on_disks.values())}
-    found = best if best <= gone else set()
+    found = set[str]()
     for replicas, _ in _latest(situation, generation, register) if is_the_tenants(register) else ():
-        remaining = set(replicas.members) - gone
+        remaining = set(replicas.sure_members) - gone
         deciders = remaining.intersection(_expected_to_conclude(situation, register, replicas))
         if len(remaining) < 2 and not any(
             situation.up(each) or replicas.vote == NO_VOTE for each in deciders
@@ -182,18 +195,32 @@ def irreplaceable(situation: Situation, generation: Generation, register: str, g
 def keepers_of(state: State) -> dict[str, set[str]]:
     """Return, by switch, the registers whose cells or votes it must keep."""
     kept: dict[str, set[str]] = {}
-    in_memory = ((register, replicas.members) for register, replicas in _all_kept(state))
-    on_disks = (each.left_on.items() for each in state.generations.unusual)
-    for register, nodes in chain[tuple[str, Collection[str]]](in_memory, *on_disks):
-        for node in nodes:
+    for register, replicas in _all_kept(state):
+        for node in replicas.members:
             kept.setdefault(node, set()).add(register)
     return kept
 
 
-def is_keeper(situation: Situation, switch: str) -> bool:
+def kept_on_disk(state: State, node: str) -> Iterator[str]:
+    """Yield the registers that a restarted node must keep as a member of the current routes."""
+    for generation in filter(None, map(state.generations.get, state.node(node).on_disk)):
+        if generation is state.current(generation.deployment):
+            for register, holders in generation.routing.holders.items():
+                if node in (*holders, generation.routing.arbiters.get(register)):
+                    yield register
+
+
+def is_keeper(situation: Situation, switch: str, *, keeps_its_disk: bool = False) -> bool:
     """Say whether a switch must stay as it is, until newer holders have confirmed some cells."""
+    spared = situation.state.node(switch).on_disk if keeps_its_disk else ()
+    if not (keeps_its_disk or is_gone_with_its_cells(situation, switch)) and any(
+        kept_on_disk(situation.state, switch)
+    ):
+        return True
     return any(
-        switch in replicas.members and not _is_lost(situation, switch, register, replicas.generation)
+        switch in replicas.members
+        and replicas.generation not in spared
+        and not _is_lost(situation, switch, register, replicas.generation)
         for register, replicas in _all_kept(situation.state)
     )
 
@@ -225,7 +252,7 @@ def held_for_want_of_an_owner(situation: Situation, switch: str) -> tuple[Reason
         newest = state.generations_of(owner_of(register))[-1]
         release = state.release(newest.release)
         is_ownerless = release and register in _registers(release) and register not in newest.routing.holders
-        if (is_ownerless or register in _kept_through_a_restore(newest)) and newest.created_s < long_ago_s:
+        if is_ownerless and newest.created_s < long_ago_s:
             message = f"No other switch can take over the register {register} from {switch} yet."
             return (Reason("registers", message, subjects=(register,)),)
     return ()
@@ -303,19 +330,18 @@ def usable_hosts(
 ) -> Hosts:
     """Return the copies that could take traffic, now or once some switches are `back` from loading.
 
-    A segment whose cells are out of reach, or only on a disk, has no usable copy.
+    A segment whose cells are out of reach has no usable copy.
     """
     hosts = early_routes.hosts(situation, release, back) if back else situation.hosts(release)
     hosts = without_returned_hosts(situation, release, hosts)
-    on_disks = set(current.left_on if current else ())
-    if not (situation.observed.down or on_disks):
+    if not situation.observed.down:
         return hosts
     rows = []
     for segment, row in zip(release.chain.segments, hosts, strict=True):
         registers = [register.id for register in segment.registers if is_the_tenants(register.id)]
         sets = (each for register in registers for each in needed(situation, current, register))
         is_in_reach = all(any(map(situation.up, each)) for each in sets)
-        rows.append(row if is_in_reach and on_disks.isdisjoint(registers) else ())
+        rows.append(row if is_in_reach else ())
     return tuple(rows)
 
 
@@ -336,8 +362,6 @@ def is_outdated(situation: Situation, current: Generation | None, pending: Gener
         for replicas, _ in _latest(situation, current, register):
             if not all((replicas.generation, switch) in expected for switch in replicas.members):
                 return True
-    if current and not current.left_on.keys().isdisjoint(pending.routing.holders):
-        return True
     return bool(left_behind(situation, current, pending.routing))
 
 
@@ -418,10 +442,8 @@ def pass_on(
     keepers = keepers_for(situation, current, release)
     if current:
         _write_off(situation, current, keepers)
-    if current and (current.keepers or current.left_on):
-        left_on = {register: copies for register, copies in current.left_on.items() if register in keepers}
-        situation.update_generation(new, left_on=left_on, restore_serial=current.restore_serial)
-        situation.update_generation(current, keepers={}, left_on={})
+    if current and current.keepers:
+        situation.update_generation(current, keepers={})
     if keepers != new.keepers:
         situation.update_generation(new, keepers=keepers)
 
@@ -474,7 +496,7 @@ def leave_to_the_store(situation: Situation, current: Generation, registers: Col
     for register in stored.difference(current.routing.holders):
         for replicas, _ in _latest(situation, current, register):
             is_whole = concluded(replicas, _standings(situation, register, replicas)) is Conclusion.WHOLE
-            if replicas.is_short and len(replicas.members) < 2 and not is_whole and is_the_tenants(register):
+            if replicas.may_need_a_recovery and not is_whole and is_the_tenants(register):
                 doubtful.add(register)
     _write_off(situation, current, stored)
     book_lost_registers(situation, current, doubtful)
@@ -510,21 +532,6 @@ def _unused(state: State, generation: Generation) -> list[str]:
     return [register.id for register in release.build.unused_registers] if release else []
 
 
-def _kept_through_a_restore(generation: Generation) -> set[str]:
-    """Return the registers that have had no owner since a restore, and whose keepers cannot yet be loaded."""
-    return {
-        register
-        for register, kept in generation.keepers.items()
-        if kept
-        and register not in generation.routing.holders
-        and all(each.generation < generation.restore_serial for each in kept)
-    }
-
-
-def _bound_for_the_store(state: State, generation: Generation) -> set[str]:
-    return _kept_through_a_restore(generation).union(_unused(state, generation))
-
-
 def is_exposed(situation: Situation, generation: Generation, register: str) -> bool:
     """Say whether one failure of a switch, a domain or a machine could leave a register with no holder."""
     holders = generation.routing.holders.get(register, ())
@@ -555,7 +562,7 @@ def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, 
             found[register] = in_reach
     if situation.state.pending(current.deployment):
         return found
-    for register in sorted(current.keepers.keys() & _bound_for_the_store(situation.state, current)):
+    for register in sorted(current.keepers.keys() & _unused(situation.state, current)):
         keepers = with_latest_writes(situation, current, register)
         if keepers and all(_has_finished(situation, keeper, current) for keeper in keepers):
             found[register] = keepers
@@ -564,7 +571,7 @@ def to_store(situation: Situation, current: Generation) -> dict[str, tuple[str, 
 
 def _has_finished(situation: Situation, switch: str, current: Generation) -> bool:
     """Say whether a switch is in reach, and has closed all of a deployment's earlier generations."""
-    if not situation.up(switch) or situation.observed.reports[switch].revision < current.restore_serial:
+    if not situation.up(switch):
         return False
     older = [
         each for each in situation.state.generations_of(current.deployment) if each.number < current.number
@@ -573,21 +580,15 @@ def _has_finished(situation: Situation, switch: str, current: Generation) -> boo
 
 
 def save_unless_older(state: State, register: str, read: CellsRead) -> None:
-    """Store a register's cells, unless the store has a later term's. No pages means that none is written."""
-    saved = state.saved_cells.get(register, ())
-    if read.pages == saved or (saved and saved[0].term > read.term):
-        return
-    if read.pages:
-        state.saved_cells[register] = read.pages
-    elif read.term > saved[0].term:
-        del state.saved_cells[register]
+    if read.answered and read.snapshot.is_news_to(state.saved_cells.get(register)):
+        state.saved_cells[register] = read.snapshot
 
 
 def may_need_stored_cells(current: Generation | None, pending: Generation, register: str) -> bool:
     """Say whether the store could have better cells than any that a pending generation will be handed."""
 
     def is_a_recovery(kept: Collection[ReplicaSet]) -> bool:
-        return not kept or any(each.is_short and len(each.members) < 2 for each in kept)
+        return not kept or any(each.may_need_a_recovery for each in kept)
 
     unconfirmed = current.keepers.get(register) if current else None
     return is_a_recovery(pending.keepers.get(register, ())) or (
@@ -610,6 +611,6 @@ def store_cells(given: Situation, read_in: Generation, found: Mapping[str, Cells
     if state.pending(
         current.deployment
     ):  # The pending generation may have been installed without the cells, expecting them from the keepers.
-        stored -= _bound_for_the_store(state, current)
+        stored.difference_update(_unused(state, current))
     leave_to_the_store(situation, current, stored)
     return state

@@ -16,7 +16,7 @@ def registers_at_stake(situation: Situation, switches: Collection[str]) -> tuple
     gone = _with_their_racks(situation, earlier.union(switches))
     newly_gone, reasons = gone - _with_their_racks(situation, earlier), []
     for current in filter(None, map(state.current, state.deployments if newly_gone else ())):
-        for register in sorted({*current.routing.holders, *current.keepers, *current.left_on}):
+        for register in sorted({*current.routing.holders, *current.keepers}):
             if nodes := custody.irreplaceable(situation, current, register, gone) & newly_gone:
                 deployment, name = state.deployments[current.deployment].name, register.partition(":")[2]
                 message = f"Without {in_words(nodes)}, the register {name} of {deployment} may lose writes."

@@ -78,7 +78,6 @@ def _awaited_for_registers(situation: Situation) -> set[str]:
     """Return the living members of tenants' registers, and the switches that would take such a rack along."""
     state, members = situation.state, set[str]()
     for current in filter(None, map(state.current, state.deployments)):
-        members.update(*current.left_on.values())
         for register in {*current.routing.holders, *current.keepers}:
             if not is_added(register.partition(":")[2]):
                 members.update(*(replicas.members for replicas in as_stored(current, register)))

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from tasuki.fabric import Reason, Refusal, StageUse
-from tasuki.forwarding import Page
+from tasuki.forwarding import Snapshot
 from tasuki.place import (
     Bookings,
     Chain,
@@ -160,22 +160,18 @@ class ReadCellsJob:
     """Read each register from the holder that has its latest writes. Gives a `CellsRead` for each."""
 
     holders: Mapping[str, tuple[str, ...]]
-    are_left: bool = False
-    """Read the copies that the holders' earlier processes left on their disks."""
 
 
 @dataclass(frozen=True, slots=True)
 class CellsRead:
-    """The `pages` have every write that any of the switches which `answered` had.
+    """The `snapshot` has every write that any of the switches which `answered` had.
 
-    The cells `may_change` if one of those switches could still run packets on them. `term` is that of the
-    copy that was read.
+    The cells `may_change` if one of those switches could still run packets on them.
     """
 
-    pages: tuple[Page, ...] = ()
+    snapshot: Snapshot = field(default_factory=Snapshot)
     answered: frozenset[str] = frozenset()
     may_change: bool = False
-    term: tuple[int, int] = (0, 0)
     lacks_room: bool = False
     """The store cannot take the cells. All else is then as if no switch had answered."""
 

@@ -13,6 +13,7 @@ from tasuki.errors import InputError
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Page, Pipeline, Register, SenderRule, controller_queue
 from tasuki.forwarding.cpu_port import Entrance
+from tasuki.forwarding.snapshots import OrderId, Snapshot
 from tasuki.forwarding.terms import Stamp
 from tasuki.wire.directory import NodeAddresses
 
@@ -168,21 +169,22 @@ class RegisterQuery(_Query, frozen=True):
 
     register_id: str
     start: int
-    is_left: bool = False
-    """Read the copy that the node's earlier process left on its disk."""
 
 
 class NextPage(msgspec.Struct, frozen=True):
     """The first page in which any cell was ever written, if there is one. It travels as MessagePack.
 
     Of two holders, the one with the higher `stamp` has the later writes. `now_us` is the switch's clock.
-    The cells `may_change` while an entry there that runs packets on them has not closed.
+    The cells `may_change` while an entry there that runs packets on them has not closed. A
+    `RegisterQuery` that finds no more pages gets the register's `marks` and `orders`.
     """
 
     page: Page | None
     stamp: Stamp
     now_us: int = 0
     may_change: bool = False
+    marks: bytes = b""
+    orders: tuple[OrderId, ...] = ()
 
 
 class CaptureQuery(_Query, frozen=True):
@@ -211,24 +213,24 @@ class Fill(NamedTuple):
 
 
 class FillOrder(_Query, frozen=True):
-    """Has a generation's owner of a register write to it, unless an order of this `name` has just done so.
+    """Has a generation's owner of a register write to it, unless the register has had this `order`.
 
-    `at_s` is the leader's time of day.
+    `settled` names earlier orders that are settled by now.
     """
 
     register_id: str
     generation: int
     fills: tuple[Fill, ...]
-    name: str
-    at_s: float = 0.0
+    order: OrderId
+    settled: tuple[int, ...] = ()
 
 
 class RestoreOrder(_Query, frozen=True):
-    """Gives a switch a page of a register's saved cells, ahead of the generation that starts with them."""
+    """Gives a switch a part of a register's stored snapshot, ahead of the generation that starts with it."""
 
     register: Register
     generation: int
-    page: Page
+    part: Snapshot
 
 
 class PacketOutOrder(_Query, frozen=True):

@@ -7,7 +7,7 @@
 
 /* MessagePack, in the shortest forms, as Python writes it. */
 
-enum { ARRAY = 0x90, BYTES = 0xC4, DOUBLE = 0xCB, NUMBER = 0xCC, LONG_ARRAY = 0xDC };
+enum { ARRAY = 0x90, NO = 0xC2, BYTES = 0xC4, DOUBLE = 0xCB, NUMBER = 0xCC, LONG_ARRAY = 0xDC };
 
 /* Of the kinds from `first_kind` on, each has twice as many bytes for the number as the one before. */
 static void pack_sized(Buffer *out, u8 first_kind, size_t size, u64 number) {
@@ -68,7 +68,7 @@ static void pack_stamp(Buffer *out, Holder *holder, u64 serial) {
 
 /* An `Update` up to its cells, for the serial after the holder's. */
 static void pack_update_head(Buffer *out, Holder *holder, Copy *copy) {
-    pack_array(out, 7);
+    pack_array(out, 8);
     append(out, copy->name.buf, copy->name.len);
     pack_stamp(out, holder, holder->serial);
     pack_stamp(out, holder, holder->serial + 1);
@@ -103,6 +103,7 @@ static bool read_updates(Datapath *self, Holder *holder, Frame rest, bool applie
         if (!skip(&rest, expected) || !unpack_bytes(&rest, &marks))
             return false;
         pack_number(expected, copy->recovered_in);
+        pack_byte(expected, NO); /* not fuzzy */
         if (copy->time_position >= 0)
             lag_us = take_boot_time(&copy->cells, &cells);
         if (applies) {
@@ -117,6 +118,8 @@ static bool read_updates(Datapath *self, Holder *holder, Frame rest, bool applie
 
 bool take_writes(Datapath *self, Holder *holder, Frame updates) {
     if (!may_send_on_stream(self, find_link(self, holder->link), true) || !read_updates(self, holder, updates, false))
+        return false;
+    if (!ring_append(&holder->log_ring, updates))
         return false;
     read_updates(self, holder, updates, true);
     pack_receipt_head(&holder->scratch, holder, ++holder->serial);
@@ -151,6 +154,7 @@ static size_t pack_update(Datapath *self, Holder *holder, Copy *copy, Buffer *ou
     pack_array(out, 0); /* no orders */
     pack_bytes(out, mark_table(self->loop, copy->mark_table)->highest);
     pack_number(out, copy->recovered_in);
+    pack_byte(out, NO); /* not fuzzy */
     return cells->used;
 }
 
@@ -209,6 +213,8 @@ bool take_receipt(Datapath *self, Holder *holder, Frame receipt) {
     holder->scratch.used = 0;
     pack_receipt_head(&holder->scratch, holder, holder->serial - holder->lot_count + 1);
     if (!holder->lot_count || !skip(&receipt, &holder->scratch) || receipt.length != SPEED_BYTES)
+        return false;
+    if (!ring_append(&holder->log_ring, contents(((Lot *)holder->lots.bytes)->updates)))
         return false;
     holder->bytes_per_s = speed_after(find_link(self, holder->link), receipt);
     Lot *lots = (Lot *)holder->lots.bytes, oldest = lots[0];

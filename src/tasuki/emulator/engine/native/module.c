@@ -264,6 +264,10 @@ static PyModuleDef definition = {
     .m_methods = (PyMethodDef[]){
         {"apply_cells", apply_cells, METH_VARARGS, NULL},
         {"collect_cells", collect_cells, METH_VARARGS, NULL},
+        {"append_to_ring", append_to_ring, METH_VARARGS, NULL},
+        {"read_ring", read_ring, METH_VARARGS, NULL},
+        {"take_from_ring", take_from_ring, METH_VARARGS, NULL},
+        {"touch_ring", touch_ring, METH_VARARGS, NULL},
         {"build_index", build_index, METH_VARARGS, NULL},
         {"vector_bits", vector_bits, METH_NOARGS, NULL},
         {"limit_vectors", limit_vectors, METH_VARARGS, NULL},

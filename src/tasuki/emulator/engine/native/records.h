@@ -144,4 +144,10 @@ PyObject *sift_packets(PyObject *module, PyObject *arguments);
 PyObject *collect_cells(PyObject *module, PyObject *arguments);
 PyObject *apply_cells(PyObject *module, PyObject *arguments);
 
+/* ring.c */
+PyObject *append_to_ring(PyObject *module, PyObject *arguments);
+PyObject *read_ring(PyObject *module, PyObject *arguments);
+PyObject *take_from_ring(PyObject *module, PyObject *arguments);
+PyObject *touch_ring(PyObject *module, PyObject *arguments);
+
 extern PyTypeObject LoopType, DatapathType;

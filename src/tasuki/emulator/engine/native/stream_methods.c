@@ -32,6 +32,7 @@ static void free_holder(Holder *holder) {
     }
     FOR_EACH(Py_buffer, ring, holder->rings)
         PyBuffer_Release(ring);
+    PyBuffer_Release(&holder->log_ring);
     release_lots(holder, 0);
     release(&holder->rings);
     release(&holder->receipted_digests);
@@ -70,6 +71,10 @@ static bool add_ring(Holder *holder, PyObject *count) {
     return ring.len == sizeof(u64) || PyErr_Format(PyExc_ValueError, "a count of digests must be one word");
 }
 
+static bool add_log_ring(Holder *holder, PyObject *ring) {
+    return ring == Py_None || (PyArg_Parse(ring, "w*", &holder->log_ring) && is_ring(&holder->log_ring));
+}
+
 static bool add_all(Holder *holder, PyObject *list, bool (*add)(Holder *, PyObject *)) {
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(list); i++)
         if (!add(holder, PyList_GET_ITEM(list, i)))
@@ -80,15 +85,15 @@ static bool add_all(Holder *holder, PyObject *list, bool (*add)(Holder *, PyObje
 PyObject *offload_holder(Datapath *self, PyObject *arguments) {
     Holder holder = {0};
     Pacing *pacing = &holder.pacing;
-    PyObject *copies, *subscribers, *rings;
+    PyObject *copies, *subscribers, *rings, *log_ring;
     Frame records, origins;
-    PARSE("L(HH)pp(KKK)O!O!O!y#y#d(dddddI)", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
+    PARSE("L(HH)pp(KKK)O!O!O!y#y#d(dddddI)O", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
           &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
           &PyList_Type, &subscribers, &PyList_Type, &rings, &records.bytes, &records.length, &origins.bytes,
           &origins.length, &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
-          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks);
+          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks, &log_ring);
     if (!add_all(&holder, copies, add_copy) || !add_all(&holder, subscribers, add_subscriber) ||
-        !add_all(&holder, rings, add_ring)) {
+        !add_all(&holder, rings, add_ring) || !add_log_ring(&holder, log_ring)) {
         free_holder(&holder);
         return NULL;
     }

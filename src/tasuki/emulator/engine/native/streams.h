@@ -8,6 +8,7 @@
 #pragma once
 #include "cells.h"
 #include "datapath.h"
+#include "ring.h"
 
 /* The start of a STREAM_FRAME, little-endian. The rest is MessagePack, as in tasuki.emulator.datapath.frames. */
 typedef struct __attribute__((packed)) {
@@ -60,6 +61,7 @@ typedef struct {
     Buffer receipted_digests; /* The `digests` of the last lot that was let out. */
     size_t lot_count;
     Pacing pacing;
+    Py_buffer log_ring; /* Its `buf` is NULL if nothing is logged. */
     double bytes_per_s, rests_until, tick_at; /* `tick_at` is 0 while there is nothing to time. */
     unsigned lag_ticks;
     bool has_run;    /* since the last export */

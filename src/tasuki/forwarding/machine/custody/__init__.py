@@ -2,5 +2,6 @@
 
 from tasuki.forwarding.machine.custody.copies import Cells, Copies, NewCells
 from tasuki.forwarding.machine.custody.core import Custody
+from tasuki.forwarding.machine.custody.log import NO_LOG, Log
 
-__all__ = ["Cells", "Copies", "Custody", "NewCells"]
+__all__ = ["NO_LOG", "Cells", "Copies", "Custody", "Log", "NewCells"]

@@ -20,9 +20,10 @@ from tasuki.forwarding.machine.custody.transfers import End, Transfers
 from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, Grant, Order, Receipt, Status, StreamMessage, Writes
+from tasuki.forwarding.messages import Broken, Grant, Receipt, Status, StreamMessage, Writes
 from tasuki.forwarding.node import Phase, Progress
-from tasuki.forwarding.terms import RESTORED, Holding, Vote
+from tasuki.forwarding.snapshots import OrderId
+from tasuki.forwarding.terms import RESTORED, Holding
 
 
 @dataclass(slots=True)
@@ -41,16 +42,18 @@ class Custody:
         self.offload = Offload(traffic, fast_path)
         self._stirred: dict[Vertex, None] = {}
         self._has_news = False
-        self._copies = copies
+        self._copies, copies.on_synced = copies, self._note_news
         self.gates = Gates(traffic, self._stirred)
         self._traffic = traffic
         self._transfers = Transfers()
         self._shares: dict[int, _Share] = {}
-        self._voters: dict[tuple[str, int], Voter] = {}  # By register and generation.
         self._kept: Collection[str] = ()
         self._to_review: dict[str, None] = {}
         self._to_ping: dict[End, None] = {}
         self._reported: dict[int, object] = {}
+
+    def _note_news(self) -> None:
+        self._has_news = True
 
     # Generations
 
@@ -80,11 +83,9 @@ class Custody:
             self._transfers.add(end := End(vertex, action, self._traffic, copies))
             return end
         if isinstance(action, Arbiter):
-            voter = Voter(
+            return Voter(
                 vertex, self._traffic, [self._copies.attach(r, generation) for r in action.registers]
             )
-            self._voters.update(((copy.id, generation.number), voter) for copy in voter.copies)
-            return voter
         return Relay(vertex, self._traffic)
 
     def _add_holder(self, share: _Share, runs: list[Vertex], ends: list[End]) -> None:
@@ -105,7 +106,7 @@ class Custody:
         )
         share.holders.append(holder)
         for copy in copies:
-            copy.standings[share.generation.number] = holder.standing
+            copy.stand(share.generation.number, holder.standing)
         share.holder_of.update((copy.id, holder) for copy in copies)
         for run in runs:
             run.holder, run.gate, run.duty = holder.number, holder.gate, Duty.HOLD
@@ -136,9 +137,10 @@ class Custody:
         """Keep the cells and votes of exactly these registers, even if no generation names them."""
         self._kept = register_ids
         self._copies.drop_all_but(register_ids)
-        for register, number in list(self._voters):
-            if register not in register_ids and number not in self._shares:
-                del self._voters[register, number]
+
+    def keep_all(self) -> None:
+        """Keep every copy until the next call of `keep`."""
+        self.keep(list(self._copies.by_id))
 
     # Events
 
@@ -366,17 +368,14 @@ class Custody:
             progress,
             took_over=registers(lambda holder: holder.is_running and not holder.is_owner),
             lacking=registers(lambda holder: any(r.is_open and r.duty is Duty.BUFFER for r in holder.runs)),
-            confirmed=registers(lambda holder: holder.stamp.generation >= number),
+            confirmed=registers(lambda holder: all(c.synced_in >= number for c in holder.copies)),
             recovered={copy.id: copy.recovered_in for copy in copies if copy.recovered_in},
             is_catching_up=not share.generation.awake and any(map(_is_catching_up, share.holders)),
         )
 
     def holdings(self) -> dict[str, Holding]:
-        votes: dict[str, dict[int, Vote]] = {}
-        for (register, number), voter in self._voters.items():
-            votes.setdefault(register, {})[number] = voter.vote
         return {
-            copy.id: Holding(copy.stamp.generation, dict(copy.standings), votes.get(copy.id, {}))
+            copy.id: Holding(copy.stamp.generation, copy.standings, copy.votes)
             for copy in self._copies.by_id.values()
         }
 
@@ -397,7 +396,7 @@ class Custody:
         self,
         register_id: str,
         generation: int,
-        orders: Mapping[str, Order] = {},
+        orders: Mapping[str, tuple[OrderId, ...]] = {},
         on_outcome: Callable[[bool], None] | None = None,
     ) -> None:
         """Pass on, as a packet's, what a controller has just read or written where a holder is `serving`."""

@@ -22,11 +22,12 @@ from typing import cast
 
 from tasuki.forwarding.entries import Run
 from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder, Subscriber
-from tasuki.forwarding.machine.custody.copies import Copy, have_one_user
+from tasuki.forwarding.machine.custody.copies import Copy, advance_together, have_one_user, log_of
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
 from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
-from tasuki.forwarding.messages import Order, Pair, Receipt, Update
+from tasuki.forwarding.messages import Pair, Receipt, Update
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Conclusion, ReplicaSet, Stamp, Standing, Vote, concluded
 
 
@@ -134,7 +135,8 @@ class Holder:
     @property
     def standing(self) -> Standing:
         is_decisive = self._has_won or self._has_the_last_word or not self._needs_votes
-        return Standing(self._round, self.is_running, self.role is Role.OVER, is_decisive)
+        is_ungated = self.is_running and self.gate is None
+        return Standing(self._round, self.is_running, self.role is Role.OVER, is_decisive, is_ungated)
 
     @property
     def pair(self) -> Pair:
@@ -290,7 +292,7 @@ class Holder:
                 self._feed_the_arbiter()
                 self._finish()
         for copy in self.copies:
-            copy.standings[self.generation.number] = self.standing
+            copy.stand(self.generation.number, self.standing)
 
     def resign(self) -> None:
         """End at once, since the generation is being removed."""
@@ -430,7 +432,7 @@ class Holder:
     # Writes and receipts
 
     def publish(
-        self, orders: Mapping[str, Order] = {}, on_outcome: Callable[[bool], None] | None = None
+        self, orders: Mapping[str, tuple[OrderId, ...]] = {}, on_outcome: Callable[[bool], None] | None = None
     ) -> None:
         """Stamp and send what packets and `orders` have written. Reads raise the stamp too.
 
@@ -439,12 +441,13 @@ class Holder:
         self._publish(self._written._replace(serial=self._written.serial + 1), orders, on_outcome)
 
     def _publish(
-        self, stamp: Stamp, orders: Mapping[str, Order], on_outcome: Callable[[bool], None] | None
+        self,
+        stamp: Stamp,
+        orders: Mapping[str, tuple[OrderId, ...]],
+        on_outcome: Callable[[bool], None] | None,
     ) -> None:
         self._written = stamp
-        updates = [
-            copy.advance(stamp, (orders[copy.id],) if copy.id in orders else ()) for copy in self.copies
-        ]
+        updates = advance_together(self.copies, stamp, orders)
         ends = dict.fromkeys(filter(None, (self.end_in_use, self._end_to_the_arbiter)))
         for end in ends:
             end.write(updates)
@@ -528,6 +531,7 @@ class Holder:
                 Subscriber(each.generation.number, each.goes_back, each.way(goes_back=each.goes_back))
                 for each in fed
             ],
+            log_ring=log_of(self.copies).ring,
         )
 
     def take_from_fast_path(self, reclaimed: Reclaimed) -> None:
@@ -540,6 +544,7 @@ class Holder:
             self.receipt = before._replace(serial=reclaimed.serial - len(reclaimed.exports))
             self._unreceipted = [list(export.updates) for export in reclaimed.exports]
             for updates in self._unreceipted:
+                log_of(self.copies).append(tuple(updates))
                 self._note_unreceipted(updates)
             if self.gate:
                 self.gate.bytes_per_s = reclaimed.bytes_per_s

@@ -63,6 +63,10 @@ class Offload:
             if any(copy.id == register_id for copy in holder.copies):
                 self.reclaim(holder.generation.routes.deployment)
 
+    def reclaim_all(self) -> None:
+        for deployment in dict.fromkeys(each.generation.routes.deployment for each in self._holders):
+            self.reclaim(deployment)
+
     def take_unpublished(self) -> dict[Holder, None]:
         """Return the reclaimed holders that had run packets since their last export."""
         unpublished, self._unpublished = self._unpublished, {}

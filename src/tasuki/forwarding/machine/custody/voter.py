@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder
-from tasuki.forwarding.machine.custody.copies import Copy, apply_together, have_one_user
+from tasuki.forwarding.machine.custody.copies import Copy, apply_together, have_one_user, log_of
 from tasuki.forwarding.machine.custody.relays import Relay
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
@@ -28,7 +28,7 @@ class Voter(Relay):
         self.vote = Vote()
         self._has_lost = {False: False, True: False}  # By whether that holder's messages go back.
         self._winner_goes_back = False
-        self._stand(Standing())
+        self._stand()
 
     @property
     def stamp(self) -> Stamp:
@@ -36,12 +36,12 @@ class Voter(Relay):
 
     def resign(self) -> None:
         """End, since the generation is being removed."""
-        self._stand(Standing(is_over=True))
         self.vote = Vote(self.vote.round, self.vote.winner, is_final=True)
+        self._stand()
 
-    def _stand(self, standing: Standing) -> None:
+    def _stand(self) -> None:
         for copy in self.copies:
-            copy.standings[self.generation.number] = standing
+            copy.stand(self.generation.number, Standing(is_over=self.vote.is_final), self.vote)
 
     def follows(self, message: StreamMessage) -> bool:
         """Say whether a message has writes of the round that its vote has begun."""
@@ -73,6 +73,7 @@ class Voter(Relay):
         back = not status.goes_back
         if pair.asks and pair.round > self.vote.round and self._has_lost[back]:
             self.vote, self._winner_goes_back = Vote(pair.round, status.sender), status.goes_back
+            self._stand()
         if pair.round <= self.vote.round and (pair.asks or status.sender == self.vote.winner):
             self.send(Grant(0, status.generation, back, self.vote))
 
@@ -92,7 +93,10 @@ class Voter(Relay):
             return None
         copies = [copy.for_fast_path() for copy in self.copies]
         way = self.way(goes_back=goes_back)
-        return SteadyHolder(self.number, way, goes_back, is_running=False, stamp=stamp, copies=copies)
+        ring = log_of(self.copies).ring
+        return SteadyHolder(
+            self.number, way, goes_back, is_running=False, stamp=stamp, copies=copies, log_ring=ring
+        )
 
     def take_from_fast_path(self, reclaimed: Reclaimed) -> None:
         for copy in self.copies:

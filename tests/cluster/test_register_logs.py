@@ -1,22 +1,25 @@
-"""A stop that no leader can finish loses no register: the nodes leave their cells on their disks."""
+"""Registers outlast their nodes' processes, however those end: each node logs them on its disk."""
 
+import lzma
+import os
 import shutil
 import signal
+import subprocess
 from contextlib import ExitStack
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
 from tasuki.cluster import StateFolder, running_machine
 from tasuki.cluster.state import Role
-from tasuki.emulator.device.left_cells import LeftCells
 from tests.cluster.test_backups import store
 from tests.cluster.test_old_state import FRAME
 from tests.cluster.test_planned_stop import with_a_written_register
 from tests.support.cluster import FABRIC, Rig, running_rig
 from tests.support.streams import patient_client, running_machines
 from tests.support.waiting import eventually
+
+OF_0_6_0 = Path(__file__).parent / "registers_of_0.6.0"
 
 
 def cells_and_losses(rig: Rig, name: str = "app") -> tuple[dict[int, int], int]:
@@ -72,22 +75,44 @@ def test_an_old_disk_does_not_undo_later_writes(tmp_path):
         rig.deploy("app", 100, mark=9)
         rig.send(100, FRAME)
         eventually(lambda: cells_and_losses(rig) == ({3: 9}, 0))
-        eventually(lambda: not list(state.glob("disks/*/cells")))
     shutil.copytree(tmp_path / "old", state / "disks", dirs_exist_ok=True)
     with running_rig(state) as rig:
         assert cells_and_losses(rig) == ({3: 9}, 0)
 
 
-def test_left_cells_stay_on_the_disk_for_as_long_as_they_are_kept(tmp_path):
-    file = next(stopped_with_no_leader(tmp_path).glob("disks/*/cells"))
-    left = LeftCells(file.parent)
-    left.keep_only(frozenset(offered := left.holdings()))
-    assert LeftCells(file.parent).holdings() == offered != {}
-    file.unlink()  # A process that ends replaces the file.
-    left.leave(SimpleNamespace(holdings=dict))
-    assert LeftCells(file.parent).holdings() == offered
-    left.keep_only(frozenset(["another"]))
-    assert not file.exists()
+@pytest.mark.parametrize("roles", [list(Role), [Role.SWITCH]], ids=["every process", "every switch"])
+def test_killing_processes_at_one_instant_keeps_every_register(tmp_path, roles):
+    with with_a_written_register(tmp_path) as (supervisor, rig):
+        if Role.ORCHESTRATOR not in roles:
+            rig.cluster.signal(signal.SIGKILL, *rig.cluster.processes(*roles))
+            eventually(lambda: any(each.kind == "restarted" for each in rig.client.events()))
+            assert cells_and_losses(rig) == ({3: 7}, 0)
+            return
+        kill_everything(supervisor, rig)
+    with running_rig(tmp_path / "state") as rig:
+        assert cells_and_losses(rig) == ({3: 7}, 0)
+        rig.client.delete("app")
+        eventually(lambda: not list(tmp_path.glob("state/disks/*/cells*")))
+
+
+def kill_everything(supervisor: subprocess.Popen, rig: Rig) -> None:
+    pids = [*(each.pid for each in rig.cluster.processes().values()), supervisor.pid]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in pids:
+            os.kill(pid, number)
+    supervisor.wait()
+
+
+def test_the_disks_and_the_store_of_0_6_0_keep_their_registers(tmp_path):
+    """0.6.0 had stored a 7 for a backup. A 9 was written later, and then it was terminated with no leader."""
+    for name, expected in ("whole", ({3: 9}, 0)), ("without disks", ({3: 7}, 1)):
+        (state := tmp_path / name).mkdir()
+        (state / "store.db").write_bytes(lzma.decompress((OF_0_6_0 / "store.db.xz").read_bytes()))
+        shutil.copy(OF_0_6_0 / "blueprint.json", state)
+        if name == "whole":
+            shutil.copytree(OF_0_6_0 / "disks", state / "disks")
+        with running_rig(state) as rig:
+            assert cells_and_losses(rig) == expected
 
 
 def test_one_damaged_disk_loses_no_write(tmp_path):

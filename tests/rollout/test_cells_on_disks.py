@@ -1,17 +1,17 @@
-"""Cells that only nodes have outlast a restore, and a store with no room for them stops nobody else."""
+"""Cells that only nodes have outlast restarts and restores, and need no room in the store."""
 
 import pytest
 
-from tasuki.rollout import CellsRead, Totals, reconciler, waiting_for
+from tasuki.rollout import CellsRead, Totals
 from tasuki.rollout.model.generation_records import as_stored
+from tasuki.rollout.operations import stopping
 from tasuki.rollout.routing.stakes import registers_at_stake
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle, progress
-from tests.rollout.test_stops import restart_all, restore, version_met
+from tests.rollout.test_stops import restore, stop, version_met
 from tests.simulator.control import Leader
-from tests.support.known_issues import expect_once_mended, known_issue
 
 REGISTER = "a:r0"
 
@@ -20,12 +20,7 @@ class CrampedLeader(Leader):
     """Its store takes no cells of `REGISTER` unless its cluster `has_room`."""
 
     def _read_cells(self, register, holders) -> CellsRead:
-        return self._admit(register, super()._read_cells(register, holders))
-
-    def _read_left_cells(self, register, nodes) -> CellsRead:
-        return self._admit(register, super()._read_left_cells(register, nodes))
-
-    def _admit(self, register: str, read: CellsRead) -> CellsRead:
+        read = super()._read_cells(register, holders)
         return read if self.world.has_room or register != REGISTER else CellsRead(lacks_room=True)
 
 
@@ -43,10 +38,14 @@ class Counting(Scenario):
         [replicas] = as_stored(self.stored.current("a"), REGISTER)
         self.members, self.counted = replicas.members, list(self.promises.seen[REGISTER])
 
-    def terminate_all(self, *, late=()) -> None:
+    def crash(self, name: str) -> None:
+        self.wiring.disks[name] = self.wiring.processes[name].disk
+        self.wiring.kill(name)
+
+    def terminate_all(self, *, late=(), end=None) -> None:
         names = list(self.wiring.processes)
         for name in names:
-            self.wiring.terminate(name)
+            (end or self.wiring.terminate)(name)
         for name in names:
             self.wiring.start(name)
         self.set_paused(late, True)
@@ -56,17 +55,15 @@ class Counting(Scenario):
         for name in names:
             self.wiring.processes[name].paused = is_paused
 
-    def expect_only_b_to_serve(self) -> None:
-        idle(self, 20)
-        assert (version_met(self, "a"), version_met(self, "b")) == (None, 1)
-
     def expect_counting_to_go_on(self) -> None:
         idle(self, 20)
         assert (version_met(self, "a"), version_met(self, "b")) == (1, 1)
         seen = self.promises.seen[REGISTER]
         assert len(seen) > len(self.counted) > 0
         assert seen[len(self.counted)] > max(self.counted)
-        assert not any(self.wiring.disks.values())
+        assert not self.stored.current("a").keepers
+        for process in self.wiring.processes.values():
+            assert not process.machine.cells(REGISTER) or process.machine.routes_of("a")
 
     @property
     def losses(self) -> int:
@@ -110,59 +107,81 @@ def test_a_restore_hands_cells_over_that_the_store_cannot_take():
     cluster.expect_counting_to_go_on()
 
 
-def with_left_cells_that_lack_room(made=None, *, copies: int = 2) -> Counting:
-    cluster = Counting(made, copies=copies)
-    cluster.has_room = False
-    cluster.terminate_all()
-    cluster.expect_only_b_to_serve()
-    return cluster
+def crash_all(cluster: Counting) -> None:
+    cluster.terminate_all(end=cluster.crash)
 
 
-@pytest.mark.parametrize("meanwhile", [None, restart_all, Counting.terminate_all, restore])
+@pytest.mark.parametrize("then", [None, crash_all, Counting.terminate_all, restore])
+@pytest.mark.parametrize("first", [crash_all, Counting.terminate_all, restore])
 @pytest.mark.parametrize("shares_switches", [False, True])
-def test_left_cells_that_lack_room_stop_only_their_deployment_until_there_is_room(shares_switches, meanwhile):
-    made = fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e") if shares_switches else None
-    cluster = with_left_cells_that_lack_room(made)
-    if meanwhile:
-        meanwhile(cluster)
-        cluster.expect_only_b_to_serve()
-    assert f"room for the register {REGISTER}" in waiting_for(cluster.situation, cluster.deployment("a"))
-    cluster.has_room = True
+def test_disks_hand_cells_over_that_the_store_has_no_room_for(shares_switches, first, then):
+    cluster = Counting(
+        fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e") if shares_switches else None
+    )
+    cluster.has_room = False
+    first(cluster)
+    if then:
+        cluster.wait(0.3)
+        then(cluster)
     cluster.expect_counting_to_go_on()
-    assert waiting_for(cluster.situation, cluster.deployment("a")) is None
     assert cluster.losses == 0
 
 
-def test_left_cells_that_lack_room_go_with_their_deployment():
-    cluster = with_left_cells_that_lack_room()
-    del cluster.promises.acknowledged["a"]
-    cluster.change(intent.delete, "a", "operator")
-    idle(cluster, 5)
-    assert list(cluster.stored.deployments) == ["b"]
-    assert not any(cluster.wiring.disks.values())
+def test_a_crash_of_a_lone_holder_is_reported_although_its_disk_is_used():
+    cluster = Counting(copies=1)
+    crash_all(cluster)
+    cluster.expect_counting_to_go_on()
+    assert cluster.losses == 1
 
 
-def test_neither_a_stop_nor_a_drain_overlooks_cells_on_a_disk():
-    cluster = with_left_cells_that_lack_room(copies=1)
-    cluster.change(intent.request_maintenance, "m", cluster.members, "operator", allow_drops=False)
-    idle(cluster, 20)
-    assert progress(cluster).state == "blocked"
-    [unsaved] = cluster.answer(cluster.leader.ask(reconciler.Stop("operator")))
-    assert f"{REGISTER} on the disk" in unsaved
+@pytest.mark.parametrize(("cut", "losses"), [([0], 0), ([1], 0), ([2], 0), ([0, 2], 1), ([1, 2], 1)])
+def test_a_log_that_has_lost_its_end_never_wins_and_counts_for_no_conclusion(cut, losses):
+    def end(name: str) -> None:
+        cluster.crash(name)
+        if name in (cluster.members[each] for each in cut):
+            cluster.wiring.disks[name] = (disk := cluster.wiring.disks[name]).cut_at(disk.synced)
+
+    cluster = Counting()
+    cluster.terminate_all(end=end)
+    cluster.expect_counting_to_go_on()
+    assert cluster.losses == losses
+
+
+def test_keepers_stay_until_the_new_holders_disks_have_the_cells():
+    cluster = Counting()
+    for process in cluster.wiring.processes.values():
+        process.disk.is_slow = True
+    cluster.change(intent.request_maintenance, "m", cluster.members[:1], "operator", allow_drops=False)
+    idle(cluster, 10)
+    assert progress(cluster).state != "ready"
+    for process in cluster.wiring.processes.values():
+        process.disk.is_slow, process.stirred = False, True
+        process.disk.sync()
+    cluster.until(lambda: progress(cluster).state == "ready", within_s=10)
+
+
+def test_no_drain_takes_the_only_disk_with_a_register_away():
+    cluster = Counting(copies=1)
+    [owner] = cluster.members
+    cluster.change(intent.request_maintenance, "m", (owner,), "operator", allow_drops=False)
+    cluster.terminate_all()
+    cluster.until(lambda: progress(cluster).state == "ready")
+    cluster.wiring.kill(owner)
+    cluster.expect_counting_to_go_on()
+    assert cluster.losses == 0
 
 
 @pytest.mark.parametrize("is_given_up", [False, True])
 def test_the_loss_of_an_awaited_disk_is_reported_and_ends_the_wait(is_given_up):
-    cluster = with_left_cells_that_lack_room(copies=1)
+    cluster = Counting(copies=1)
     [owner] = cluster.members
+    cluster.terminate_all(late=[owner])
+    idle(cluster, 70)
+    assert registers_at_stake(cluster.situation, [owner]) and not cluster.losses
     if is_given_up:
-        cluster.set_paused([owner], True)
-        idle(cluster, 70)
-        assert registers_at_stake(cluster.situation, [owner]) and not cluster.losses
         cluster.change(intent.request_maintenance, "m", (owner,), "operator", allow_drops=True)
     else:
         cluster.wiring.kill(owner)
-        cluster.wiring.disks[owner].clear()
         cluster.wiring.start(owner)
     idle(cluster, 20)
     assert cluster.losses == 1
@@ -176,7 +195,7 @@ def test_the_loss_of_an_awaited_disk_is_reported_and_ends_the_wait(is_given_up):
 def test_members_that_are_terminated_while_a_leader_watches_keep_their_cells(copies, away_s):
     cluster = Counting(copies=copies)
     for name, seconds in zip(cluster.members, away_s, strict=False):
-        cluster.wiring.processes[name].leave_cells()
+        cluster.wiring.leave_cells(name)
         cluster.fail_node(name, "kill", seconds)
     idle(cluster, max(away_s))
     cluster.expect_counting_to_go_on()
@@ -191,44 +210,41 @@ def terminate_the_standby_of_a_hanging_owner(cluster: Counting) -> None:
     cluster.until(lambda: cluster.wiring.processes[standby].revision)
 
 
-def test_a_terminated_standbys_cells_outlast_an_owner_that_only_seemed_to_live():
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_terminated_standbys_cells_outlast_an_owner_that_only_seemed_to_live(has_room):
     cluster = Counting()
+    cluster.has_room = has_room
     terminate_the_standby_of_a_hanging_owner(cluster)
     cluster.fail_node(cluster.members[0], "kill", 5)
     cluster.expect_counting_to_go_on()
-
-
-@known_issue("A left copy that seems needless is not listed, so its node removes it.")
-def test_a_terminated_standby_keeps_cells_that_lack_room_while_its_owner_hangs():
-    cluster = Counting()
-    cluster.has_room = False
-    terminate_the_standby_of_a_hanging_owner(cluster)
-    expect_once_mended(REGISTER in cluster.wiring.disks[cluster.members[1]])
+    assert cluster.losses == 0
 
 
 @pytest.mark.parametrize("member", range(3))
 def test_no_flow_waits_for_one_terminated_member(member):
     cluster = Counting()
     name = cluster.members[member]
-    cluster.wiring.processes[name].leave_cells()
+    cluster.wiring.leave_cells(name)
     cluster.fail_node(name, "kill", 600)
     idle(cluster, 3)
     assert (version_met(cluster, "a"), cluster.losses) == (1, 0)
 
 
-@known_issue(
-    "Keepers cannot be loaded until the store takes their cells, and every deployment needs loading."
-)
-def test_a_restore_beside_cells_that_lack_room_stops_no_other_deployment():
-    cluster = Counting(fabric("wd9 de9 wg9 ge9", "dg", from_rack="w", to_rack="e"))
-    cluster.has_room = False
-    restore(cluster)
-    idle(cluster, 20)
-    expect_once_mended(version_met(cluster, "b") == 1)
-
-
 def test_a_restore_that_keeps_every_write_reports_no_loss():
     cluster = Counting()
     restore(cluster)
+    cluster.expect_counting_to_go_on()
+    assert cluster.losses == 0
+
+
+def test_a_backup_from_just_after_a_start_sets_no_register_back():
+    cluster = Counting()
+    stop(cluster)
+    cluster.change(stopping.resume, "operator")
+    backup = cluster.stored
+    assert not backup.current("a").routing.holders
+    cluster.expect_counting_to_go_on()
+    cluster.counted = list(cluster.promises.seen[REGISTER])
+    restore(cluster, backup)
     cluster.expect_counting_to_go_on()
     assert cluster.losses == 0

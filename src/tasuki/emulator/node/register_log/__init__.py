@@ -1,0 +1,11 @@
+"""A node's write-ahead log of registers, on its disk. `forwarding/machine/custody/log.py` says what is in it.
+
+```
+core    when the log is moved, synced and compacted: start here
+files   its three files, and what a next process makes of them
+```
+"""
+
+from tasuki.emulator.node.register_log.core import RegisterLog
+
+__all__ = ["RegisterLog"]

@@ -1,0 +1,192 @@
+"""The files of a register log, and what a node's next process makes of them.
+
+A log is a stream of records, each after its length. A *position* counts the bytes of that stream.
+
+```
+cells        a header, a frame with a checkpoint, and frames with the stream from the checkpoint's position on
+cells.ring   the end of the stream, which `cells` may lack. It is mapped, and never synced.
+cells.seal   empty. The ring names the time at which it was made.
+```
+
+    **A log is whole only if its ring goes on from `cells`, on the same boot of the machine, and is no copy.**
+
+A loss of power leaves any mix of the ring's pages, and changes the kernel's boot id. A disk that is put back
+from a copy may be of any age, and has a seal whose change time is new.
+"""
+
+import hashlib
+import io
+import itertools
+import mmap
+import os
+import struct
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+import structlog
+import zstandard
+
+from tasuki.emulator.engine import read_ring, take_from_ring
+from tasuki.emulator.node.register_log import old_cells
+from tasuki.forwarding.machine.custody.log import Checkpoint, Record
+from tasuki.private_files import create_private, sync_folder
+from tasuki.wire.process_probe import CELLS_FILE, RING_FILE
+
+NAME_BYTES = 16
+"""A log's name is random, and ties its ring to it."""
+DRAFT, LAST_DRAFT, _SEAL = (f"{CELLS_FILE}.{kind}" for kind in ("draft", "last", "seal"))
+RING_BYTES = 4 << 20
+_MAGIC = b"tasuki cells 1\n"
+_FRAME = struct.Struct("<QQ")  # Its position, and the length of its compressed content.
+_LENGTH = struct.Struct("<I")
+_RING_HEAD_BYTES = 4096  # As in engine/native/ring.h. The proof follows the two positions there.
+_APPENDED, _PROOF = struct.Struct("=Q"), slice(64, 96)
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_FAST_LEVEL = -3
+
+log = structlog.get_logger()
+
+
+class LogFile:
+    """A log's open file. It is a draft until it takes the place of the last."""
+
+    def __init__(self, path: Path, file: BinaryIO) -> None:
+        self._path, self._file = path, file
+        self._has_new_name = False
+
+    @classmethod
+    def draft(
+        cls, folder: Path, name: bytes, position: int, checkpoint: Checkpoint, file_name: str = DRAFT
+    ) -> "LogFile":
+        folder.mkdir(parents=True, exist_ok=True)
+        draft = cls(folder / file_name, create_private(folder / file_name))
+        draft.append(_MAGIC + name + frame(position, msgspec.msgpack.encode(checkpoint)))
+        return draft
+
+    def __del__(self) -> None:
+        """A draft that was given up must not keep a full disk full."""
+        with suppress(OSError), self._file:
+            if self._path.name != CELLS_FILE:
+                self._file.truncate(0)
+
+    def append(self, frames: bytes) -> None:
+        rest = memoryview(frames)
+        while rest:
+            rest = rest[os.write(self._file.fileno(), rest) :]
+
+    def take_the_place(self) -> None:
+        self._path, self._has_new_name = self._path.replace(self._path.with_name(CELLS_FILE)), True
+
+    def sync(self) -> None:
+        os.fdatasync(self._file.fileno())
+        if self._has_new_name:
+            self._has_new_name = False
+            for folder in itertools.islice(self._path.parents, 3):  # The node's disk may be new as well.
+                sync_folder(folder)
+
+
+def frame(position: int, content: bytes) -> bytes:
+    packed = zstandard.ZstdCompressor(level=_FAST_LEVEL, write_checksum=True).compress(content)
+    return _FRAME.pack(position, len(packed)) + packed
+
+
+def with_length(record: bytes) -> bytes:
+    return _LENGTH.pack(len(record)) + record
+
+
+def ring_in_memory() -> mmap.mmap:
+    return mmap.mmap(-1, _RING_HEAD_BYTES + RING_BYTES, flags=mmap.MAP_PRIVATE)
+
+
+def ring_on_disk(folder: Path, name: bytes, position: int) -> mmap.mmap:
+    """Return an empty ring. Its blocks are allotted now, since a full disk kills a mapping's writer."""
+    create_private(folder / _SEAL).close()
+    with create_private(folder / RING_FILE) as file:
+        os.posix_fallocate(file.fileno(), 0, _RING_HEAD_BYTES + RING_BYTES)
+    with (folder / RING_FILE).open("r+b") as file:
+        ring = mmap.mmap(file.fileno(), 0)
+    ring.madvise(mmap.MADV_RANDOM)  # Reading ahead would give an idle ring all its pages.
+    take_from_ring(ring, position)
+    ring[_PROOF] = _proof(folder, name)
+    return ring
+
+
+def end_of(ring: mmap.mmap) -> int:
+    end: int = _APPENDED.unpack_from(ring)[0]
+    return end
+
+
+def remove(folder: Path) -> None:
+    (folder / CELLS_FILE).unlink(missing_ok=True)
+    remove_all_but_the_log(folder)
+
+
+def remove_all_but_the_log(folder: Path) -> None:
+    for name in (DRAFT, LAST_DRAFT, RING_FILE, _SEAL):
+        (folder / name).unlink(missing_ok=True)
+
+
+def read(folder: Path) -> tuple[Checkpoint, list[Record], bool]:
+    """Return what is sound of a log, and whether that is all that was ever appended."""
+    try:
+        content = (folder / CELLS_FILE).read_bytes()
+        if not content.startswith(_MAGIC):
+            return old_cells.checkpoint_of(content), [], False
+        file = io.BytesIO(content[len(_MAGIC) :])
+        name, frames = file.read(NAME_BYTES), _frames(file)
+        start, packed = next(frames, (0, b""))
+        checkpoint = msgspec.msgpack.decode(packed, type=Checkpoint)
+    except (OSError, zstandard.ZstdError, msgspec.DecodeError) as error:
+        if not isinstance(error, FileNotFoundError):
+            log.error("the registers on the disk cannot be read", error=str(error))
+        return (), [], False
+    stream = bytearray()
+
+    def add(position: int, more: bytes) -> bool:
+        if has_no_gap := position <= start + len(stream):
+            stream.extend(more[start + len(stream) - position :])
+        return has_no_gap
+
+    for position, more in frames:
+        if not add(position, more):
+            break
+    in_the_ring = _read_ring(folder, name)
+    is_whole = in_the_ring is not None and add(*in_the_ring)
+    records: list[Record] = []
+    try:
+        records.extend(_records(memoryview(stream)))
+    except (struct.error, msgspec.DecodeError):
+        is_whole = False
+    return checkpoint, records, is_whole
+
+
+def _frames(file: BinaryIO) -> Iterator[tuple[int, bytes]]:
+    """Yield each frame's position and content, up to the first that is cut short or damaged."""
+    with suppress(struct.error, zstandard.ZstdError, OverflowError, MemoryError):
+        while True:
+            position, length = _FRAME.unpack(file.read(_FRAME.size))
+            yield position, zstandard.decompress(file.read(length))
+
+
+def _read_ring(folder: Path, name: bytes) -> tuple[int, bytes] | None:
+    with suppress(OSError):
+        ring = (folder / RING_FILE).read_bytes()
+        if len(ring) == _RING_HEAD_BYTES + RING_BYTES and ring[_PROOF] == _proof(folder, name):
+            return read_ring(ring)
+    return None
+
+
+def _proof(folder: Path, name: bytes) -> bytes:
+    made_ns = (folder / _SEAL).stat().st_ctime_ns
+    return hashlib.sha256(name + _BOOT_ID.read_bytes() + made_ns.to_bytes(16)).digest()
+
+
+def _records(stream: memoryview) -> Iterator[Record]:
+    decoder = msgspec.msgpack.Decoder(Record)
+    while stream:
+        end = _LENGTH.size + _LENGTH.unpack_from(stream)[0]
+        yield decoder.decode(stream[_LENGTH.size : end])
+        stream = stream[end:]

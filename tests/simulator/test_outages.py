@@ -1,0 +1,19 @@
+import pytest
+
+from tasuki.forwarding.machine.custody.log import Membership
+from tests.simulator.outages import OutageWorld
+from tests.simulator.promises import BrokenPromiseError
+
+
+@pytest.mark.parametrize("first", range(0, 48, 12))
+def test_nodes_that_keep_their_disks_lose_writes_only_to_a_reported_loss_of_power(first):
+    for seed in range(first, first + 12):
+        OutageWorld(seed).run()
+
+
+def test_a_log_that_is_trusted_after_a_loss_of_power_is_found(monkeypatch):
+    after_a_crash = Membership.after_a_crash
+    monkeypatch.setattr(Membership, "after_a_crash", lambda self, **_: after_a_crash(self, is_log_whole=True))
+    with pytest.raises(BrokenPromiseError, match="not reported"):
+        for seed in range(1, 300, 3):
+            OutageWorld(seed).run()
