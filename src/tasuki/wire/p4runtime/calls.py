@@ -221,13 +221,18 @@ def has_lost_its_relay(call: Call) -> bool:
     return bool(header(call, RELAYED)) and call._stream._transport.is_closing()
 
 
+def is_cancelled(call: Stream[Any, Any]) -> bool:
+    """Say whether a call's other end has left. A task that fails as it is cancelled does not show it."""
+    return bool(call._stream.wrapper and call._stream.wrapper.cancelled)
+
+
 @contextlib.contextmanager
 def ending_as_cancelled(call: Stream[Any, Any]) -> Iterator[None]:
     """A handler may fail or finish just as its caller leaves, for which grpclib would log a traceback."""
     try:
         yield
     finally:
-        if call._stream.wrapper and call._stream.wrapper.cancelled:
+        if is_cancelled(call):
             raise asyncio.CancelledError
 
 

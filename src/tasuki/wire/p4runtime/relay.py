@@ -293,11 +293,11 @@ class Relay:
         if method is service.STREAM:
             await self._forward_stream(call, metadata)
         elif method is calls.WATCH_PORTS:
-            await subscriptions.serve(call, partial(self._watch_ports, metadata))
+            await subscriptions.serve(call, partial(self._watch_ports, call, metadata))
         else:
             await self._forward_request(method, call, metadata, first_sent_s)
 
-    async def _watch_ports(self, metadata: Metadata, ports: subscriptions.Ports) -> None:
+    async def _watch_ports(self, call: Call, metadata: Metadata, ports: subscriptions.Ports) -> None:
         async def attempt() -> None:
             async with (
                 self._at_leader(metadata) as leader,
@@ -306,7 +306,12 @@ class Relay:
                 await upstream.send_message(subscriptions.OF_EVERY_PORT, end=True)
                 await ports.follow(upstream)
 
-        await _patiently(attempt, lasts=True, successes=lambda: ports.times_noted)
+        await _patiently(
+            attempt,
+            may_repeat=lambda: not calls.is_cancelled(call),
+            lasts=True,
+            successes=lambda: ports.times_noted,
+        )
 
     # Calls with one request
 
@@ -332,7 +337,7 @@ class Relay:
                 await calls.send_answer(call, last)
 
         # To repeat half a read would give some entries twice.
-        await _patiently(attempt, may_repeat=lambda: not has_begun)
+        await _patiently(attempt, may_repeat=lambda: not (has_begun or calls.is_cancelled(call)))
 
     # Streams
 
@@ -346,7 +351,12 @@ class Relay:
             async with asyncio.TaskGroup() as tasks:
                 helpers = tasks.create_task(_hear(call, session)), tasks.create_task(_speak(call, session))
                 joining = partial(self._join, session, metadata)
-                await _patiently(joining, lasts=True, successes=lambda: session.answered_bids)
+                await _patiently(
+                    joining,
+                    may_repeat=lambda: not calls.is_cancelled(call),
+                    lasts=True,
+                    successes=lambda: session.answered_bids,
+                )
                 self._forget(session)  # No call may wait for it, however long the controller takes to read.
                 await session.responses.join()
                 for helper in helpers:
