@@ -22,6 +22,7 @@ from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import Situation, State, version_key
 from tasuki.rollout.model.heritage import heritage_of_next
+from tasuki.rollout.reconciler import too_late
 from tasuki.rollout.wishes import intent, repeats
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.calls import Call
@@ -162,7 +163,12 @@ async def _submit(
         keep_entries=request.action == _Set.RECONCILE_AND_COMMIT,
         origin=await leader.blobs.get(switch.document(origin)) if origin < before.version else None,
     )
-    body = await leader.workers.run(rewrite, context.tenant)
+    now = leader.situation()
+    try:
+        async with asyncio.timeout(context.arrived_s + now.policy.answer_within_s - now.now_s):
+            body = await leader.workers.run(rewrite, context.tenant)
+    except TimeoutError:
+        raise too_late(now.policy) from None
     switch.require_access()
     if request.action == _Set.VERIFY:
         await submissions.verify(context, before.name, body)
