@@ -15,6 +15,7 @@ from tasuki.client import Client
 from tests.cluster.test_old_state import mark_of
 from tests.cluster.test_up import tasuki
 from tests.support.cluster import Rig, body, running_rig
+from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
 WRITTEN = Path(__file__).parent / "state_of_schema_3"
@@ -56,6 +57,11 @@ def test_a_folder_that_a_crash_left_reports_that_its_counters_have_lost_counts(t
     shutil.copy(WRITTEN / "blueprint.json", tmp_path)
     with running_rig(tmp_path) as rig:
         eventually(lambda: all(rig.client.counters(name).losses for name in ("acme.app", "held")))
+        eventually(lambda: rig.client.deployment("held").count_gaps)
+        eventually(lambda: all(each.unsettled is None for each in stored_state(rig).totals.values()))
+        assert [stored_state(rig).totals[each].counts for each in stored_state(rig).deployments] == [
+            {"entered": 20, "delivered": 20}
+        ] * 2
 
 
 def test_a_backup_is_restored(tmp_path):

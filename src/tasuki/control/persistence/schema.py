@@ -125,6 +125,28 @@ def _rename_what_receipts_discarded(tables: Tables) -> None:
         receipt["discarded_rows"] = receipt.pop("discarded_writes", 0)
 
 
+def _date_last_reports(tables: Tables) -> None:
+    """Take each rack's and copier's last report to be as late as all the others.
+
+    In version 3 an idle node did not report again. So its last report seemed older than the deliveries of its
+    last packets, and after a crash all of those would be feared lost.
+    """
+    copiers = {
+        str(each["number"]): each["routing"].get("copiers", ()) for each in tables["generations"].values()
+    }
+    for source, own in tables["tallies"].items():
+        for number in own.get("elsewhere", {}):
+            exits = received = 0
+            for node, tally in tables["tallies"].items():
+                admitted = tally.get("admitted", {}).get(number, {}) if node != source else {}
+                received += admitted.get(source, 0)
+                if node != source and node in copiers.get(str(number), ()):
+                    exits += tally.get("copier_exits", {}).get(number, 0)
+                elif node != source:
+                    exits += admitted.get(node, 0) - tally.get("balances", {}).get(number, 0)
+            own["elsewhere"][number] = {"exits": exits, "received": received}
+
+
 def _mark_running_copies_as_counting(tables: Tables) -> None:
     """Version 3 stored no counts of a copy that routes could run.
 
@@ -147,6 +169,7 @@ _STEPS_TO_4: list[Callable[[Tables], None]] = [
     _date_the_builds,
     _remember_what_served,
     _set_idle_counts_apart,
+    _date_last_reports,
     _mark_running_copies_as_counting,
 ]
 """Version 4 gathers several unrelated changes. Each is a function of its own, and they run in this order."""
