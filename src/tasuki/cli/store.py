@@ -1,7 +1,8 @@
 """`store verify`, `backup` and `restore`. They go to the store itself, so they need no leader."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -14,6 +15,7 @@ from tasuki.cli.exits import ExitCode
 from tasuki.errors import ConflictError, DamagedError, InputError, NotFoundError, TasukiError
 
 if TYPE_CHECKING:
+    from tasuki.client import Client
     from tasuki.cluster.layout.blueprint import Blueprint
     from tasuki.control.recovery import Loss
     from tasuki.store import Backup, Store
@@ -160,8 +162,8 @@ def restore(
             return
         if not yes:
             typer.confirm("Whatever was acknowledged after this backup will be lost. Restore it?", abort=True)
-        _store_registers(state)
-        made = recovery.taken_back(copy, *_on_store(state, replace_content))
+        with _stopped(state):
+            made = recovery.taken_back(copy, *_on_store(state, replace_content))
     except api.RefusedError as refusal:
         typer.echo(f"{file} does not fit this cluster's fabric, so nothing was restored.", err=True)
         for reason in refusal.reasons:
@@ -190,6 +192,35 @@ def serve(state: State) -> None:
     configure_logging("supervisor")
     say = partial(typer.echo, "Started. The store answers once all three members run. Ctrl-C ends it here.")
     asyncio.run(serve_members(_blueprint(state), StateFolder(state), say))
+
+
+@contextlib.contextmanager
+def _stopped(state: Path) -> Iterator[None]:
+    """Have any leader let the packets in flight out, and save what the switches hold, as for a planned stop.
+
+    A restore starts the cluster again. If the restore fails, this does.
+    """
+    from tasuki.client import Client
+    from tasuki.cluster import StateFolder
+
+    with contextlib.ExitStack() as clients, contextlib.ExitStack() as on_failure:
+        try:
+            if StateFolder(state).info_file.exists():
+                client = clients.enter_context(Client.from_state(state, patience_s=_WAIT_FOR_A_LEADER_S))
+                if not client.cluster().stopped:  # A short request shows whether anybody leads.
+                    on_failure.callback(_start_again, client)
+                client.stop_cluster()
+        except TasukiError as error:
+            _warn([f"The present packets, counts and registers could not all be saved. {error}"])
+        yield
+        on_failure.pop_all()
+
+
+def _start_again(client: "Client") -> None:
+    try:
+        client.start_cluster()
+    except TasukiError as error:
+        _warn([f"The cluster may still be stopped. Run `tasuki cluster start`. {error}"])
 
 
 def _store_registers(state: Path) -> list[str] | None:
