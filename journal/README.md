@@ -170,6 +170,7 @@ One that is *superseded in part* says at its top by what.
 - [A live map of 1,200 switches](decisions/a-map-of-1200-switches.md)
 - [One table of run states, and a stop with no timer for packets](decisions/one-table-of-run-states.md)
 - [What of a node's counts and queues outlives it](decisions/what-outlives-a-node.md)
+- [Counts outlive their process](decisions/counts-outlive-their-process.md)
 - [Packet-ins and digests wait in one queue, with a cursor for each role](decisions/controller-queues.md)
 - [Strings follow their fields](decisions/strings-follow-their-fields.md)
 - [One function says whether a node may go, and its queues go to the store](decisions/letting-a-node-go.md)

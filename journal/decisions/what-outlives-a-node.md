@@ -29,6 +29,5 @@ The commit is made outside the caller's context. Otherwise a Read would count as
 - **Whatever dies with its machine.** A count or a message is made by a packet. For a second machine to have it, each packet would have to wait for that machine's receipt, as at a register.
 - **Queues whose supervisor dies with the node**, or whose node is not back in time. They count as lost, as before.
 - **Digests that had not reached the queue.** The rings are emptied every 10 ms. A digest in a ring may still await the standby's receipt, which only the dead process knew. So `count_gaps` still rises.
-- **Unread counters, and the last packet and drop counts.** These could outlive a process, and that was not built. An indexed counter needs only a shared mapping and a list of its regions.
-  A direct counter also needs its slots' cells, and the counts of freed slots and earlier replicas, which are on the heap. Packet counts need their names, and each generation's balance from the same instant:
-  counts recovered without the balances would count a packet both as delivered and as `switch_failure`.
+
+Unread counters, and the last packet counts, [have since been made to outlive a process](counts-outlive-their-process.md).

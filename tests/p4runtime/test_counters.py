@@ -1,6 +1,8 @@
 """A counter is read whole or not at all, a write to one holds, and no crash takes a count that was shown."""
 
 import signal
+import subprocess
+import sys
 from contextlib import ExitStack, contextmanager
 
 import grpc
@@ -65,8 +67,15 @@ def stored_counts(switch) -> int:
     return sum(packets for _, arrays in known for packets, _ in arrays.get("ingress.seen", {}).values())
 
 
-def test_what_a_running_copy_has_counted_outlasts_its_crash_and_the_crash_is_reported(switch):
-    count(switch, 5)
+@pytest.fixture
+def stays_down(tmp_path):
+    """A switch in a cluster that restarts no process, so that a crash takes what a machine's would."""
+    with running_rig(tmp_path, restart=False) as rig, ExitStack() as stack:
+        yield deployed(rig, stack)
+
+
+def test_what_a_running_copy_has_counted_outlasts_its_crash_and_the_crash_is_reported(stays_down):
+    count(switch := stays_down, 5)
     eventually(lambda: stored_counts(switch) == 5)
     switch.rig.cluster.signal(signal.SIGKILL, *hosts(switch))
     eventually(lambda: switch.rig.client.counters(switch.name).losses)
@@ -74,8 +83,8 @@ def test_what_a_running_copy_has_counted_outlasts_its_crash_and_the_crash_is_rep
 
 
 @pytest.mark.parametrize("shown_by", ["HTTP", "a Read", "a Write that changes nothing"])
-def test_a_count_that_was_shown_outlasts_its_switchs_crash(switch, shown_by):
-    controller = count(switch, 0)
+def test_a_count_that_was_shown_outlasts_its_switchs_crash(stays_down, shown_by):
+    controller = count(switch := stays_down, 0)
     for shown in (1, 2, 3):  # A periodic checkpoint could store one of these in time, but not all.
         switch.mark_of(frame(1, cell=3))
         if shown_by == "HTTP":
@@ -93,35 +102,68 @@ def test_a_count_that_was_shown_outlasts_its_switchs_crash(switch, shown_by):
     assert seen(switch) == 3
 
 
-class LostCountError(AssertionError):
-    pass
+def restart_after(switch, number: signal.Signals, names) -> None:
+    cluster, client = switch.rig.cluster, switch.rig.client
+    before = sum(each.kind == "restarted" for each in client.events())
+    cluster.signal(number, *names)
+    eventually(lambda: sum(each.kind == "restarted" for each in client.events()) == before + len(names))
 
 
-@pytest.mark.xfail(strict=True, raises=LostCountError, reason="Only the crashed process had those counts.")
-@pytest.mark.parametrize("crashing", ["switches", "racks"])
-def test_counts_that_nobody_has_read_outlast_their_process(tmp_path_factory, crashing):
-    for _ in range(4):  # A periodic checkpoint or report may come just before a kill.
-        with running_rig(tmp_path_factory.mktemp("cluster")) as rig, ExitStack() as stack:
-            if (counted := counted_after_a_crash(deployed(rig, stack), crashing)) != 1:
-                raise LostCountError(counted)
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+def test_counters_that_nobody_has_read_outlast_their_process(switch, number):
+    controller = count(switch, 3)
+    restart_after(switch, number, hosts(switch))
+    (row,) = controller.read(p4r.DirectCounterEntry(table_entry=TO_HOST))
+    assert (seen(switch), row.data.packet_count, switch.rig.client.counters(switch.name).losses) == (3, 3, 0)
 
 
-def counted_after_a_crash(switch, crashing: str) -> int:
-    client, victims = switch.rig.client, hosts(switch) if crashing == "switches" else RACKS
-    count(switch, 1)
-    switch.rig.cluster.signal(signal.SIGKILL, *victims)
-    if crashing == "switches":
-        eventually(lambda: seen(switch) or client.counters(switch.name).losses)
-        return seen(switch)
-    eventually(lambda: (status := client.deployment(switch.name)).delivered or status.count_gaps)
-    return client.deployment(switch.name).delivered
+def test_packet_counts_that_were_never_reported_outlast_their_racks(switch):
+    count(switch, 3)
+    restart_after(switch, signal.SIGKILL, RACKS)
+    eventually(lambda: (now := switch.rig.client.deployment(switch.name)).count_gaps and not now.unknown_fate)
+    shown = switch.rig.client.deployment(switch.name)
+    assert (shown.entered, shown.delivered, shown.drops) == (3, 3, {})
 
 
-def test_a_terminated_switch_that_stays_down_holds_no_counter_back(tmp_path):
-    with running_rig(tmp_path, restart=False) as rig, ExitStack() as stack:
-        switch = deployed(rig, stack)
-        controller = count(switch, 5)
-        assert seen(switch) == 5
-        rig.cluster.signal(signal.SIGTERM, rig.client.registers(switch.name)[0].owner, *hosts(switch))
-        eventually(lambda: rig.client.counters(switch.name).losses)
-        assert controller.read(CELL)[0].data.packet_count == 5
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_a_switch_that_returns_late_brings_its_counts_unless_a_counter_was_set(stays_down, is_cleared):
+    controller = count(switch := stays_down, 3)
+    for name in (dead := hosts(switch)):
+        switch.rig.cluster.stop(name)
+    eventually(lambda: switch.rig.client.counters(switch.name).losses)
+    if is_cleared:
+        assert controller.write((MODIFY, CELL)) == ["OK"]
+    for name in dead:
+        switch.rig.cluster.start(name)
+    eventually(lambda: sum(each.kind == "restarted" for each in switch.rig.client.events()) == len(dead))
+    assert seen(switch) == (0 if is_cleared else 3)
+
+
+def test_a_terminated_switch_that_stays_down_holds_no_counter_back(stays_down):
+    controller = count(switch := stays_down, 5)
+    assert seen(switch) == 5
+    switch.rig.cluster.signal(signal.SIGTERM, *hosts(switch))
+    eventually(lambda: switch.rig.client.counters(switch.name).losses)
+    assert controller.read(CELL)[0].data.packet_count == 5
+
+
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_a_restore_keeps_later_counts_or_else_reports_them(stays_down, tmp_path, is_cleared):
+    def store(*arguments) -> None:
+        subprocess.run([sys.executable, "-m", "tasuki", "store", *arguments, "--state", tmp_path], check=True)
+
+    store("backup", file := tmp_path / "backup")
+    controller = count(switch := stays_down, 3)
+    if is_cleared:
+        config = controller.stub.GetForwardingPipelineConfig(
+            p4r.GetForwardingPipelineConfigRequest(device_id=1), **controller.options
+        ).config
+        request = {"device_id": 1, "election_id": controller.election_id, "config": config}
+        controller.stub.SetForwardingPipelineConfig(
+            p4r.SetForwardingPipelineConfigRequest(action="VERIFY_AND_COMMIT", **request),
+            **controller.options,
+        )
+    store("restore", file, "--yes")
+    eventually(lambda: switch.rig.client.deployment(switch.name).serving)
+    losses = switch.rig.client.counters(switch.name).losses
+    assert losses if is_cleared else (seen(switch), losses) == (3, 0)

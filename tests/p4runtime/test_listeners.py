@@ -274,8 +274,8 @@ def test_digests_on_a_switch_that_stays_dead_are_counted_at_its_death_and_only_o
     eventually(lambda: status_of(switch).queued_digests == 3)
     for host in (hosts := status_of(switch).hosts):
         switch.rig.cluster.stop(host)
-    eventually(lambda: status_of(switch).lost_digests)  # Many answers share one sum of the counts.
-    shown = status_of(switch)
+    while (shown := status_of(switch)).queued_digests == 3:
+        assert not shown.lost_digests
     assert (shown.lost_digests, shown.queued_digests) == ({"digest_switch_failure": 3}, 0)
     eventually(lambda: status_of(switch).stranded)
     for host in hosts:
@@ -415,3 +415,16 @@ def test_digests_outlast_a_switch_that_restarts_late(own_cluster):
         switch.rig.cluster.start(host)
     eventually(lambda: all(switch.rig.client.switch(host).state != "down" for host in hosts))
     expect_once_mended(status_of(switch).queued_digests == 3)
+
+
+def test_digests_outlast_a_stop_that_has_no_leader(tmp_path):
+    with running_rig(tmp_path) as rig, ExitStack() as stack:
+        switch = deployed(rig, stack, entries=STRANGERS, **externs.KEYS)
+        findings(switch, *map(externs.frame, (5, 6, 7)))
+        eventually(lambda: status_of(switch).queued_digests == 3)
+        for name in rig.cluster.processes("orchestrator"):
+            rig.cluster.stop(name)
+    with running_rig(tmp_path) as rig:
+        eventually(lambda: stored_state(rig).stored_queues or rig.client.deployment(switch.name).lost_digests)
+        shown = rig.client.deployment(switch.name)
+        assert (shown.queued_digests, shown.lost_digests) == (3, {})

@@ -1,15 +1,20 @@
 """A packet-out that was accepted is shown as waiting until it has entered, or is counted as dropped."""
 
 import signal
+import socket
+import subprocess
+import sys
 from contextlib import ExitStack
 
 import pytest
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.rollout.counts.packet_outs import held_packet_outs
 from tests.p4runtime.test_leader_changes import deployed
-from tests.support.cluster import FABRIC, Rig
-from tests.support.p4runtime import frame
+from tests.support.cluster import FABRIC, Rig, running_rig
+from tests.support.p4runtime import Controller, connected, frame
+from tests.support.store import stored_state
 from tests.support.waiting import eventually
 
 
@@ -61,3 +66,61 @@ def test_packet_outs_that_a_dead_rack_cannot_have_got_are_known_drops(switch):
     assert (
         shown(switch).drops["no_path"] == 600 - shown(switch).unknown_fate >= 600 - 256
     )  # One offer may have entered.
+
+
+def packet_out(address: int) -> dict:
+    return {"payload": frame(address), "metadata": [{"metadata_id": 1, "value": b"\2"}]}
+
+
+def test_a_former_primarys_packet_outs_enter_before_the_next_ones(switch):
+    try:
+        send_after_a_signal(switch, signal.SIGSTOP, 300)  # They take two offers.
+        eventually(lambda: shown(switch).waiting == 300)
+        (successor := switch.controller()).bid(1000)
+        successor.send(packet=packet_out(301))
+        eventually(lambda: shown(switch).waiting == 301)
+        switch.host.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+    finally:
+        signal_racks(switch, signal.SIGCONT)
+    assert [int.from_bytes(switch.delivered()[:6]) for _ in range(301)] == list(range(1, 302))
+
+
+def test_packet_outs_that_wait_in_a_leader_that_dies_are_counted_by_the_next(switch):
+    try:
+        send_after_a_signal(switch, signal.SIGSTOP, 5)
+        eventually(
+            lambda: (
+                sum(sum(each.values()) for each in held_packet_outs(stored_state(switch.rig)).values()) == 5
+            )
+        )
+        switch.rig.cluster.stop("orchestrator-0")
+        switch.rig.cluster.start("orchestrator-0")
+    finally:
+        signal_racks(switch, signal.SIGCONT)
+    eventually(lambda: (shown(switch).drops, shown(switch).waiting) == ({"switch_failure": 5}, 0))
+
+
+def test_packet_outs_in_a_stop_are_counted(switch):
+    controller = switch.primary()
+    switch.rig.client.stop_cluster()
+    for address in range(3):
+        controller.send(packet=packet_out(address))
+    eventually(lambda: shown(switch).drops == {"no_path": 3})
+
+
+def test_no_packet_out_is_lost_or_enters_twice_in_an_upgrade(tmp_path):
+    with running_rig(tmp_path) as rig, ExitStack() as stack:
+        switch, sent = deployed(rig, stack), 0
+        controller = stack.enter_context(Controller(stack.enter_context(connected(tmp_path, switch.name))))
+        controller.bid(1)
+        with subprocess.Popen([sys.executable, "-m", "tasuki", "upgrade", "--state", tmp_path]) as upgrade:
+            while upgrade.poll() is None:  # Some are under way at all times.
+                for address in range(sent, sent + 20):
+                    controller.send(packet=packet_out(address))
+                arrived = [int.from_bytes(switch.delivered()[:6]) for _ in range(20)]
+                assert sorted(arrived) == list(range(sent, sent + 20))
+                sent += 20
+        assert upgrade.returncode == 0
+        eventually(
+            lambda: (shown(switch).entered, shown(switch).delivered, shown(switch).drops) == (sent, sent, {})
+        )

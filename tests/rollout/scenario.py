@@ -44,6 +44,7 @@ class Scenario(World):
     def __init__(self, fabric: Fabric | None = None, policy: Policy = DEFAULT_POLICY) -> None:
         self.policy = policy
         super().__init__(0, Weather(), fabric=fabric or small_clos())
+        self.wiring.kept_counts_percent = 0
         self.settle()
 
     @property

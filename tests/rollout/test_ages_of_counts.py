@@ -6,6 +6,7 @@ import pytest
 
 from tasuki import api
 from tasuki.control import views
+from tasuki.forwarding.reports import UNAWAITED_WITHIN_S
 from tasuki.rollout import RouteBatch
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
@@ -109,3 +110,9 @@ def test_the_age_is_unknown_until_a_new_leader_has_taken_counts_in():
     assert (reader.status().counts_age_s, reader.status().stale_counts_s) == (None, 5)
     idle(cluster, 2)
     assert (reader.status().counts_age_s <= 5, reader.status().stale_counts_s) == (True, None)
+
+
+def test_the_age_covers_a_drop_that_a_node_still_kept_as_its_controller_fell_silent():
+    cluster, deaf_s = Reader().cluster, 4.0
+    counts = views.PacketCounts().of(cluster.situation, cluster.leader.reconciler.stored, deaf_s=deaf_s)
+    assert counts.ages(cluster.situation, "a")["counts_age_s"] >= deaf_s + UNAWAITED_WITHIN_S

@@ -24,7 +24,7 @@ COUNTING = NodeReport("first", 1, pipeline=7, counting=(SEGMENT,))
 def situation():
     state = State()
     state.deployments["a"] = Deployment("a", "a", "", 1, 1)
-    accounts.absorb(state, "s", COUNTING, None, 0.0)
+    accounts.absorb(state, "s", COUNTING, 0.0)
     return Situation(Network(small_clos()), state, Observed(), 0.0)
 
 
@@ -37,7 +37,7 @@ def read(situation: Situation, packets: int) -> Situation:
 
 
 def after_a_restart(situation: Situation) -> Totals:
-    accounts.absorb(situation.state, "s", NodeReport("second", 1), None, 0.0)
+    accounts.absorb(situation.state, "s", NodeReport("second", 1), 0.0)
     return situation.state.totals["a"]
 
 
@@ -86,7 +86,7 @@ def test_a_switch_that_stays_dead_is_reported_at_once_and_not_again_when_it_rest
 def test_a_copy_that_had_stopped_counting_loses_nothing(situation):
     situation = read(situation, 1000)
     idle = NodeReport("first", 2, pipeline=7, idle_counters={SEGMENT: hits(1200)})
-    accounts.absorb(situation.state, "s", idle, None, 0.0)
+    accounts.absorb(situation.state, "s", idle, 0.0)
     assert after_a_restart(situation) == Totals(counters=hits(1200))
 
 
@@ -96,10 +96,10 @@ def test_cancelled_routes_that_arrive_just_before_a_reprogramming_cause_no_count
 ):
     state = situation.state
     if had_stopped:
-        accounts.absorb(state, "s", NodeReport("first", 2, pipeline=7), None, 0.0)
+        accounts.absorb(state, "s", NodeReport("first", 2, pipeline=7), 0.0)
     situation.update_node("s", pipeline=Pipeline(9, ()))
-    accounts.absorb(state, "s", structs.replace(COUNTING, sequence=3), None, 0.0)
-    accounts.absorb(state, "s", NodeReport("first", 4, pipeline=9), None, 0.0)
+    accounts.absorb(state, "s", structs.replace(COUNTING, sequence=3), 0.0)
+    accounts.absorb(state, "s", NodeReport("first", 4, pipeline=9), 0.0)
     assert state.totals.get("a", Totals()).counter_losses == losses
 
 
@@ -110,7 +110,7 @@ def test_a_cell_that_is_cleared_without_a_silent_copy_stays_clear(situation, is_
     if is_read_again:
         situation = read(situation, 200)
     idle = NodeReport("first", 2, pipeline=7, idle_counters={SEGMENT: hits(200)})
-    accounts.absorb(situation.state, "s", idle, None, 0.0)
+    accounts.absorb(situation.state, "s", idle, 0.0)
     assert after_a_restart(situation).counters == hits(0)
 
 
@@ -126,7 +126,7 @@ def test_a_cell_that_is_forgotten_does_not_come_back_when_its_switch_restarts(si
 def test_idle_counts_are_stored_only_when_they_change(is_migrated):
     def report(boot, sequence, **more):
         before, after = ledger.load_state(stored), ledger.load_state(stored)
-        accounts.absorb(after, "s", NodeReport(boot, sequence, pipeline=7, **more), None, 0.0)
+        accounts.absorb(after, "s", NodeReport(boot, sequence, pipeline=7, **more), 0.0)
         written = ledger.changes(before, after)
         for key, value in written.items():
             stored[key] = value

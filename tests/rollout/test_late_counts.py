@@ -1,14 +1,19 @@
-"""Counts that come late: from nodes that were only silent, and from the notes of racks that crashed."""
+"""Counts that come late: from nodes that were only silent, and from crashed nodes' next processes."""
+
+from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
+from tasuki.forwarding import NodeReport
 from tasuki.forwarding.node import UNREAD_TRAINS
-from tasuki.rollout import packet_counts
+from tasuki.rollout import Stage, packet_counts
 from tasuki.rollout.counts.accounts import inside
+from tasuki.rollout.counts.losses import lost_packets
 from tasuki.rollout.model.totals import add_to_totals
 from tasuki.rollout.wishes import intent
 from tests.rollout import test_unheard_copiers as copying
-from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.scenario import Scenario, observed_with, small_clos
 from tests.rollout.test_partitions import cut_off, heal, idle, whole_rack
 from tests.rollout.test_silent_machines import is_the_rehearsal_of_a_drain, with_a_pod_given_up
 from tests.rollout.test_slow_workers import SlowJobs
@@ -120,6 +125,7 @@ def test_a_surplus_of_drops_from_another_cause_cancels_no_loss(surplus):
 @pytest.mark.parametrize("restart", ["before the leader", "after the leader", "twice"])
 def test_what_a_rack_buffered_with_no_leader_is_counted_once_after_its_crash(restart, reported):
     cluster = Scenario()
+    cluster.wiring.kept_counts_percent = 100
     cluster.deploy("a", "x")
     source, sink = cluster.build("a", "x").chain.service.ports
     rack, uplinks = source.endpoint, cluster.fabric.endpoints[source.endpoint].switches
@@ -137,12 +143,13 @@ def test_what_a_rack_buffered_with_no_leader_is_counted_once_after_its_crash(res
             cluster.wiring.start(rack)
     cluster.has_election = True
     idle(cluster, 8)
-    for _ in range(2):  # A further restart finds the same notes.
+    for _ in range(2):  # A further restart adds nothing.
         for node in sorted({rack, *uplinks} - cluster.wiring.processes.keys()):
             cluster.wiring.start(node)
         cluster.settle()
         counts = packet_counts(cluster.leader.state)["a"]
         assert counts["no_path"] + counts["switch_failure"] == undelivered(cluster) >= 100
+        assert (counts["entered"], counts["unknown_fate"]) == (len(cluster.promises.packets), 0)
         cluster.kill(rack)
 
 
@@ -222,3 +229,17 @@ def test_a_copier_that_restarts_after_it_has_closed_a_generation_is_feared_to_ha
     idle(world, 10)
     counts = packet_counts(world.leader.state)[name]
     assert (counts["switch_failure"], counts["unknown_fate"]) == (undelivered(world), 0)
+
+
+def test_no_loss_is_guessed_for_a_rack_that_restarts_after_it_has_given_its_final_counts():
+    cluster = Scenario()
+    cluster.deploy("a", "x")
+    source, sink = cluster.build("a", "x").chain.service.ports
+    send(cluster, "a", source, sink.port, 9)
+    idle(cluster, 3)
+    rack, restarted = source.endpoint, {source.endpoint: NodeReport("next", 1)}
+    situation = replace(cluster.situation, observed=observed_with(cluster.situation, restarted)).draft()
+    closed = replace(situation.state.current("a"), stage=Stage.CLOSED)
+    tallies = situation.state.tallies  # The rack's last report came before those of its switches.
+    tallies[rack] = structs.replace(tallies[rack], closed=(closed.number,), elsewhere={})
+    assert (undelivered(cluster), lost_packets(situation, closed)) == (0, 0)

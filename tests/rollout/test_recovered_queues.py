@@ -22,7 +22,7 @@ def test_recovered_digests_are_stored_unless_they_count_as_lost(dead_s, is_of_th
     state, observed, now_s = situation.state, situation.observed, situation.now_s
     switch = next(iter(situation.fabric.switches))
     last = structs.replace(observed.reports[switch], sequence=10**6, queued_digests={"a": 3})
-    accounts.absorb(state, switch, last, None, now_s)
+    accounts.absorb(state, switch, last, now_s)
     dead = replace(observed, down={switch: now_s}, dead=frozenset([switch]))
     for at_s in (now_s, now_s + dead_s):
         accounts.book_dead_queues(replace(situation, observed=dead, now_s=at_s))
@@ -38,7 +38,7 @@ def test_recovered_digests_are_stored_unless_they_count_as_lost(dead_s, is_of_th
             sealed_queues=sealed,
             inherited_queues_of=recovered_from,
         )
-        accounts.absorb(state, switch, report, last, now_s + dead_s)
+        accounts.absorb(state, switch, report, now_s + dead_s)
     order = HandOver(fetch="queue") if is_kept else HandOver(release=("queue",))
     assert stored_queues.orders(situation) == {switch: order}
     assert accounts.packet_counts(state)["a"][DIGEST_SWITCH_FAILURE] == (0 if is_kept else 3)

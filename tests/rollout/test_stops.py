@@ -16,7 +16,6 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.simulator.promises import Packet
 from tests.simulator.tenants import MODEL
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def stop(world: Scenario) -> None:
@@ -295,14 +294,17 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
     packet, counts = send_one_packet_after(interruption, after_s)
     was_inside_at_a_restore = packet.trail and interruption is restore and not after_s
     fate = "delivered" if packet.delivered else "switch_failure" if was_inside_at_a_restore else "no_path"
-    doubt = {"unknown_fate": 1} if fate == "switch_failure" else {}
-    assert counts == {"entered": 1, fate: 1, **doubt}
+    assert counts == {"entered": 1, fate: 1}
 
 
-@known_issue("A restore removes the old routes without letting them close.")
 def test_a_packet_that_is_inside_at_a_restore_is_not_blamed_on_a_switch():
-    packet, counts = send_one_packet_after(restore, 0)
-    expect_once_mended(counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1})
+    def as_the_command_does(world: Scenario) -> None:
+        saved = world.leader.state
+        stop(world)
+        restore(world, saved)
+
+    packet, counts = send_one_packet_after(as_the_command_does, 0)
+    assert counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1}
 
 
 @pytest.mark.parametrize("interruption", [stop, restore])
@@ -535,10 +537,9 @@ def with_a_store_that_was_lost_before_a_restore() -> tuple[Scenario, int, int]:
     return world, *lost_in_a_restore(world, restore_onto_nothing)
 
 
-@known_issue("Nothing says that the racks' counts belong with those in the backup.")
 def test_the_loss_of_the_store_before_a_restore_hides_no_lost_packet():
     _, lost, counted = with_a_store_that_was_lost_before_a_restore()
-    expect_once_mended(counted >= lost)
+    assert counted == lost > 0
 
 
 def test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore():
@@ -572,3 +573,20 @@ def test_a_stop_saves_small_registers_together_and_not_one_deployment_at_a_time(
     stop(world)
     assert len(world.leader.state.saved_cells) == len(names)
     assert world.leader.state.serial - before < len(names)
+
+
+def test_what_a_silent_rack_has_delivered_before_a_restore_does_not_stay_counted_as_lost():
+    world = Scenario()
+    world.deploy("a", "x")
+    source, sink = world.promises.stored["a"][1].chain.service.ports
+    world.out_of_reach.add(sink.endpoint)
+    world.wiring.processes[source.endpoint].datagrams.append(world.promises.datagram("a", source, sink.port))
+    for _ in range(5):
+        world.tick(lambda: None)
+    restore(world)
+    for is_heard in (False, True):
+        if is_heard:
+            world.out_of_reach.clear()
+        for _ in range(round(6 / world.tick_s)):
+            world.tick(lambda: None)
+    assert +packet_counts(world.leader.state)["a"] == {"entered": 1, "delivered": 1}

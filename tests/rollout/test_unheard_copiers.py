@@ -28,6 +28,7 @@ def world_with_a_copier(
     setting = tenants.Setting(names="a", copies=(copies,))
     world = CopyingWorld(seed, Weather(edits=0, maintenance=0), fabric=small_clos(), setting=setting)
     world.puts_off_routine = False  # These cases count on their timing.
+    world.wiring.kept_counts_percent = 0
     world.settle()
     while True:
         world.tick(world._edit)
@@ -197,8 +198,34 @@ def test_counts_have_a_gap_and_are_fresh_again_once_a_silent_copier_is_given_up(
     assert totals(world, name).count_gaps == 1
 
 
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("down_s", [1, 8])
+@pytest.mark.parametrize("victims", ["a rack", "a copier", "a rack and a copier"])
+def test_counts_are_exact_after_processes_have_crashed_unheard(seed, victims, down_s):
+    world, name, copier = world_with_a_copier(seed)
+    world.wiring.kept_counts_percent, state = 100, world.leader.state
+    source, sink = state.target(state.deployments[name]).chain.service.ports[:2]
+    crashing = [node for kind, node in (("rack", source.endpoint), ("copier", copier)) if kind in victims]
+    world.out_of_reach.update(crashing)
+    datagrams = world.wiring.processes[source.endpoint].datagrams
+    datagrams.extend(world.promises.datagram(name, source, sink.port) for _ in range(100))
+    run(world, 3, is_idle=True)
+    for node in crashing:
+        world.fail_node(node, "kill", down_s)
+    world.out_of_reach.clear()
+    run(world, down_s + 1, is_idle=True)
+    heal(world)
+    counts, packets = packet_counts(world.leader.state)[name], world.promises.packets
+    copies, delivered = sum(each.is_copy for each in packets), sum(each.delivered for each in packets)
+    shown = [counts[each] for each in ("entered", "replicated", "delivered", "unknown_fate")]
+    assert (shown, inside(counts)) == ([len(packets) - copies, copies, delivered, 0], 0)
+    if victims == "a copier" and down_s < world.policy.await_successor_s:
+        assert not totals(world, name).count_gaps
+    world.check_accounts()
+
+
 @known_issue("Nobody can tell a dead rack's unreported packets from a dead switch's unreported copies.")
-def test_each_packet_counts_as_entered_or_as_replicated_after_a_rack_and_a_copier_crash():
+def test_each_packet_counts_as_entered_or_as_replicated_after_a_rack_and_a_copier_lose_their_counts():
     world, name, copier = world_with_a_copier(0)
     state = world.leader.state
     source, sink = state.target(state.deployments[name]).chain.service.ports[:2]

@@ -197,7 +197,6 @@ def test_a_rack_with_no_path_drops_at_once_again_when_its_controller_is_back():
     assert (shown(cluster)["no_path"], shown(cluster)["waiting"]) == (40, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The leader does not know when it restarted.")
 def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap():
     cluster = deployed()
     stop(cluster)

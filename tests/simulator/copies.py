@@ -150,7 +150,7 @@ class CopyingPromises(WritePromises):
 
     def _may_be_unreported(self, copy: Life) -> bool:
         is_unstored = self._stored_sequences[copy.made_at.boot] <= copy.made_at.sequence
-        return is_unstored and copy.made_at.boot in self.killed_boots
+        return is_unstored and copy.made_at.boot in self.boots_without_counts
 
 
 class CopyingWorld(WritingWorld):

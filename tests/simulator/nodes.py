@@ -9,10 +9,11 @@ from dataclasses import dataclass, field
 from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.fabric import Fabric
-from tasuki.forwarding import BufferNote, NodeReport, NodeRoutes, Page, Pipeline
+from tasuki.forwarding import NodeReport, NodeRoutes, Page, Pipeline
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
 from tasuki.forwarding.messages import Rebind
+from tasuki.forwarding.node import LastCounts
 from tasuki.forwarding.packets import split_records
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
@@ -107,8 +108,9 @@ class Process:
         self.banks: frozenset[BankKey] = frozenset()
         self.loading: float | None = None  # Until when.
         self.revision = self._sequence = 0
+        self._booted_s = promises.histories.now_s
         self._last_report: tuple = ()
-        self.inherited_notes: tuple[BufferNote, ...] = ()
+        self.inherited_counts: tuple[LastCounts, ...] = ()
 
     def recover(self, disk: Disk) -> None:
         self.machine.recover(disk.checkpoint, disk.records, is_log_whole=disk.is_whole)
@@ -157,6 +159,7 @@ class Process:
         check_room(self.name, switch and switch.model, routes.values(), self.stages)
         apply_routes(self.machine, change, self.routes, routes)
         self.routes, self.revision, self.stirred = routes, change.revision, True
+        self.inherited_counts = ()
 
     def report(self, *, even_if_unchanged: bool = False) -> NodeReport | None:
         if not self.stirred and not even_if_unchanged:
@@ -185,11 +188,16 @@ class Process:
             waiting=content[8],
             has_left=self.has_left,
             once_admitted=self.machine.once_admitted(),
-            inherited_notes=self.inherited_notes,
+            last_counts=self.inherited_counts,
+            uptime_s=self.promises.histories.now_s - self._booted_s,
         )
 
-    def buffer_notes(self) -> tuple[BufferNote, ...]:
-        return *self.inherited_notes, self.machine.buffer_note(self.boot, self._sequence)
+    def last_counts(self) -> tuple[LastCounts, ...]:
+        """A packet counts as delivered only once it has been sent."""
+        traffic, counts = self.machine._traffic, self.machine.counts()
+        for unsent in (each for each in traffic.for_hosts if isinstance(each, Delivery)):
+            counts[unsent.deployment]["delivered"] -= unsent.count
+        return *self.inherited_counts, LastCounts(self.boot, counts, self.machine.strays())
 
     def use_cells(self, register: str, generation: int, *, writes: bool) -> None:
         """Reads or writes a register for a controller, as `Node.use_cells` and `Node.write_once` do."""
@@ -227,7 +235,9 @@ class Wiring:
         self.long_silent: set[str] = set()
         self.after_reading: Callable[[], None] | None = None
         """Is called between each node's reading and its sending. It may kill or pause any node."""
-        self._posted_notes: dict[str, tuple[BufferNote, ...]] = {}
+        self.kept_counts_percent = 60
+        """How many processes leave their counts to the next. The others die as with their machine."""
+        self._last_counts: dict[str, tuple[LastCounts, ...]] = {}
         self.disks: dict[str, Disk] = {}
         """Of the nodes whose process has ended, and that have kept theirs."""
         for name in fabric.neighbours:
@@ -240,7 +250,7 @@ class Wiring:
 
     def start(self, name: str) -> None:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
-        self.processes[name].inherited_notes = self._posted_notes.get(name, ())
+        self.processes[name].inherited_counts = self._last_counts.pop(name, ())
         if disk := self.disks.pop(name, None):
             self.processes[name].recover(disk)
 
@@ -256,6 +266,11 @@ class Wiring:
     def kill(self, name: str) -> None:
         """The node loses its disk too, unless the caller keeps that in `disks`."""
         process = self.processes.pop(name)
+        if int(process.boot, 16) % 100 >= self.kept_counts_percent:
+            self.promises.boots_without_counts.add(process.boot)
+            self.promises.lost_their_counts.add(name)
+        else:
+            self._last_counts[name] = process.last_counts()
         self.promises.killed_boots.add(process.boot)
         for neighbour in list(process.sessions):
             process.leave(neighbour)
@@ -290,8 +305,6 @@ class Wiring:
                     break
             if tick:
                 self._probe(process, now_s)
-                if process.name in self.fabric.endpoints:
-                    self._posted_notes[process.name] = process.buffer_notes()
 
     def is_awake(self, process: Process) -> bool:
         """Says whether a node runs, and has dealt with the end of any pause."""

@@ -87,6 +87,7 @@ class OutageWorld(RegisterWorld):
         self.note("! the store is restored")
         self._depose()
         self.note_failure()
+        self.promises.was_restored = True
         state = restoring.restored(
             saved, self.fabric, after_serial=latest.serial, now_s=self.now_s, latest=latest
         )

@@ -113,6 +113,9 @@ class Promises:
         self.seen: dict[str, list[int]] = defaultdict(list)
         self.met: dict[str, list[Packet]] = defaultdict(list)
         self.killed_boots: set[str] = set()
+        self.boots_without_counts: set[str] = set()  # The `killed_boots` whose counts died with them.
+        self.lost_their_counts: set[str] = set()
+        self.was_restored = False
         self.killed: set[str] = set()
         self.crashed: set[str] = set()  # Killed, or given up by the operator.
         self.taken_for_dead: set[str] = set()
@@ -292,7 +295,7 @@ class Promises:
             return True
         last = packet.at_first_switch or packet.at_endpoint
         unreported = self._stored_sequences[last.boot] <= last.sequence
-        return unreported and {packet.at_endpoint.boot, last.boot} <= self.killed_boots
+        return unreported and {packet.at_endpoint.boot, last.boot} <= self.boots_without_counts
 
     def check_accounts(self, state: State, *, nodes_failed: bool, endpoints_died: bool) -> None:
         """Called at the end, when nothing is in flight."""
@@ -353,10 +356,18 @@ class Promises:
             )
             expect(not counts["waiting"], NO_DROPS, f"packets are shown as waiting at rest: {how}")
             is_counted_once = dropped <= len(packets) - delivered
-            expect(is_counted_once or self.killed & sources, NO_DROPS, f"too many are counted as lost: {how}")
+            expect(
+                is_counted_once or self.lost_their_counts & sources,
+                NO_DROPS,
+                f"too many are counted as lost: {how}",
+            )
             if state.totals.get(name, Totals()).count_gaps:
                 expect(self.crashed & sources, NO_DROPS, f"a false gap: {how}")
-                continue
+                if self.lost_their_counts & sources or self.was_restored:
+                    continue
+                unread = sum(not p.is_copy and p.at_endpoint is None for p in packets)
+                short["entered"] -= unread  # They were sent to a rack that had no process.
+                packets = [p for p in packets if p.is_copy or p.at_endpoint]
             is_exact = short["entered"] <= strays and short["replicated"] == short["delivered"] == 0
             is_exact &= dropped >= len(packets) - delivered - short["entered"]
             expect(is_exact, NO_DROPS, f"a count is too low, and no gap is shown: {how}")

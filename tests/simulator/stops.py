@@ -123,6 +123,7 @@ class StoppingWorld(World):
         self.note("! the store is restored")
         self._depose()
         self.note_failure()
+        self.promises.was_restored = True
         for name in self.wiring.processes:
             self.give_up(name)
         saved = ledger.load_state(self.store.values)

@@ -9,8 +9,7 @@ So were the program's counters from switches that have been reprogrammed since. 
 
 **Since.** Mended by [one table of run states](../../decisions/one-table-of-run-states.md).
 
-**Still open.** The gap is reported, but the packets are not counted. [A review of loosened tests](../../runs/the-loosened-tests-of-0.5.0.md) brought back
-`test_the_loss_of_the_store_before_a_restore_hides_no_lost_packet`, which is expected to fail. To book the difference as `unknown_fate` was not tried.
+**Later.** The packets are now counted too, if the backup's racks have not restarted: their counts run from their boots, so the settlement finds the difference. If they have, there is only the gap.
 
 **Test.** `test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore` in `tests/rollout/test_stops.py`.
 

@@ -114,6 +114,7 @@ def _terminate(device: Device) -> None:
     with device.node.exclusive():
         try:
             device.node.finish_log()
+            device.leave_on_disk()
         finally:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             signal.raise_signal(signal.SIGTERM)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.flow_order import RegisterMarks
 from tasuki.forwarding.flows import flow_hash
+from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.marks import NO_MARK, Mark, Renumbering
 from tasuki.forwarding.packets import (
     COPIED_BYTES,
@@ -150,6 +151,10 @@ class PacketLoop:
         self._received_markers: defaultdict[int, _Markers] = defaultdict(_Markers)
         self._met = RegisterMarks()
         self._renumberings: dict[int, Renumbering] = {}  # By tag.
+        self.kept = KeptCounts()
+
+    def keep_counts_in(self, kept: KeptCounts, /) -> None:
+        self.kept = kept
 
     def set_budget(self, budget_bytes: int, /) -> None:
         self._most_carried_bytes = budget_bytes - TAG_BYTES

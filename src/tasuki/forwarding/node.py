@@ -283,23 +283,18 @@ class Progress:
         return self.cut, self.cut and self.down, self.buffered, registers
 
 
-class BufferNote(msgspec.Struct, frozen=True):
-    """The packets that one boot of a rack had taken in and not sent on, at a time after a report.
+class LastCounts(msgspec.Struct, frozen=True):
+    """What one boot of a node had counted when its process ended. `counts` and `strays` are as in a report.
 
-    `sequence` is that report's. `strays` is by VNI, and the other counts are by deployment.
-    `entered` and `no_path` are totals since the boot, as in a report.
+    `counters` has all cells that had counted in this `pipeline`, by segment and array. The pipeline is 0 if
+    they are not known.
     """
 
     boot: str
-    sequence: int
-    buffered: Mapping[str, int] = {}
-    no_path: Mapping[str, int] = {}
-    entered: Mapping[str, int] = {}
+    counts: Mapping[str, Mapping[str, int]] = {}
     strays: Mapping[int, int] = {}
-
-    @property
-    def undelivered(self) -> object:
-        return self.buffered, self.no_path, self.strays
+    pipeline: int = 0
+    counters: Mapping[str, Mapping[str, Mapping[int, tuple[int, int]]]] = {}
 
 
 @dataclass(frozen=True, slots=True)
@@ -359,8 +354,8 @@ class NodeReport(msgspec.Struct, frozen=True):
 
     Each deployment that can queue any here is listed, since a crash leaves a gap in its counts.
     """
-    inherited_notes: tuple[BufferNote, ...] = ()
-    """The last notes of a rack's earlier boots."""
+    last_counts: tuple[LastCounts, ...] = ()
+    """Those of the boots just before this one, oldest first, until the node has had a config."""
     sealed_queues: Mapping[str, QueueSummary] = {}
     """By name, the queues that the node keeps only until the store has them. They do not count as queued."""
     inherited_queues_of: tuple[str, ...] = ()
@@ -369,5 +364,7 @@ class NodeReport(msgspec.Struct, frozen=True):
     """By deployment, the packets that have entered, and are buffered or held here."""
     clock_s: float | None = None
     """When the report was made, by the node's own steady clock."""
+    uptime_s: float = 0.0
+    """For at least how long its process had run by then."""
     kept_sram_blocks: int = 0
     """The SRAM that its routes take beside its pipeline, for an arbiter's or a cells-only standby's cells."""

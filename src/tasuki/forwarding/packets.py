@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from tasuki.fabric import TAG_BYTES
+from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.marks import NO_MARK, Lanes, Mark, Ordering
 from tasuki.p4 import PASS_PORT, Queue
 
@@ -244,8 +245,11 @@ class IngressRule:
 
 
 class Loop(Protocol):
-    """What `PacketLoop` and its native twin both offer."""
+    """What `PacketLoop` and its native twin both offer. Only the native loop counts in `kept` itself."""
 
+    kept: KeptCounts
+
+    def keep_counts_in(self, kept: KeptCounts, /) -> None: ...
     def set_budget(self, budget_bytes: int, /) -> None: ...
     def set_rule(self, tag: int, rule: Rule | None, /) -> None: ...
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None: ...

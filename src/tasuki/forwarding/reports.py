@@ -28,7 +28,7 @@ _MAPPINGS = {
     name: typing.get_args(kind) for name, kind in _FIELDS.items() if typing.get_origin(kind) is Mapping
 }
 _NEVER_AWAITED = frozenset(
-    {"sequence", "revision", "route_entries", "counts", "once_admitted", "waiting", "clock_s"}
+    {"sequence", "revision", "route_entries", "counts", "once_admitted", "waiting", "clock_s", "uptime_s"}
 )
 _UNTROUBLED = Progress(Phase.INSTALLED).troubles
 

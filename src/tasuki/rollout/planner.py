@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.rollout.background.wanted_moves import forget_what_is_unstuck
-from tasuki.rollout.counts import accounts, counters, losses, settlement
+from tasuki.rollout.counts import accounts, counters, last_counts, losses, settlement
 from tasuki.rollout.draining import switches
 from tasuki.rollout.draining.claims import Claims, claim, is_a_drain_overdue
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts, stored_queues
@@ -36,6 +36,7 @@ def step(given: Situation) -> Procedure[State]:
     if stopping.has_restarted(given):
         return stopping.resume(given)
     situation = given.draft()
+    situation.memory.note_serial(given.state.serial, given.now_s)
     situation.memory.orders.forget_unused(situation.now_s)
     clock.restart_future_timers(situation)
     yield from _take_in_reports(situation, before=given.state)
@@ -119,13 +120,11 @@ def _take_in_reports(situation: Situation, before: State) -> Procedure[None]:
         tally, known = before.tallies.get(node), before.nodes.get(node)
         if tally and known and tally.sequence == report.sequence and tally.boot == report.boot == known.boot:
             continue
+        accounts.absorb_report(situation, node)
         if report.boot != before.node(node).boot:
             if before.node(node).boot:
                 restarted.append(node)
             _admit_boot(situation, node, report)
-        accounts.absorb(
-            situation.state, node, report, situation.observed.before_restart.get(node), situation.now_s
-        )
     accounts.date_silences(situation, before, reporters)
     _date_absences(situation, reporters)
     counters.book_deaths(situation)
@@ -155,11 +154,13 @@ def _admit_boot(situation: Situation, name: str, report: NodeReport) -> None:
     state, before = situation.state, situation.state.node(name)
     on_disk = frozenset(number for holding in report.registers.values() for number in holding.standings)
     situation.update_node(name, boot=report.boot, pipeline=Pipeline(), blocked=(), on_disk=on_disk)
+    has_lost_counts = before.boot and before.boot not in state.tallies[name].recovered_boots
     for generation in state.generations.on(name):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:
             del state.generations[generation.number]
         elif name in generation.routing.copiers or name in situation.endpoints_of(generation):
-            restarted = generation.restarted | {name} if before.boot else generation.restarted
+            is_short = has_lost_counts and not last_counts.has_run_since(situation, name, generation.number)
+            restarted = generation.restarted | {name} if is_short else generation.restarted
             situation.update_generation(generation, invited=generation.invited - {name}, restarted=restarted)
     for link in list(state.hold_downs):
         if name in link_ends(link):

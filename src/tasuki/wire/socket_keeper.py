@@ -109,11 +109,16 @@ def take_sockets(machine: Address, endpoint: str) -> tuple[bytes, list[socket.so
     return answer.first_message, [socket.socket(fileno=each) for each in answer.descriptors]
 
 
+def take_file(machine: Address, name: str) -> int | None:
+    """Return the descriptor of a file that `leave_content` or `share_file` left. Only one process gets it."""
+    return next(iter(_take(machine, name).descriptors), None)
+
+
 def take_content(machine: Address, name: str) -> bytes | None:
-    """Return what was left by `leave_content` or `share_file`. Only one process gets it."""
-    if not (descriptors := _take(machine, name).descriptors):
+    """Return all that is in the file which `take_file` would give."""
+    if (descriptor := take_file(machine, name)) is None:
         return None
-    with os.fdopen(descriptors[0], "rb") as file:
+    with os.fdopen(descriptor, "rb") as file:
         file.seek(0)
         return file.read()
 

@@ -12,7 +12,7 @@ GONE, KEPT = 1 << 40, 1 << 41
 
 def hit(rows: RowCounters, slot: int) -> None:
     rows.grow()
-    memoryview(rows.values).cast("Q")[2 * slot] += 1
+    rows.values[2 * slot] += 1
 
 
 def count(rows: RowCounters, cell: int) -> None:

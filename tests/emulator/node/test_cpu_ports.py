@@ -84,3 +84,19 @@ def test_packet_outs_that_are_sent_again_are_ignored():
     offer(ports, entered, "one", {1: b"b", 3: b"c"}, fresh_from=4)
     offer(ports, entered, "other", {0: b"d"})
     assert entered == [b"a", b"b", b"c", b"d"]
+
+
+@pytest.mark.parametrize("version", [0, 1], ids=["the same version", "another version"])
+def test_a_planned_restart_keeps_the_record_of_packet_outs_for_its_version(version):
+    first, second, entered = (
+        CpuPorts(lambda *_: None, lambda: None),
+        CpuPorts(lambda *_: None, lambda: None),
+        [],
+    )
+    offer(first, entered, "one", {0: b"a"})
+    second.inherit_senders(first.bequeath_senders())
+    second.forget_senders("app")  # It has no routes at its first commit.
+    order, origin = NumberedPacketsOrder("app", "one", {0: b"a", 1: b"b"}, Entrance(), 2), Origin(7, version)
+    order = structs.replace(order, made_for=second.enter_once(order, origin, entered.extend).entrance)
+    second.enter_once(order, origin, entered.extend)
+    assert entered == ([b"a"] if version else [b"a", b"b"])

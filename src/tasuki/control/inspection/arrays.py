@@ -40,6 +40,7 @@ from tasuki.rollout.counts.counters import (
     last_known,
     set_counters,
     take_checkpoints,
+    write_off,
 )
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.wishes import repeats
@@ -84,6 +85,8 @@ class Counts:
     serving: Arrays = field(default_factory=dict)
     totals: Totals = field(default_factory=Totals)
     """The stored totals that are part of the sums."""
+    dead: tuple[CopyId, ...] = ()
+    """The copies whose process has ended, and whose last counts may yet come from its successor."""
     since_baseline: Arrays = field(default_factory=dict)
     """What some cells have counted since an earlier try of a write. It is added to the written counts."""
 
@@ -198,8 +201,9 @@ async def read_counts(
     awaited = tuple(sorted({copy.switch for copy in silent if not is_gone(before, copy.switch)}))
     sums = await _summed([totals.counters, *latest.values()], only)
     serving = of_epoch(sums, serving_epoch) if serving_epoch < epoch else {}
+    dead = tuple(copy for copy in missing if copy not in silent)
     return Counts(
-        of_epoch(sums, epoch), live, tuple(sorted(unreachable)), silent, awaited, epoch, serving, totals
+        of_epoch(sums, epoch), live, tuple(sorted(unreachable)), silent, awaited, epoch, serving, totals, dead
     )
 
 
@@ -238,6 +242,8 @@ async def write_counters(
 
     keyed = repeats.Keyed(deployment.tenant or deployment.name, f"{deployment.id} {request}", request)
     change_once = partial(repeats.once, keyed if request else None)
+    if counts.dead:
+        await leader.change(partial(write_off, copies=counts.dead))
     changes = _in_epoch(await cells_to_change(counts, writes), counts.epoch)
     if sum(map(len, changes.values())) > _CELLS_IN_A_STEP:
         await _change_aside(leader, deployment, decide, change_once)

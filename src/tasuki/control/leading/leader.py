@@ -65,6 +65,7 @@ from tasuki.rollout import (
     SteadyClock,
     reconciler,
 )
+from tasuki.rollout.counts import packet_outs
 from tasuki.rollout.focus import changing
 from tasuki.rollout.view.route_jobs import Routings
 from tasuki.split import tables_left_out
@@ -355,6 +356,7 @@ class Leader:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
+                self._tasks.create_task(self._count_held(packet_outs.held_packet_outs(self.state)))
                 self._tasks.create_task(self.stored_queues.take_over())
                 self._tasks.create_task(self._refresh_mirrors())
                 self._tasks.create_task(self.checkpoints.keep_up())
@@ -575,6 +577,11 @@ class Leader:
         while True:
             await asyncio.sleep(REFRESH_EVERY_S)
             self.workers.refresh_a_mirror(self.situation())
+
+    async def _count_held(self, packets: Mapping[str, Mapping[str, int]]) -> None:
+        if packets:
+            with contextlib.suppress(UnavailableError):  # The next leader finds them again.
+                await self.change(partial(packet_outs.without_held, held=packets))
 
     async def _sweep(self) -> None:
         while True:

@@ -6,18 +6,22 @@ offer, it cannot know, and skips that packet too. So no packet enters twice.
 
 **A packet-out that was accepted is shown as waiting until it has entered, or has been counted as dropped**,
 even if its stream ends. It waits like any buffered packet: for as long as the control plane is at fault, and
-for 14 s if its rack is. One that is given up is counted before a relay may forget it.
+for 14 s if its rack is. One that is given up is counted before a relay may forget it. The
+store knows how many have had to wait with no relay behind them, so that the next leader can count those.
+
+A role's packet-outs enter in the order in which they were accepted, whichever of its primaries sent them.
 """
 
 import asyncio
 import contextlib
 import contextvars
 import copy
+import itertools
 import secrets
 import time
 from collections.abc import Callable, Collection
 from functools import partial
-from itertools import takewhile
+from itertools import islice, takewhile
 from typing import NamedTuple
 
 from finsy.proto import p4r
@@ -33,7 +37,7 @@ from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import DEFAULT_POLICY, Release
-from tasuki.rollout.counts.accounts import with_unsent_packet_outs
+from tasuki.rollout.counts.packet_outs import with_unsent
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
@@ -48,11 +52,15 @@ _RETRY_AFTER_S = 0.05
 _GIVE_UP_EVERY_S = 1.0
 """Each time takes a write to the store."""
 _endings: set[asyncio.Task[None]] = set()
+_acceptances = itertools.count()
 
 
 class _Waiting(NamedTuple):
     packet: p4r.PacketOut
     since_s: float
+    role: str
+    place: int
+    """Its place in the order in which all streams' packet-outs were accepted."""
 
 
 class PacketOuts:
@@ -74,7 +82,9 @@ class PacketOuts:
         self._changed = asyncio.Condition()
         self._offering = asyncio.Lock()
         self._sending: asyncio.Task[None] | None = None
-        self._deaf_until_s = self._gave_up_s = 0.0
+        self._deaf_until_s = self._gave_up_s = self._stored_s = 0.0
+        self._held = 0
+        """How many the store takes to be waiting."""
 
     def begin(self, call: calls.Call) -> None:
         """Go on with a relay's numbers, and begin to send."""
@@ -85,16 +95,21 @@ class PacketOuts:
             is_sound = repeated.isdecimal() and len(repeated) < 9
             self._fresh_from = int(first) + (int(repeated) if is_sound else 0)
         self._switch.leader.fleet.waiting_packet_outs[self._key] = self._waiting
+        self._switch.controllers.next_packet_outs[self] = self._next_in_line
         self._sending = asyncio.create_task(self._send_all(), context=contextvars.Context())
 
     # Taking
 
-    async def take(self, packet: p4r.PacketOut, *, is_from_a_primary: bool) -> None:
-        """Queue a packet-out. This waits while the queue is full, so HTTP/2 slows the controller down."""
+    async def take(self, packet: p4r.PacketOut, role: str | None) -> None:
+        """Queue a packet-out of a `role`'s primary.
+
+        This waits while the queue is full, so HTTP/2 slows the controller down.
+        """
         try:
-            if not is_from_a_primary:
+            if role is None:
                 raise GRPCError(Status.PERMISSION_DENIED, "Only a primary controller may send packets.")
-            self._waiting[self._next_number] = _Waiting(await self._checked(packet), time.monotonic())
+            checked = await self._checked(packet)
+            self._waiting[self._next_number] = _Waiting(checked, time.monotonic(), role, next(_acceptances))
         except GRPCError:
             self._next_number += 1
             await self._note_handled(())
@@ -122,8 +137,13 @@ class PacketOuts:
         return header.bare(packet)
 
     def _cpu_port(self) -> tuple[Release, str] | None:
-        """Return the release that serves and the endpoint of its CPU port, if it has one."""
-        release = self._switch.serving
+        """Return the release that serves and the endpoint of its CPU port, if it has one.
+
+        A release that a stop or a restore has interrupted still counts, so that its packet-outs are counted.
+        """
+        state = self._switch.leader.state
+        known = state.deployments.get(self._switch.found.id)
+        release = self._switch.serving or state.release(known.serving if known and known.target else None)
         port = release.chain.service.cpu_port if release else None
         return (release, port.endpoint) if release and port else None
 
@@ -153,20 +173,45 @@ class PacketOuts:
         if self._sending:
             await asyncio.shield(self._sending)
 
+    def _next_in_line(self) -> tuple[str, int] | None:
+        """Return the role and the place of the packet-out that has waited longest here."""
+        return next(((each.role, each.place) for each in self._waiting.values()), None)
+
+    def _whose_turn_it_is(self) -> list[int]:
+        """List the next packet-outs, up to any that another primary of their role has sent before."""
+        lines = self._switch.controllers.next_packet_outs
+        others = [
+            first
+            for stream, next_in_line in lines.items()
+            if stream is not self and (first := next_in_line())
+        ]
+
+        def is_next(number: int) -> bool:
+            own = self._waiting[number]
+            return not any(role == own.role and place < own.place for role, place in others)
+
+        return list(takewhile(is_next, islice(self._waiting, _MOST_OFFERED)))
+
     async def _send_all(self) -> None:
         while True:
             async with self._changed:
                 await self._changed.wait_for(lambda: self._waiting)
-            numbers = list(self._waiting)[:_MOST_OFFERED]
+            if not (numbers := self._whose_turn_it_is()):
+                await self._store_held()
+                await asyncio.sleep(_RETRY_AFTER_S)
+                continue
             next_turn_s = time.monotonic() + len(numbers) / MOST_PPS
             async with self._offering:
                 try:
                     await self._send_once(numbers)
                 except (ConflictError, UnavailableError) as error:
                     await self._give_up(self._waiting_in_vain(), str(error))
+                    await self._store_held()
                     next_turn_s = time.monotonic() + _RETRY_AFTER_S
                 except NotFoundError as error:
                     await self._give_up(numbers, str(error))
+                if self._held and not self._waiting:
+                    await self._count(held=0)
             await asyncio.sleep(next_turn_s - time.monotonic())
 
     async def _send_once(self, numbers: list[int]) -> None:
@@ -235,6 +280,8 @@ class PacketOuts:
         if self._switch.leader.deaf_s() >= DEFAULT_POLICY.stall_s:  # The rack may be as well as ever.
             self._deaf_until_s = now_s
             return []
+        if self._switch.leader.state.stop and not self.is_relayed:  # The leader may be about to end.
+            return list(self._waiting)
         if now_s < self._gave_up_s + _GIVE_UP_EVERY_S and len(self._waiting) < _MOST_WAITING:
             return []
         if self._is_rack_beyond_waiting_for():
@@ -261,20 +308,24 @@ class PacketOuts:
         self._gave_up_s = time.monotonic()
         # A relay that misses the confirmation sends them again.
         doubtful = sum(self.is_relayed or number < self._fresh_from for number in numbers)
-        await self._count(doubtful, pathless=len(numbers) - doubtful)
+        held = min(self._held, len(self._waiting) - len(numbers))
+        await self._count(doubtful, pathless=len(numbers) - doubtful, held=held)
         await self._note_handled(numbers)
         lost = GRPCError(Status.UNAVAILABLE, f"{len(numbers)} packets may not have been sent. {why}")
         self._outbox.offer([stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
 
-    async def _count(self, doubtful: int, *, pathless: int = 0) -> None:
-        await self._switch.leader.change(
-            partial(
-                with_unsent_packet_outs,
-                deployment=self._switch.found.id,
-                doubtful=doubtful,
-                pathless=pathless,
-            )
-        )
+    async def _store_held(self) -> None:
+        """Have the store know how many wait, unless a relay has them too."""
+        is_due = time.monotonic() >= self._stored_s + _GIVE_UP_EVERY_S
+        if is_due and not self.is_relayed and self._held != len(self._waiting):
+            self._stored_s = time.monotonic()
+            with contextlib.suppress(UnavailableError):  # They can wait without the store.
+                await self._count(held=len(self._waiting))
+
+    async def _count(self, doubtful: int = 0, *, pathless: int = 0, held: int = 0) -> None:
+        self._held = held
+        count = partial(with_unsent, doubtful=doubtful, pathless=pathless, held=held)
+        await self._switch.leader.change(partial(count, deployment=self._switch.found.id, sender=self.sender))
 
     def end(self, *, may_return: bool) -> None:
         """See to what a stream has left waiting. A relay that `may_return` sends that again."""
@@ -293,6 +344,7 @@ class PacketOuts:
                     await self.join()
         async with self._offering:
             self._sending.cancel()
+        del self._switch.controllers.next_packet_outs[self]
         del self._sending, self._confirm  # Both refer back to this, and a cycle would pin the whole call.
         if not self._is_newest_stream:
             return  # The relay's next stream has them.
@@ -302,6 +354,6 @@ class PacketOuts:
             await asyncio.sleep(RETURN_WITHIN_S)
         if shown.get(self._key) is left:
             del shown[self._key]
-            if left:
+            if left or self._held:
                 with contextlib.suppress(TasukiError):  # The leader's term may be over.
                     await self._count(len(left))

@@ -287,7 +287,7 @@ async def _take_digest_ack(controller: Controller, request: p4r.StreamMessageReq
 _REQUESTS: Mapping[str | None, Callable[[Controller, p4r.StreamMessageRequest], Awaitable[None]]] = {
     "arbitration": _bid,
     "packet": lambda controller, request: controller.packet_outs.take(
-        request.packet, is_from_a_primary=controller.switch.controllers.arbiter.is_primary(controller)
+        request.packet, controller.switch.controllers.arbiter.role_led_by(controller)
     ),
     "digest_ack": _take_digest_ack,
     "other": _take_other,

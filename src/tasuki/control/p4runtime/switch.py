@@ -91,6 +91,8 @@ class Controllers:
     numbers_in_use: dict[tuple[int, int], dict[str, set[int]]] = field(default_factory=dict)
     """The last search for strings' numbers, under the version and the count of HTTP writes that it saw."""
     idle_watches: dict[str, IdleWatch] = field(default_factory=dict)
+    next_packet_outs: dict[Hashable, Callable[[], tuple[str, int] | None]] = field(default_factory=dict)
+    """By stream, what gives the role and the place of its oldest waiting packet-out."""
     inherited_until_s: float = 0.0
     awaited_until_s: float = 0.0
     _changes: set[asyncio.Event] = field(default_factory=set)

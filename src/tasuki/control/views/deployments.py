@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import TypedDict
 
@@ -12,6 +12,7 @@ from tasuki.control.views.fabric import reasons
 from tasuki.fabric import Reason
 from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS
 from tasuki.forwarding.node import LOST_DIGESTS
+from tasuki.forwarding.reports import UNAWAITED_WITHIN_S
 from tasuki.rollout import (
     Damage,
     Deployment,
@@ -54,21 +55,28 @@ class _Ages(TypedDict):
 
 @dataclass(frozen=True, slots=True)
 class Counts:
-    """Each deployment's packets, with what their ages follow from. `deaf_s` is the leader's."""
+    """Each deployment's packets, with what their ages follow from. `deaf_s` is the leader's.
+
+    A message leaves a queue as it joins a count, so queues and gaps come from the same `stored` state.
+    """
 
     packets: Mapping[str, Counter[str]]
     counted: Counted
+    stored: State = field(default_factory=State)
     deaf_s: float = 0.0
 
     def __getitem__(self, deployment: str) -> Counter[str]:
         return self.packets.get(deployment, Counter())
+
+    def gaps(self, deployment: str) -> int:
+        return self.stored.totals.get(deployment, Totals()).count_gaps
 
     def ages(self, situation: Situation, deployment: str) -> _Ages:
         """Counts whose age is unknown are never called fresh."""
         within_s = situation.policy.counts_within_s
         if (age_s := counts_age_s(self.counted, deployment, situation.now_s)) is None:
             return _Ages(counts_age_s=None, stale_counts_s=max(self.deaf_s, within_s))
-        age_s = round(max(age_s, self.deaf_s), 2)
+        age_s = round(max(age_s, self.deaf_s + UNAWAITED_WITHIN_S), 2)
         return _Ages(counts_age_s=age_s, stale_counts_s=age_s if age_s > within_s else None)
 
 
@@ -92,14 +100,14 @@ class PacketCounts:
             packets = packet_counts(stored, Damage(situation).known_losses())
             for name in packets.keys() & (packet_outs := packet_outs or {}):
                 packets[name]["waiting"] += packet_outs[name]
-            self._counts, self._summed_s = Counts(packets, situation.counted), situation.now_s
+            self._counts, self._summed_s = Counts(packets, situation.counted, stored), situation.now_s
         return replace(self._counts, deaf_s=deaf_s)
 
 
 def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: str | None) -> api.Deployment:
     state = situation.state
     target, current = state.target(shown), state.current(shown.id)
-    queued_packet_ins, queued_digests = queued_messages(state, shown.id)
+    queued_packet_ins, queued_digests = queued_messages(counts.stored, shown.id)
     packets, totals = counts[shown.id], state.totals.get(shown.id, Totals())
     is_serving = shown.serving is not None and not shown.is_interrupted
     is_live = shown.live_version == shown.version and is_serving
@@ -149,7 +157,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         queued_packet_ins=queued_packet_ins,
         queued_digests=queued_digests,
         **counts.ages(situation, shown.id),
-        count_gaps=totals.count_gaps,
+        count_gaps=counts.gaps(shown.id),
         register_losses=totals.register_losses,
         stranded=reasons(current.routing.stranded if current else ()),
         warnings=reasons(warnings),
@@ -188,7 +196,7 @@ def drops(situation: Situation, counts: Counts, tenant: str | None) -> list[api.
     rows = []
     for key, name, owner in owners:
         dropped, ages = _dropped(counts[key]), counts.ages(situation, key)
-        gaps = situation.state.totals.get(key, Totals()).count_gaps
+        gaps = counts.gaps(key)
         # With no row, the answer would claim that there were no drops.
         if (ages["stale_counts_s"] or gaps) and not dropped:
             dropped = {"no_path" if name else "unknown_vni": 0}

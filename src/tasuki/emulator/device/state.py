@@ -18,10 +18,11 @@ import msgspec
 import structlog
 
 from tasuki.emulator import engine
-from tasuki.emulator.device.buffer_notes import BufferNotes
 from tasuki.emulator.device.compiling import BackgroundCompiler
 from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
+from tasuki.emulator.device.last_counts import LastingCounts
+from tasuki.emulator.device.left_file import LeftFile
 from tasuki.emulator.device.loader_slots import LoaderSlots
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
@@ -36,7 +37,7 @@ from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, che
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.engine import set_clock_origin
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
-from tasuki.emulator.node.cpu_ports import Bequest
+from tasuki.emulator.node.cpu_ports import Bequest, SavedSenders
 from tasuki.emulator.node.queue_log import Boots
 from tasuki.errors import InputError, TasukiError
 from tasuki.fabric import Cabling, Fabric
@@ -70,10 +71,14 @@ class Device:
         disk: Path | None = None,
     ) -> None:
         self.name = name
-        self.reporter = Reporter(self._look_at_counts, self._is_a_source)
+        self.reporter = Reporter(lambda: self.node.count_drops(), self._is_a_source)
         self.readers = OneAtATime()
         self.tables = Tables()
         self.routes: dict[int, NodeRoutes] = {}
+        self._boot = boot or secrets.token_hex(8)
+        machine = directory.nodes[name].process_probe
+        self._left_queues = LeftFile(disk, "queues")
+        self.counts = LastingCounts(name, self._boot, machine, disk)
         self.node = Node(
             name,
             fabric,
@@ -86,6 +91,7 @@ class Device:
             fence_s=fence_s,
             catch_up_s=EXACT_CATCH_UP_S if exact_timing else CATCH_UP_S,
             may_batch=not exact_timing,
+            kept_counts=self.counts,
             disk=disk,
         )
         self.replicas = Replicas(self.node)
@@ -95,10 +101,7 @@ class Device:
         self._loader = Loader(_LINGER_S + outage_s, slots=loader_slots)
         self._compiler = BackgroundCompiler()
         self._neighbours = fabric.neighbours[name]
-        self._boot = boot or secrets.token_hex(8)
-        self._sequence = 0
-        machine = directory.nodes[name].process_probe
-        self._notes = BufferNotes(machine, name) if machine and not self._model else None
+        self._sequence, self._booted_s = 0, time.monotonic()
         self._keeper = None if self._model else machine
         left_by = self._inherit_queues()
         recovered_from = self._log_queues(machine, left_by) if machine else ()
@@ -119,7 +122,10 @@ class Device:
         """Take over the queues that this rack's last process has left, and return that process's boot."""
         if not (self._keeper and (content := take_content(self._keeper, f"{self.name}'s queues"))):
             return ()
-        boot, bequests = msgspec.msgpack.decode(content, type=tuple[str, list[Bequest]])
+        boot, bequests, senders = msgspec.msgpack.decode(
+            content, type=tuple[str, list[Bequest], dict[str, SavedSenders]]
+        )
+        self.node.cpu_ports.inherit_senders(senders)
         self.node.cpu_ports.inherit(bequests)
         return (boot,)
 
@@ -127,25 +133,27 @@ class Device:
         """Let the queues outlive a crash. Return the boots of the crashed processes that have had them."""
         name = f"{self.name}'s log of queues"
         keep = functools.partial(share_file, machine, name)
-        return self.node.cpu_ports.start_log((self._boot, *left_by), keep, take_content(machine, name))
+        earlier = take_content(machine, name) or self._left_queues.read()
+        return self.node.cpu_ports.start_log((self._boot, *left_by), keep, earlier)
+
+    def leave_on_disk(self) -> None:
+        """Leave the counts and the queues. The caller ends the process within the node's present turn."""
+        self._digests.collect_the_last(running=())
+        self.counts.leave_on_disk()
+        if self.node.cpu_ports.queued() or self.node.cpu_ports.sealed():
+            self._left_queues.write(self.node.cpu_ports.log_content())
 
     def bequeath_queues(self) -> None:
         """Leave a rack's queues to its next process. If that fails, the leader counts them as lost."""
         if self._keeper:
-            content = msgspec.msgpack.encode((self._boot, self.node.cpu_ports.bequeath()))
+            ports = self.node.cpu_ports
+            content = msgspec.msgpack.encode((self._boot, ports.bequeath(), ports.bequeath_senders()))
             with contextlib.suppress(OSError):
                 leave_content(self._keeper, f"{self.name}'s queues", content)
 
     def _is_a_source(self) -> bool:
         has_entrance = any(routes.ports or self.name in routes.copiers for routes in self.routes.values())
         return has_entrance or (not self._model and bool(self.node.strays()))
-
-    def _look_at_counts(self) -> int:
-        """Returns the number of drops. A rack also posts what it buffers, since nobody may read a report."""
-        with self.node.exclusive():
-            if self._notes:
-                self._notes.post(self.node.buffer_note(self._boot, self._sequence))
-            return self.node.count_drops()
 
     def recable(self, cabling: Cabling, added: Mapping[str, NodeAddresses]) -> None:
         self._neighbours = tuple(cabling.mbps)
@@ -166,7 +174,7 @@ class Device:
     def is_to_report(self, last: NodeReport, patch: ReportPatch, *, is_due: bool) -> bool:
         """Decide on a report that has just been made. A source reports even with nothing new to say."""
         if is_due:
-            return not patch.keys() <= {"sequence", "clock_s"} or self._is_a_source()
+            return not patch.keys() <= {"sequence", "clock_s", "uptime_s"} or self._is_a_source()
         if not is_awaited(last, patch, self.routes):
             return False
         self.reporter.note_report(have_counts_moved=self.node.has_announced_traffic)
@@ -180,6 +188,7 @@ class Device:
         running = self.node.open_segments()
         self._digests.collect_the_last(running)
         self.node.cpu_ports.offer_log_again()
+        self.counts.offer()
         self._idle_counters = {
             name: self._idle_counters[name] if name in self._idle_counters else held.engine.counters()
             for name, held in self.tables.segments.items()
@@ -190,6 +199,7 @@ class Device:
             boot=self._boot,
             sequence=self._sequence,
             clock_s=time.monotonic(),
+            uptime_s=time.monotonic() - self._booted_s,
             revision=self._revision,
             pipeline=self.tables.pipeline.number,
             reprogramming=self._outage is not None,
@@ -214,7 +224,7 @@ class Device:
             registers=self.node.holdings(),
             queued_packet_ins={} if self._model else self._queued(running),
             queued_digests=self._queued(running) if self._model else {},
-            inherited_notes=self._notes.inherited if self._notes else (),
+            last_counts=self.counts.inherited,
             sealed_queues=self.node.cpu_ports.sealed(),
             inherited_queues_of=self._inherited_queues_of,
         )
@@ -285,6 +295,8 @@ class Device:
                 apply_routes(self.node, change, before, routes)
             self._digests.follow(routes, tables)
             self._drop_cleared_counts(change.commits)
+            self.counts.forget_inherited()
+            self._left_queues.remove()
             self._revision, self._rejected = change.revision, None
             if change.add_banks or change.remove_banks:
                 shrink_soon()
@@ -380,6 +392,7 @@ class Device:
 
     def _empty(self) -> None:
         self.node.take_down()
+        self.counts.end_pipeline()
         self._digests.follow({}, self.tables)
         self.replicas.keep_only(())
         self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
@@ -427,6 +440,8 @@ class Device:
         self._idle_counters.pop(binding.segment, None)
         bank = self.tables.banks[BankKey(binding.segment, binding.bank)]
         segment = self.tables.segments[binding.segment].engine
+        pipeline = self.tables.pipeline.number
+        segment.counter_memory = functools.partial(self.counts.counter, pipeline, binding.segment)
         signed = {register.name for register in binding.registers if register.is_signed}
         replica = self.replicas.of(binding, segment, bank.engine)
         return segment.bind(replica, cells, binding.counter_epoch, signed)

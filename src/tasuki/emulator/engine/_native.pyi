@@ -38,7 +38,7 @@ class Machine:
         variable_count: int,
         bank: mmap,
         shapes: tuple[tuple[int, int, int], ...],
-        regions: tuple[mmap, ...],
+        regions: tuple[mmap | memoryview, ...],
         escapes: tuple[Callable[[bytes], int], ...],
         seed: int,
         machine_code: MachineCode,
@@ -63,7 +63,7 @@ class Machine:
         """See `tasuki.forwarding.packets.Runner`."""
 
     def set_revisions(self, floor: int, through: int, stamp: int, /) -> None: ...
-    def replace_region(self, old: mmap, new: mmap, /) -> None:
+    def replace_region(self, old: memoryview, new: memoryview, /) -> None:
         """Count in another buffer from now on. `old` must not be the region of the copies or the queues."""
 
     def use_rows(self, table: int, rows: Rows, /) -> None:
@@ -116,6 +116,7 @@ class Loop:
         self, tag: int, tables: bytes, earlier_passes: int, group: int, copy_bits: int, sees_flows: bool, /
     ) -> None: ...
     def set_lanes(self, key: int, first: int, numbers: memoryview, /) -> None: ...
+    def keep_counts(self, key: int, row: memoryview, /) -> None: ...
     def marks(self, table: int, /) -> bytes: ...
     def merge_marks(self, table: int, snapshot: bytes, /) -> None: ...
     def forget_marks(self, table: int, /) -> None: ...

@@ -13,6 +13,9 @@ class Slots:
         A row that `is_new` shares no slot with a deleted row of the same cell.
         """
 
+    def mirror(self, words: memoryview, /) -> None:
+        """Write the cell of each slot to these words, now and whenever a slot is taken."""
+
     def superseded(self) -> list[int]:
         """Return the list to which each such deleted row's slot is added. `find` no longer finds those."""
 

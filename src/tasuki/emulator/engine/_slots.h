@@ -18,6 +18,7 @@ typedef struct {
     uint32_t *buckets, free;
     u64 seed, fixed, count, room;
     PyObject *superseded;
+    Py_buffer mirror; /* Gets each slot's cell too, as far as it has room. */
 } Slots;
 
 static inline uint32_t *bucket_of(const Slots *self, u64 cell) {
@@ -70,6 +71,11 @@ static bool supersede(Slots *self, uint32_t *link) {
     return is_noted;
 }
 
+static inline void mirror_cell(Slots *self, u64 number) {
+    if (number < self->mirror.len / sizeof(u64))
+        ((u64 *)self->mirror.buf)[number] = self->slots[number].cell;
+}
+
 static inline bool take_slot(Slots *self, u64 cell, bool is_new, u64 *number) {
     if (!self->free && 2 * self->count >= self->room && !make_room(self, 4 * self->room))
         return false;
@@ -81,6 +87,7 @@ static inline bool take_slot(Slots *self, u64 cell, bool is_new, u64 *number) {
         *link = self->free ? self->free : ++self->count;
         self->free = self->free ? self->slots[self->free - 1].next : 0;
         self->slots[*link - 1] = (Slot){.cell = cell, .next = next};
+        mirror_cell(self, *link - 1);
     }
     *number = *link - 1;
     self->slots[*number].uses += *number >= self->fixed;
@@ -98,6 +105,17 @@ static PyObject *slots_take(Slots *self, PyObject *arguments) {
 
 static PyObject *slots_superseded(Slots *self, PyObject *Py_UNUSED(nothing)) {
     return Py_NewRef(self->superseded);
+}
+
+static PyObject *slots_mirror(Slots *self, PyObject *words) {
+    Py_buffer mirror;
+    if (PyObject_GetBuffer(words, &mirror, PyBUF_WRITABLE) < 0)
+        return NULL;
+    PyBuffer_Release(&self->mirror);
+    self->mirror = mirror;
+    for (u64 number = 0; number < self->count; number++)
+        mirror_cell(self, number);
+    Py_RETURN_NONE;
 }
 
 static PyObject *slots_find(Slots *self, PyObject *given) {
@@ -154,6 +172,7 @@ static void slots_dealloc(Slots *self) {
     free(self->slots);
     free(self->buckets);
     Py_XDECREF(self->superseded);
+    PyBuffer_Release(&self->mirror);
     Py_TYPE(self)->tp_free(self);
 }
 
@@ -167,6 +186,7 @@ static PyTypeObject SlotsType = {
     .tp_methods = (PyMethodDef[]){
         {"take", (PyCFunction)slots_take, METH_VARARGS, NULL},
         {"superseded", (PyCFunction)slots_superseded, METH_NOARGS, NULL},
+        {"mirror", (PyCFunction)slots_mirror, METH_O, NULL},
         {"find", (PyCFunction)slots_find, METH_O, NULL},
         {"release", (PyCFunction)slots_release, METH_O, NULL},
         {0},

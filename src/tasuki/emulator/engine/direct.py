@@ -6,10 +6,19 @@ import weakref
 from array import array
 from collections import deque
 from collections.abc import Iterable, Sequence
-from itertools import chain, compress, count
+from itertools import chain
 
 from tasuki.emulator.engine._packing import Slots
-from tasuki.emulator.engine.memory import WORD_BITS, Counts, zeroed
+from tasuki.emulator.engine.kept_counters import (
+    NO_CELL,
+    CounterMemory,
+    Counts,
+    KeptCells,
+    add_to_cell,
+    counted_slots,
+    values_and_cells,
+)
+from tasuki.emulator.engine.memory import WORD_BITS
 from tasuki.p4runtime.hits import Hits
 
 _REPLICA_ID_BITS = 60
@@ -32,8 +41,10 @@ class RowCounters:
     def __init__(self, cells: Iterable[int], *, remembers: bool = True) -> None:
         self.remembers = remembers
         self.slots = Slots(array("Q", cells), random.getrandbits(WORD_BITS))
-        self.values = zeroed(2 * (len(self.slots) + 1))
-        self._words = memoryview(self.values).cast("Q")
+        self._memory = CounterMemory()
+        self._kept = KeptCells(self._memory)
+        self._region = self._memory.for_slots(len(self.slots) + 1)
+        self.values, self._cells = values_and_cells(self._region)
         self._bank_rows = len(self.slots)
         self._of_freed_slots: Counts = {}
         self.through = 0
@@ -43,6 +54,39 @@ class RowCounters:
         """By cell, the slots of deleted rows whose cell a new row has taken over."""
         self._closed: set[int] = set()
         """The slots of replaced rows, whose late packets are not counted."""
+
+    def keep_in(self, memory: CounterMemory, settled: KeptCells) -> None:
+        """Count in this memory, and add to `settled` what leaves a slot. No runner may have `values` yet."""
+        if self.remembers and memory.is_kept:
+            self._memory, self._kept = memory, settled
+            self._move_to(len(self._cells), ())
+
+    def _move_to(self, slot_count: int, written: Iterable[range]) -> None:
+        old, words = self._region, self.values
+        with self._memory.moving():
+            self._region = self._memory.for_slots(slot_count)
+            self.values, self._cells = values_and_cells(self._region)
+            for span in written:
+                span_words = slice(span.start, min(span.stop, len(words)))
+                self.values[span_words] = words[span_words]
+            if self._memory.is_kept:
+                self.slots.mirror(self._cells)
+            for slot in self._closed:
+                self._close(slot)
+            old.disown()
+
+    def _close(self, slot: int) -> None:
+        self._closed.add(slot)
+        if slot < len(self._cells):
+            self._cells[slot] = NO_CELL
+
+    def settle(self) -> None:
+        """Move the kept counts out of its slots, since no packet will count in them again."""
+        if self._memory.is_kept:
+            with self._memory.moving():
+                for slot in counted_slots(self._region, len(self._cells)):
+                    self._kept.add(self.slots[slot], *self._counts_in(slot))
+                self._region.disown()
 
     def take(self, cell: int, *, is_new: bool = False) -> int:
         """Return a row's slot, which stays its own until each `take` has had its `release`."""
@@ -54,14 +98,12 @@ class RowCounters:
         for slot in superseded:
             self._superseded.setdefault(self.slots[slot], set()).add(slot)
         superseded.clear()
-        if len(self._words) < 2 * len(self.slots):
-            grown = zeroed(4 * len(self.slots))
-            grown.write(self.values)
-            self.values, self._words = grown, memoryview(grown).cast("Q")
+        if len(self._cells) < len(self.slots):
+            self._move_to(2 * len(self.slots), self._region.written())
 
     def _counts_in(self, slot: int) -> tuple[int, int]:
         """Return a slot's packets and bytes. A slot that was taken since the last `grow` has counted none."""
-        packets, octets = self._words[2 * slot : 2 * slot + 2] or (0, 0)
+        packets, octets = self.values[2 * slot : 2 * slot + 2] or (0, 0)
         return (0, 0) if slot in self._closed else (packets, octets)
 
     def release(self, slot: int) -> bool:
@@ -74,8 +116,12 @@ class RowCounters:
 
     def _empty(self, slot: int) -> None:
         cell = self.slots[slot]
-        if self.remembers:
-            _add(self._of_freed_slots, cell, *self._counts_in(slot))
+        packets, octets = self._counts_in(slot)
+        if self.remembers and packets:
+            with self._memory.moving():
+                add_to_cell(self._of_freed_slots, cell, packets, octets)
+                self._kept.add(cell, packets, octets)
+                self._zero(slot)
         self._zero(slot)
         if superseded := self._superseded.get(cell):
             superseded.discard(slot)
@@ -83,8 +129,8 @@ class RowCounters:
                 del self._superseded[cell]
 
     def _zero(self, slot: int) -> None:
-        if any(self._words[2 * slot : 2 * slot + 2]):
-            self._words[2 * slot] = self._words[2 * slot + 1] = 0
+        if any(self.values[2 * slot : 2 * slot + 2]):
+            self.values[2 * slot] = self.values[2 * slot + 1] = 0
 
     def _slots_of(self, cell: int) -> list[int]:
         newest = self.slots.find(cell)
@@ -101,7 +147,7 @@ class RowCounters:
         elif self._cleared_through < revision:  # Otherwise the new row's slot may have been freed too.
             for slot in list(self._superseded.get(cell, ())):
                 self._empty(slot)
-                self._closed.add(slot)
+                self._close(slot)
             counts = self._of_freed_slots
         return counts.get(cell, (0, 0))
 
@@ -113,14 +159,14 @@ class RowCounters:
 
     def add_to(self, counts: Counts) -> None:
         for cell, (packets, octets) in self._of_freed_slots.items():
-            _add(counts, cell, packets, octets)
-        for slot in compress(count(), self._words[: 2 * len(self.slots) : 2]):
-            _add(counts, self.slots[slot], *self._counts_in(slot))
+            add_to_cell(counts, cell, packets, octets)
+        for slot in counted_slots(self._region, min(len(self.slots), len(self._cells))):
+            add_to_cell(counts, self.slots[slot], *self._counts_in(slot))
 
     def add_cell_to(self, counts: Counts, cell: int) -> None:
-        _add(counts, cell, *self._of_freed_slots.get(cell, (0, 0)))
+        add_to_cell(counts, cell, *self._of_freed_slots.get(cell, (0, 0)))
         for slot in self._slots_of(cell):
-            _add(counts, cell, *self._counts_in(slot))
+            add_to_cell(counts, cell, *self._counts_in(slot))
 
     def forget(self, cell: int) -> None:
         self._of_freed_slots.pop(cell, None)
@@ -135,7 +181,10 @@ class DirectCounter:
     rows that are gone, in two steps (see `control/leading/forgetting.py`).
     """
 
-    def __init__(self) -> None:
+    def __init__(self, memory: CounterMemory | None = None) -> None:
+        self._memory = memory or CounterMemory()
+        self._settled = KeptCells(self._memory)
+        """The counts of freed slots and of earlier replicas, for a later process."""
         self._shares: dict[int, tuple[weakref.ref[object], RowCounters]] = {}
         self._next_id = secrets.randbits(_REPLICA_ID_BITS)
         self._is_watched = False
@@ -156,7 +205,9 @@ class DirectCounter:
                     self._stopped[-1].append((number, earlier_rows))
                 if earlier_rows.remembers:
                     earlier_rows.add_to(self._of_earlier_replicas)
+                    earlier_rows.settle()
                 self._earlier_replicas_through = max(self._earlier_replicas_through, earlier_rows.through)
+        rows.keep_in(self._memory, self._settled)
         self._shares[self._next_id] = weakref.ref(holder), rows
         self._next_id += 1
 
@@ -189,6 +240,7 @@ class DirectCounter:
             then = offered[cell]
             if self.nonzero_among([cell]).get(cell) == then:
                 self._of_earlier_replicas.pop(cell, None)
+                self._settled.forget(cell)
                 for _, rows in self._shares.values():
                     rows.forget(cell)
         offered.clear()
@@ -198,9 +250,9 @@ class DirectCounter:
         counts: Counts = {}
         for cell in cells:
             if self._earlier_replicas_through < revision:
-                _add(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
+                add_to_cell(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
             for _, rows in self._shares.values():
-                _add(counts, cell, *rows.close_replaced(cell, revision))
+                add_to_cell(counts, cell, *rows.close_replaced(cell, revision))
         return counts
 
     def nonzero(self) -> Counts:
@@ -214,13 +266,7 @@ class DirectCounter:
         counts: Counts = {}
         for cell in cells:
             self._offered.pop(cell, None)
-            _add(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
+            add_to_cell(counts, cell, *self._of_earlier_replicas.get(cell, (0, 0)))
             for _, rows in self._shares.values():
                 rows.add_cell_to(counts, cell)
         return counts
-
-
-def _add(counts: Counts, cell: int, packets: int, octets: int) -> None:
-    if packets:
-        earlier_packets, earlier_octets = counts.get(cell, (0, 0))
-        counts[cell] = (earlier_packets + packets, earlier_octets + octets)

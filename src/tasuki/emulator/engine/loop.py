@@ -6,7 +6,8 @@ from collections.abc import Iterable, Mapping
 from tasuki.emulator.engine import _native
 from tasuki.emulator.engine.segment import Runner
 from tasuki.fabric import TAG_BYTES
-from tasuki.forwarding.packets import Exit, IngressRule, Records, Rule
+from tasuki.forwarding.kept_counts import KeptCounts
+from tasuki.forwarding.packets import NO_TAG, Exit, IngressRule, Records, Rule
 from tasuki.program_clock import PROGRAM_CLOCK
 
 _VNI_KEY = 1 << 24
@@ -25,6 +26,15 @@ class NativeLoop:
     def __init__(self, budget_bytes: int) -> None:
         self._loop = _native.Loop(budget_bytes - TAG_BYTES, PROGRAM_CLOCK.lead_us)
         self._earlier_counts: list[tuple[int, int, int]] = []
+        self.kept = KeptCounts()
+
+    def keep_counts_in(self, kept: KeptCounts, /) -> None:
+        self.kept = kept
+        self._keep_counts(NO_TAG, NO_TAG)
+
+    def _keep_counts(self, key: int, tag: int) -> None:
+        if (row := self.kept.row(tag)) is not None:
+            self._loop.keep_counts(key, row)
 
     def start_datapath(self, fence_s: float) -> _native.Datapath:
         """Starts a thread on this loop, which from then on may be used only under the datapath's lock."""
@@ -45,6 +55,7 @@ class NativeLoop:
         sources, exits = _words(rule.sources), _exits(rule.exits)
         limits = rule.may_defer, rule.sheds_excess, rule.large_bytes
         self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits, rule.holder)
+        self._keep_counts(tag, tag)
         if machine:
             order = rule.ordering
             self._loop.set_ordering(
@@ -62,6 +73,7 @@ class NativeLoop:
             bounds, exits = _words(rule.bounds), _exits(rule.exits)
             limits = rule.too_big, rule.most_bytes, False, False, rule.most_bytes - rule.growth_bytes
             self._loop.add(_VNI_KEY | vni, rule.tag, bounds, exits, None, 0, *limits)
+            self._keep_counts(_VNI_KEY | vni, rule.tag)
             if rule.lanes:
                 self._loop.set_lanes(_VNI_KEY | vni, rule.lanes.first, rule.lanes.numbers)
 

@@ -5,12 +5,12 @@ import mmap
 from array import array
 from collections.abc import Iterable
 
+from tasuki.emulator.engine.kept_counters import CounterMemory, Counts, counted_slots
+from tasuki.emulator.engine.kept_memory import Region
+
 WORD_BYTES = 8
 WORD_BITS = 64
 WORD_MASK = (1 << WORD_BITS) - 1
-
-Counts = dict[int, tuple[int, int]]
-"""The packets and the bytes of each cell that has counted."""
 
 _HUGE_PAGE_WORDS = (2 << 20) // WORD_BYTES
 
@@ -50,25 +50,26 @@ def room_to_wrap(word_count: int) -> mmap.mmap:
 class Counters:
     """A counter array, or one segment's shards of it: the packets and the bytes of each cell."""
 
-    def __init__(self) -> None:
-        self._slices: dict[range, mmap.mmap] = {}
+    def __init__(self, memory: CounterMemory) -> None:
+        self._memory = memory
+        self._slices: dict[range, Region] = {}
 
-    def values(self, cells: range) -> mmap.mmap:
+    def values(self, cells: range) -> memoryview:
         """Return the buffer in which some of the whole array's cells count."""
         if cells not in self._slices:
-            self._slices = {**self._slices, cells: zeroed(2 * len(cells))}
-        return self._slices[cells]
+            self._slices = {**self._slices, cells: self._memory.for_cells(cells)}
+        return self._slices[cells].words
 
     def nonzero(self) -> Counts:
         counts: Counts = {}
-        for own, values in self._slices.items():
-            words = memoryview(values).cast("Q")
-            counts |= {own[at]: (count, words[2 * at + 1]) for at, count in enumerate(words[::2]) if count}
+        for own, region in self._slices.items():
+            words = region.words
+            counts |= {own[at]: (words[2 * at], words[2 * at + 1]) for at in counted_slots(region, len(own))}
         return counts
 
     def nonzero_among(self, cells: Iterable[int]) -> Counts:
         counts, wanted = Counts(), list(cells)
-        for own, values in self._slices.items():
-            words, places = memoryview(values).cast("Q"), (cell - own.start for cell in wanted if cell in own)
+        for own, region in self._slices.items():
+            words, places = region.words, (cell - own.start for cell in wanted if cell in own)
             counts |= {own[at]: (words[2 * at], words[2 * at + 1]) for at in places if words[2 * at]}
         return counts

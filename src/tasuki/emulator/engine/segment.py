@@ -3,7 +3,7 @@
 import contextlib
 import random
 from array import array
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from mmap import mmap
 from typing import NamedTuple
@@ -17,7 +17,8 @@ from tasuki.emulator.engine.codegen.program import QUEUE_WORDS, QUEUES, Compiled
 from tasuki.emulator.engine.codegen.statements import Region
 from tasuki.emulator.engine.digests import DigestRing
 from tasuki.emulator.engine.direct import DirectCounter
-from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, Counts, wrapping, zeroed
+from tasuki.emulator.engine.kept_counters import CounterMemory, Counts
+from tasuki.emulator.engine.memory import WORD_BITS, WORD_BYTES, Counters, wrapping, zeroed
 from tasuki.emulator.engine.replica import Bank, Exclusive, Replica
 from tasuki.emulator.engine.row_format import RowFormat
 from tasuki.emulator.engine.sandbox import Sandbox, cells_of
@@ -156,6 +157,8 @@ class RunningSegment:
         # Both kinds of counter are keyed by the name that a counter has in an epoch.
         self._counters: dict[str, Counters] = {}
         self._direct: dict[str, DirectCounter] = {}
+        self.counter_memory: Callable[[str], CounterMemory] = lambda _: CounterMemory()
+        """Says where a declared counter is to count, once a runner first needs it."""
         self.digests = {name: DigestRing(widths) for name, widths in image.compiled.digest_widths.items()}
 
     def restarted(self) -> "RunningSegment":
@@ -174,9 +177,13 @@ class RunningSegment:
         """Returns a bank that can be written to, with no writes yet. Its rows count in this epoch."""
         replica = Replica(bank, self.image.formats, exclusive)
         for table, counter in self.image.direct.items():
-            direct = self._direct.setdefault(in_epoch(counter, epoch), DirectCounter())
-            direct.add_replica(replica, replica.counters[table])
+            if (name := in_epoch(counter, epoch)) not in self._direct:
+                self._direct[name] = DirectCounter(self._memory_of(counter, epoch))
+            self._direct[name].add_replica(replica, replica.counters[table])
         return replica
+
+    def _memory_of(self, counter: str, epoch: int) -> CounterMemory:
+        return CounterMemory() if is_added(counter) else self.counter_memory(in_epoch(counter, epoch))
 
     def bind(
         self,
@@ -274,7 +281,7 @@ class RunningSegment:
 
     def _buffer(
         self, region: Region, replica: Replica, cells: Mapping[str, tuple[Cells, Shape]], epoch: int
-    ) -> mmap:
+    ) -> mmap | memoryview:
         match region.kind:
             case "values" | "marks":
                 held, shape = cells[region.name]
@@ -282,8 +289,9 @@ class RunningSegment:
                 return values if region.kind == "values" else marks
             case "counter":
                 counter = self.image.arrays[region.name]
-                whole = self._counters.setdefault(in_epoch(counter.whole_name, epoch), Counters())
-                return whole.values(counter.cells)
+                if (name := in_epoch(counter.whole_name, epoch)) not in self._counters:
+                    self._counters[name] = Counters(self._memory_of(counter.whole_name, epoch))
+                return self._counters[name].values(counter.cells)
             case "forks":
                 return zeroed(self.image.compiled.fork_words)
             case "digests":

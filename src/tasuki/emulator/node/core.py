@@ -33,8 +33,8 @@ from tasuki.forwarding import (
     NOT_DROPS,
     TICK_S,
     Binding,
-    BufferNote,
     Changed,
+    Delivery,
     Grown,
     HangUp,
     Invited,
@@ -48,6 +48,7 @@ from tasuki.forwarding import (
     Snapshot,
 )
 from tasuki.forwarding.cpu_port import Entered, PacketsIn
+from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.machine import Notice
 from tasuki.forwarding.machine.custody import NO_LOG
 from tasuki.forwarding.node import RETRY_S
@@ -92,10 +93,11 @@ class Node:
         catch_up_s: float = CATCH_UP_S,
         may_batch: bool = True,
         new_datapath: NewDatapath = native_datapath,
+        kept_counts: KeptCounts | None = None,
         disk: Path | None = None,
     ) -> None:
         self.name = name
-        self.has_left = False
+        self.has_left = self._is_leaving = False
         self._cabling, self._directory = fabric.cabling(name), directory
         self._on_change, self._on_traffic, self._on_passing = on_change, on_traffic, on_passing
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
@@ -103,6 +105,10 @@ class Node:
         self._datapath, packet_loop, fast_path = new_datapath(
             fabric.metadata_budget_bytes, fence_s, lambda: load.export_interval_s(time.monotonic())
         )
+        self._kept_counts = kept_counts or KeptCounts()
+        self._datapath.lock()
+        packet_loop.keep_counts_in(self._kept_counts)
+        self._datapath.unlock(0)
         self._log = RegisterLog(disk) if disk else None
         self._machine = NodeMachine(
             name,
@@ -188,6 +194,7 @@ class Node:
 
         An endpoint first leaves its hosts' sockets to its successor, and sends on what it has read.
         """
+        self._is_leaving = True
         if self._hosts:
             with self.exclusive():
                 self._hosts.leave()
@@ -329,7 +336,7 @@ class Node:
     def enter_numbered(self, order: NumberedPacketsOrder) -> Entered:
         """Takes a controller's packets once."""
         with self.exclusive():
-            if (origin := self._machine.origin_of_cpu_port(order.deployment)) is None:
+            if self._is_leaving or (origin := self._machine.origin_of_cpu_port(order.deployment)) is None:
                 raise ConflictError(f"The CPU port is not at {self.name} at present.")
             return self.cpu_ports.enter_once(
                 order, origin, functools.partial(self.enter, order.deployment, vni=None)
@@ -421,10 +428,6 @@ class Node:
 
     def strays(self) -> dict[int, int]:
         return self._machine.strays()
-
-    def buffer_note(self, boot: str, sequence: int) -> BufferNote:
-        with self.exclusive():
-            return self._machine.buffer_note(boot, sequence)
 
     def last_transfer(self) -> int:
         return self._machine.last_transfer()
@@ -626,7 +629,11 @@ class Node:
         elif isinstance(notice, Rewritten):
             self._grown.remember(notice)
         elif isinstance(notice, PacketsIn):
-            self.cpu_ports.put_packets(notice)
+            with self._kept_counts.delivering(notice.deployment, notice.count):
+                self.cpu_ports.put_packets(notice)
+        elif isinstance(notice, Delivery) and self._hosts:
+            with self._kept_counts.delivering(notice.deployment, notice.count):
+                self._hosts.send(notice)
         elif self._hosts:
             self._hosts.send(notice)
 

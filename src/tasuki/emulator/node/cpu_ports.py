@@ -11,7 +11,7 @@ import time
 import weakref
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from cachetools import LRUCache
@@ -44,11 +44,26 @@ class Bequest(NamedTuple):
     is_sealed: bool
 
 
-class _Senders(NamedTuple):
-    """A deployment's record of the packet-outs that have been dealt with here, by their sender."""
+class SavedSenders(NamedTuple):
+    """A record of packet-outs that an endpoint leaves to its next process. `numbers` are starts and stops."""
 
     name: str
-    numbers: LRUCache[str, range]
+    version: int
+    numbers: dict[str, tuple[int, int]]
+
+
+@dataclass(slots=True)
+class _Senders:
+    """A deployment's record of the packet-outs that have been dealt with here, by their sender.
+
+    `version` last took any. A record that `is_inherited` holds only for that version, since another may have
+    had its CPU port elsewhere while no process was here to hear of it.
+    """
+
+    name: str
+    numbers: LRUCache[str, range] = field(default_factory=lambda: LRUCache(_MOST_SENDERS))
+    version: int = 0
+    is_inherited: bool = False
 
 
 class CpuPorts:
@@ -129,6 +144,26 @@ class CpuPorts:
             else:
                 self._queues[deployment] = queue
 
+    def bequeath_senders(self) -> dict[str, SavedSenders]:
+        """Return the records of packet-outs, once no more can enter."""
+        return {
+            deployment: SavedSenders(
+                each.name, each.version, {s: (r.start, r.stop) for s, r in each.numbers.items()}
+            )
+            for deployment, each in self._senders.items()
+        }
+
+    def inherit_senders(self, records: Mapping[str, SavedSenders]) -> None:
+        for deployment, saved in records.items():
+            record = self._senders[deployment] = _Senders(
+                saved.name, version=saved.version, is_inherited=True
+            )
+            record.numbers.update({sender: range(*bounds) for sender, bounds in saved.numbers.items()})
+
+    def log_content(self) -> bytes:
+        """Return what `start_log` needs of this process."""
+        return self._log.content() if self._log else b""
+
     def _require_queues(self) -> None:
         if self._has_left:
             raise UnavailableError("This process has left its queues to its successor.")
@@ -189,8 +224,10 @@ class CpuPorts:
         self, order: NumberedPacketsOrder, origin: Origin, enter: Callable[[list[bytes]], None]
     ) -> Entered:
         """Give `enter` each of a sender's numbered packet-outs that is sure not to have entered before."""
-        if (record := self._senders.get(order.deployment)) is None:
-            record = self._senders[order.deployment] = _Senders(secrets.token_hex(8), LRUCache(_MOST_SENDERS))
+        record = self._senders.get(order.deployment)
+        if record is None or (record.is_inherited and record.version != origin.version):
+            record = self._senders[order.deployment] = _Senders(secrets.token_hex(8))
+        record.version, record.is_inherited = origin.version, False
         entrance = Entrance(origin, record.name)
         if order.made_for != entrance:
             return Entered(entrance)
@@ -202,7 +239,8 @@ class CpuPorts:
 
     def forget_senders(self, deployment: str) -> None:
         """Call this while the CPU port is elsewhere, since packet-outs may enter there meanwhile."""
-        self._senders.pop(deployment, None)
+        if (record := self._senders.get(deployment)) and not record.is_inherited:
+            del self._senders[deployment]
 
     def _book(self, deployment: str, losses: Mapping[str, int]) -> None:
         for reason, lost in losses.items():

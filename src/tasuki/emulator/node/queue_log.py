@@ -5,6 +5,9 @@ messages leave the node. So the queues that a successor recovers have every mess
 give no packet-in twice. The successor only offers them to the leader, as sealed queues: see
 `rollout/hardware/stored_queues.py`.
 
+A process that is terminated also leaves its log on its disk. That log is final, and the leader takes its
+queues only if the last boot that it heard is among the log's boots. So an old disk gives nothing twice.
+
 Each record has its length in front. The first is the `Boots` that have had the queues, and the others are
 `_Change`s.
 """
@@ -75,6 +78,9 @@ class QueueLog:
         if self._file and (now_s := time.monotonic()) >= self._offer_again_s:
             self._offer_again_s = now_s + _OFFER_EVERY_S
             self._is_kept = self._offer(self._file)
+
+    def content(self) -> bytes:
+        return os.pread(self._file.fileno(), self._file.tell(), 0) if self._file else b""
 
     def discard(self) -> None:
         """Leave nothing for a successor to recover."""

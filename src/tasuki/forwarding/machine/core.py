@@ -289,7 +289,7 @@ class NodeMachine(Inspection):
 
     def forget(self, deployment: str) -> None:
         """Drops all that is left of a deleted deployment, whose id is never used again."""
-        self._traffic.books.counts.pop(deployment, None)
+        self._traffic.books.forget(deployment)
         self._traffic.buffer.forget(deployment)
         self._committed.pop(deployment, None)
         self._closing.deliveries.forget(deployment)
@@ -583,6 +583,7 @@ class NodeMachine(Inspection):
         self.reports_passing_packets |= bool(routes.copiers)
         self._newest_held = max(self._newest_held, generation.number)
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
+        self._traffic.loop.kept.assign((vertex.tag for vertex in generation.vertices), routes.deployment)
         self._note_change()
         return generation
 

@@ -8,7 +8,7 @@ from tasuki.forwarding.machine.custody import Cells, Copies, Custody
 from tasuki.forwarding.machine.custody.log import Checkpoint, Record
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.node import BufferNote, NodeRoutes, Progress
+from tasuki.forwarding.node import NodeRoutes, Progress
 from tasuki.forwarding.packets import Runner
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Holding, Stamp
@@ -74,13 +74,6 @@ class Inspection:
     def strays(self) -> dict[int, int]:
         return self._traffic.ports.strays.uncounted()
 
-    def buffer_note(self, boot: str, sequence: int) -> BufferNote:
-        self._custody.account()
-        counts, buffered = self._traffic.books.counts, dict(+self._traffic.buffer.packets)
-        no_path = {deployment: each["no_path"] for deployment, each in counts.items() if each["no_path"]}
-        entered = {each: counts[each]["entered"] for each in (*buffered, *no_path) if each in counts}
-        return BufferNote(boot, sequence, buffered, no_path, entered, self.strays())
-
     def last_transfer(self) -> int:
         return self._traffic.ports.last_transfer
 
@@ -90,7 +83,7 @@ class Inspection:
 
     def count_outside(self, deployment: str, reason: str, packets: int) -> None:
         """For drops before a packet has entered a generation, or after it has left."""
-        self._traffic.books.counts[deployment][reason] += packets
+        self._traffic.books.count_outside(deployment, reason, packets)
 
     def routes_by_vni(self) -> dict[int, NodeRoutes]:
         """Returns the newest installed routes that have each of this endpoint's ports."""

@@ -10,24 +10,24 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, BufferNote, NodeReport, Phase
+from tasuki.forwarding import NO_DEPLOYMENT, NOT_DROPS, NodeReport, Phase
 from tasuki.forwarding.cpu_port import OVER_RATE, UNREAD
 from tasuki.forwarding.node import (
     DIGEST_SWITCH_FAILURE,
     ENTERED_OR_REPLICATED,
     NEVER_ENTERED,
     UNKNOWN_FATE,
-    UNSENT_PACKET_OUTS,
     WAITING,
     QueueSummary,
 )
-from tasuki.rollout.counts.counters import retire_pipeline
+from tasuki.rollout.counts import last_counts
+from tasuki.rollout.counts.counters import retire_pipeline, take_last_counters
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import differences, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import Event, State
-from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates, is_kept
+from tasuki.rollout.model.totals import add_to_totals, is_kept
 from tasuki.rollout.model.vni_transfers import unheard_transfers
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.observed import Observed
@@ -39,17 +39,27 @@ _OUTSIDE_THE_ROUTES = ("fabric_overload", "endpoint_overload", "host_unreachable
 # Packets and counters
 
 
-def absorb(
-    state: State, node: str, report: NodeReport, before_restart: NodeReport | None, now_s: float
-) -> None:
+def absorb_report(situation: Situation, node: str) -> None:
+    """Take in the counts of a node's latest report, after those with which its earlier boots ended."""
+    state, now_s = situation.state, situation.now_s
+    report, before_restart = situation.observed.reports[node], situation.observed.before_restart.get(node)
+    if (tally := state.tallies.get(node)) and tally.boot != report.boot:
+        if before_restart and before_restart.boot == tally.boot:
+            absorb(state, node, before_restart, now_s)
+        state.tallies[node] = structs.replace(
+            _with_last_counts(situation, node, report),
+            void_queues=tally.void_queues,
+            are_queues_written_off=tally.are_queues_written_off,
+        )
+    absorb(state, node, report, now_s)
+
+
+def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
     """Take in a node's counts. What it has forgotten since the last report moves to the totals."""
     tally = state.tallies.get(node) or Tally()
     if (report.boot, report.sequence) == (tally.boot, tally.sequence):
         return
     void_queues, are_queues_written_off = tally.void_queues, tally.are_queues_written_off
-    if before_restart and before_restart.boot == tally.boot != report.boot:
-        absorb(state, node, before_restart, None, now_s)
-        tally = state.tallies[node]
     if (report.boot, report.pipeline) != (tally.boot, tally.pipeline):
         retire_pipeline(state, node, now_s)
         tally = structs.replace(tally, counters={})
@@ -62,9 +72,6 @@ def absorb(
             void_queues = tuple(report.sealed_queues) if tally.boot else ()
         else:
             _report_unknown_digests(state, node, tally, now_s)
-        for note in report.inherited_notes:
-            if note.boot not in tally.noted_boots:
-                _count_unreported_buffers(state, node, note, tally if note.boot == tally.boot else Tally())
 
     balances = {number: each for number, each in tally.balances.items() if number in state.generations}
     earlier = {**tally.admitted, **report.once_admitted}
@@ -98,7 +105,7 @@ def absorb(
         left=tuple(sorted(left)),
         counting=_counting(state, node, tally, report),
         strays=report.strays,
-        noted_boots=tuple(note.boot for note in report.inherited_notes),
+        recovered_boots=tally.recovered_boots,
         last_transfer=max(tally.last_transfer, report.last_transfer),
         heard_s=now_s,
         queued_packet_ins=report.queued_packet_ins,
@@ -108,6 +115,25 @@ def absorb(
         void_queues=tuple(name for name in void_queues if name in report.sealed_queues),
         waiting=report.waiting,
     )
+
+
+def _with_last_counts(situation: Situation, node: str, report: NodeReport) -> Tally:
+    """Complete the tally of a boot that has ended. Add later boots that were never heard to the totals.
+
+    A restore counts the packets of the routes that it ends by itself, and so takes only the counters.
+    """
+    state = situation.state
+    if ended := last_counts.unheard(state.tallies[node], report):
+        take_last_counters(state, node, ended[0])
+    tally = state.tallies[node]
+    if tally.stand_ins or not ended:
+        return structs.replace(tally, recovered_boots=())
+    for never_heard in ended[1:]:
+        _count_lost_strays(state, node, never_heard.strays)
+        for deployment, counts in never_heard.counts.items():
+            add_to_totals(state, deployment, counts=counts)
+    tally = last_counts.with_packet_counts(situation, node, tally, ended[0])
+    return structs.replace(tally, recovered_boots=tuple(each.boot for each in ended))
 
 
 def _sealed_queues(report: NodeReport, void: tuple[str, ...]) -> Mapping[str, QueueSummary]:
@@ -168,25 +194,6 @@ def _strays_by_deployment(state: State, endpoint: str, strays: Mapping[int, int]
     return owned + Counter({NO_DEPLOYMENT: sum(unclaimed.values())})
 
 
-def _count_unreported_buffers(state: State, rack: str, note: BufferNote, reported: Tally) -> None:
-    """Count the packets that a crashed rack took in after its last stored report, and had not sent on.
-
-    They may have left just after the note. So their fate is unknown. They do not count as `entered`,
-    which may never be too high.
-    """
-    if note.sequence < reported.sequence:
-        return
-    lost = _strays_by_deployment(state, rack, Counter(note.strays) - Counter(reported.strays))
-    for deployment, entered in note.entered.items():
-        counts = Counter(reported.counts.get(deployment))
-        undelivered = note.buffered.get(deployment, 0) + note.no_path.get(deployment, 0) - counts["no_path"]
-        lost[deployment] += max(0, min(undelivered, entered - counts["entered"]))
-    for deployment in sorted((+lost).keys() & state.deployments.keys()):
-        add_unknown_fates(state, deployment, lost[deployment])
-        totals = state.totals[deployment]
-        state.totals[deployment] = replace(totals, overestimate=totals.overestimate + lost[deployment])
-
-
 def book_dead_queues(situation: Situation) -> None:
     """Count what waited for controllers on the nodes that are gone. Those nodes may never restart.
 
@@ -200,7 +207,7 @@ def book_dead_queues(situation: Situation) -> None:
         if not (tally.queued or tally.sealed_queues) or has_a_successor or not is_gone(situation, node):
             continue
         since_s = situation.now_s if tally.queues_orphaned_s is None else tally.queues_orphaned_s
-        is_awaited = situation.now_s < since_s + situation.policy.await_recovered_queues_s
+        is_awaited = situation.now_s < since_s + situation.policy.await_successor_s
         if is_awaited and node in situation.observed.dead and not state.stop:
             if tally.queues_orphaned_s is None:
                 state.tallies[node] = structs.replace(tally, queues_orphaned_s=since_s)
@@ -391,14 +398,6 @@ def unexplained_packets(state: State, deployment: str) -> int:
     counts = _with_totals(state, deployment, _added_up(_counts_by_deployment(state.tallies)))
     in_generations = sum(balance_of(state, each) + each.lost for each in state.generations_of(deployment))
     return inside(counts) - in_generations
-
-
-def with_unsent_packet_outs(situation: Situation, deployment: str, doubtful: int, pathless: int = 0) -> State:
-    """Count packet-outs that were given up. The `doubtful` may have entered, and then count twice."""
-    state = situation.state.draft()
-    add_unknown_fates(state, deployment, doubtful)
-    add_to_totals(state, deployment, counts={UNSENT_PACKET_OUTS: doubtful + pathless, "no_path": pathless})
-    return state
 
 
 def report_count_gap(situation: Situation, deployment: str, why: str) -> None:

@@ -3,7 +3,7 @@
 A copy of a segment counts from when it was loaded, and its counts only rise. While no route can run it, its
 switch reports them, and they are in the switch's *tally*. While it is `counting`, the leader stores them in a
 *checkpoint*: now and then, and before it shows them. When the pipeline goes, the higher of the two moves to
-the deployment's totals.
+the deployment's totals. If the switch's process has ended, its next one first brings the very last counts.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Set
@@ -14,6 +14,8 @@ from msgspec import structs
 
 from tasuki.errors import ConflictError
 from tasuki.forwarding.epochs import epoch_and_counter, in_epoch, of_epoch
+from tasuki.forwarding.node import LastCounts
+from tasuki.rollout.counts.last_counts import is_successor_due
 from tasuki.rollout.model.count_records import Arrays, Cells, Checkpoint, Tally, Totals
 from tasuki.rollout.model.state import Event, State
 from tasuki.rollout.model.totals import add_cells, add_to_totals, owner_of, uncleared
@@ -210,6 +212,51 @@ def _without(arrays: Arrays, doomed: Doomed) -> Arrays:
     return kept
 
 
+def take_last_counters(state: State, switch: str, last: LastCounts) -> None:
+    """Store what the copies on a switch had counted when its process ended. They then lack nothing.
+
+    A copy that had cells set without it still lacks what it counted in those cells afterwards.
+    """
+    tally = state.tallies[switch]
+    if last.pipeline != tally.pipeline:
+        return
+    copies = [CopyId(switch, segment, tally.boot, tally.pipeline) for segment in tally.counting]
+    for copy in copies:
+        _raise_checkpoint(state, copy, last.counters.get(copy.segment, {}))
+    lacking = tuple(copy.segment for copy in copies if is_overruled(state, copy))
+    state.tallies[switch] = structs.replace(tally, counting=lacking)
+
+
+def write_off(given: Situation, copies: Iterable[CopyId]) -> State:
+    """Give up the last counts of dead copies, before any cell is set. They would be added to what is set."""
+    state = given.draft().state
+    for copy in copies:
+        if not is_loaded(state, copy) or copy.segment not in (tally := state.tallies[copy.switch]).counting:
+            continue
+        if not tally.is_loss_booked:
+            _book_lost_copies(
+                state, copy.switch, structs.replace(tally, counting=(copy.segment,)), given.now_s
+            )
+        others = tuple(segment for segment in tally.counting if segment != copy.segment)
+        state.tallies[copy.switch] = structs.replace(tally, counting=others)
+    return state
+
+
+def keep_later_counts(state: State, latest: State, switch: str, now_s: float) -> None:
+    """Add to a backup's `state` what is known since of a switch's copies. Both tallies are of one boot."""
+    later = latest.tallies[switch]
+    if state.tallies[switch].pipeline != later.pipeline:
+        retire_pipeline(state, switch, now_s)
+        state.tallies[switch] = structs.replace(state.tallies[switch], pipeline=later.pipeline, counters={})
+    state.tallies[switch] = structs.replace(
+        state.tallies[switch], counting=later.counting, is_loss_booked=later.is_loss_booked
+    )
+    for segment in _segments(latest, switch, later):
+        if owner_of(segment) in state.deployments:
+            copy = CopyId(switch, segment, later.boot, later.pipeline)
+            _raise_checkpoint(state, copy, _stored(latest, switch, segment))
+
+
 def retire_pipeline(state: State, switch: str, now_s: float) -> None:
     """Move the counts of a pipeline that has gone to the totals. Book the copies that were still counting."""
     tally = state.tallies.get(switch) or Tally()
@@ -225,7 +272,8 @@ def book_deaths(situation: Situation) -> None:
     state = situation.state
     for switch in sorted({*situation.observed.down, *situation.observed.dead}):
         tally = state.tallies.get(switch)
-        if tally and tally.counting and not tally.is_loss_booked and is_gone(situation, switch):
+        is_lost = is_gone(situation, switch) and not is_successor_due(situation, switch)
+        if tally and tally.counting and not tally.is_loss_booked and is_lost:
             _book_lost_copies(state, switch, tally, situation.now_s)
             state.tallies[switch] = structs.replace(tally, is_loss_booked=True)
 

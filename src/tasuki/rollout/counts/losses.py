@@ -189,7 +189,7 @@ def _unreported(situation: Situation, closed: Generation, source: str) -> int:
     All that they got so from a copier may have been copies, which its balance lacks too.
     """
     state = situation.state
-    if closed.number in state.tallies[source].left:
+    if closed.number in (*state.tallies[source].left, *state.tallies[source].closed):  # Its counts are final.
         return 0
     reported = state.tallies[source].admitted.get(closed.number, {}).get(source, 0)
     if source in closed.routing.copiers or (situation.up(source) and not situation.holds(source, closed)):
@@ -262,7 +262,7 @@ def _unwitnessed_copies(situation: Situation, closed: Generation) -> int:
     """
     state, most = situation.state, 0
     for copier in closed.routing.copiers:
-        has_crashed = copier in closed.restarted or is_gone(situation, copier)
+        has_crashed = copier in closed.restarted | closed.recounted or is_gone(situation, copier)
         is_unwitnessed = not closed.unheard.isdisjoint(neighbours_in(closed).get(copier, ()))
         if has_crashed and is_unwitnessed and closed.number not in state.tallies[copier].closed:
             most = max(most, _exits_since_report(state, closed, copier))

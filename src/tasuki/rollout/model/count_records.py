@@ -52,8 +52,8 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     """Whether the node is known to have died while it was counting, and that has been reported."""
     strays: Mapping[int, int] = {}
     """By VNI, the packets that the node keeps for unopened ports. They are lost if it restarts."""
-    noted_boots: tuple[str, ...] = ()
-    """A rack's earlier boots whose `BufferNote`s have been counted."""
+    recovered_boots: tuple[str, ...] = ()
+    """The boots just before this one whose last packet counts are in the totals."""
     last_transfer: int = 0
     """The latest transfer of a VNI that the rack has heard of, in this boot or an earlier one."""
     heard_s: float = 0.0
@@ -127,11 +127,15 @@ class Checkpoint:
 
 @dataclass(frozen=True, slots=True)
 class AwaitedCounts:
-    """A node in this `boot` has yet to give its final counts of this generation, and of earlier ones."""
+    """A node in this `boot` has yet to give its final counts of this generation, and of earlier ones.
+
+    `since` is the earliest generation for which it is awaited.
+    """
 
     boot: str
     generation: int
     is_source: bool
+    since: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -142,7 +146,7 @@ class Unsettled:
     crashed: frozenset[str] = frozenset()
     """The sources whose last counts will never come."""
     given_up: frozenset[str] = frozenset()
-    """The sources for which a gap was reported on the operator's word. They may yet answer."""
+    """The sources for which a gap was reported, although their last counts have come or may yet come."""
     beyond_balances: int = 0
     """What forgotten generations booked as lost beyond their balances, to cover unreported packets."""
     feared_lost: int = 0
@@ -166,3 +170,5 @@ class Totals:
     """By how much `switch_failure` exceeded what the other counts explain, when they were last settled."""
     counter_writes: int = 0
     """How often any cells of its counters have been set."""
+    held_packet_outs: Mapping[str, int] = field(default_factory=dict)
+    """By stream, the packet-outs that wait in the leader for their rack, and that no relay would resend."""

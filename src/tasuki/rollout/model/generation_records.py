@@ -65,7 +65,9 @@ class Generation:
     """The `invited` endpoints that were known to run no more when it was laid."""
     unheard: frozenset[str] = frozenset()
     restarted: frozenset[str] = frozenset()
-    """Its racks and copiers that have restarted since it was committed."""
+    """Its racks and copiers that have restarted since it was committed, and have lost their last counts."""
+    recounted: frozenset[str] = frozenset()
+    """Its nodes whose last counts came from their next process, and are later than their balances."""
     has_leave_to_drop: bool = False
     """The generation strands flows, and has done so since a drain allowed drops."""
     borrows_from: frozenset[int] = frozenset()

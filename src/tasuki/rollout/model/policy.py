@@ -64,8 +64,8 @@ class Policy:
     """A node that no sweep could reach for this long drops its oldest buffered packets when it returns."""
     give_up_a_holder_after_s: float = 60.0
     """A switch that the operator has declared off is given up once it has been silent this long."""
-    await_recovered_queues_s: float = 4.0
-    """A crashed node has this long to restart with its packet-ins and digests, before they count as lost."""
+    await_successor_s: float = 4.0
+    """A crashed node has this long to restart with its queues and counts, before they are called lost."""
     short_absence_s: float = 3.0
     """A status, or another tenant's edit, waits this long for a rack or a holder that may soon be back."""
     rebuild_after_s: float = 8.0

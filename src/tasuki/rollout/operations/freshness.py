@@ -23,6 +23,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.forwarding.reports import UNAWAITED_WITHIN_S
 from tasuki.rollout.counts.accounts import silent_since_s
 from tasuki.rollout.counts.losses import Damage, is_hit, lost_packets
 from tasuki.rollout.model.generation_records import Generation, Stage
@@ -34,11 +35,14 @@ from tasuki.rollout.view.situation import Counted, Situation
 
 
 def counts_age_s(counted: Counted, deployment: str, now_s: float) -> float | None:
-    """Return the age of a deployment's stored counts, or None if this leader has stored none yet."""
+    """Return the age of a deployment's stored counts, or None if this leader has stored none yet.
+
+    A node keeps a drop for up to `UNAWAITED_WITHIN_S`, so its silence also hides the drops just before.
+    """
     if (then := counted.basis) is None:
         return None
     gaps_s = _unheard_racks_s(then) if deployment == NO_DEPLOYMENT else _gaps_s(then, deployment)
-    unnoticed_s = min(counted.until_s, then.now_s - then.policy.noticing_silence_s)
+    unnoticed_s = min(counted.until_s, then.now_s - then.policy.noticing_silence_s) - UNAWAITED_WITHIN_S
     return max(0.0, now_s - min([unnoticed_s, *gaps_s]))
 
 
@@ -80,7 +84,7 @@ def _unheard_since_s(then: Situation, generation: Generation) -> Iterator[float]
     elif generation.number in observed.troubled:
         yield observed.troubled_since_s[generation.number] - then.policy.noticing_silence_s
     for node in unheard:
-        yield silent_since_s(then, node, then.state)
+        yield silent_since_s(then, node, then.state) - (0 if node in racks else UNAWAITED_WITHIN_S)
 
 
 # Withholding them

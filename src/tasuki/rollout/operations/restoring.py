@@ -16,7 +16,7 @@ from msgspec import structs
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding.node import WAITING
 from tasuki.place import Network, gate
-from tasuki.rollout.counts import accounts, counters
+from tasuki.rollout.counts import accounts, counters, settlement
 from tasuki.rollout.hardware.changes import forget_lost_detours
 from tasuki.rollout.model.count_records import Tally, Totals
 from tasuki.rollout.model.deployment_records import Deployment, Release
@@ -79,10 +79,7 @@ def restored(
     if latest:
         _keep_packet_counts(state, latest, now_s)
         _raise_packet_counts(state, saved)
-    for name, counts in accounts.packet_counts(state).items():
-        is_from_the_backup = name in state.deployments and not (latest and name in latest.deployments)
-        if is_from_the_backup and (surplus := -accounts.inside(counts)) > 0:
-            add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
+    _complete_the_backups_counts(situation, latest, running)
     _keep_queues(state, latest)
     state.vni_owners.update(running.vni_owners)
     _keep_routes_that_the_backup_lacks(situation, running)
@@ -109,6 +106,18 @@ def _take_back(situation: Situation, deployment: Deployment, latest: State | Non
         state.generations[empty.number] = empty
     situation.change_run_state(deployment, RunCause.RESTORE)
     situation.update_deployment(deployment, stuck=())
+
+
+def _complete_the_backups_counts(situation: Situation, latest: State | None, running: State) -> None:
+    """See to the deployments whose packet counts come from the backup alone."""
+    state = situation.state
+    for name, counts in accounts.packet_counts(state).items():
+        if name not in state.deployments or (latest and name in latest.deployments):
+            continue
+        if (surplus := -accounts.inside(counts)) > 0:
+            add_to_totals(state, name, counts={"entered": surplus})  # Racks had reported at different times.
+        if not latest and name not in running.deployments:
+            settlement.await_running_nodes(situation, name, inside=accounts.inside(counts))
 
 
 def _keep_routes_that_the_backup_lacks(situation: Situation, latest: State) -> None:
@@ -177,8 +186,8 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
             _book_unreported_entries(situation.state, ended, gone)
             why = f"The last counts of {in_words(gone)} were lost in a restore."
             accounts.report_count_gap(situation, deployment.id, why)
-        if not any(map(situation.up, ended.unheard)):
-            _book_unexplained_packets(situation, deployment.id)
+        lost = 0 if any(map(situation.up, ended.unheard)) else _unexplained_packets(situation, deployment.id)
+        settlement.fear_losses(situation.state, deployment.id, lost, crashed=gone)
 
 
 def _has_lost_its_counts(situation: Situation, rack: str, before: State) -> bool:
@@ -205,13 +214,12 @@ def _book_unreported_entries(state: State, ended: Generation, racks: Iterable[st
             )
 
 
-def _book_unexplained_packets(situation: Situation, deployment: str) -> None:
-    """Count as lost what has entered and not come out, unless later routes have it in their books."""
-    state = situation.state
-    if (lost := accounts.unexplained_packets(state, deployment)) > 0:
-        add_unknown_fates(state, deployment, lost)
+def _unexplained_packets(situation: Situation, deployment: str) -> int:
+    """Count what has entered and not come out, unless later routes have it in their books."""
+    if (lost := max(0, accounts.unexplained_packets(situation.state, deployment))) > 0:
         message = f"Up to {lost} packets were lost in the restore."
         situation.record("packets_lost", message, deployment=deployment)
+    return lost
 
 
 def _keep_queues(state: State, latest: State | None) -> None:
@@ -226,13 +234,11 @@ def _keep_queues(state: State, latest: State | None) -> None:
 
 
 def _keep_losses(state: State, latest: State, now_s: float) -> None:
-    """Losses stay booked. A program's counts go back too, if they have left their switches since."""
+    """Losses stay booked. A program's counts go back too, if they left their switches or are cleared."""
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         ours, theirs = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
-        in_backup, is_short = dict(counters.last_known(state, name)), theirs.counters != ours.counters
-        for (switch, segment), arrays in counters.last_known(latest, name):
-            may_forget = latest.stop is not None or latest.tallies[switch].silent_since_s is not None
-            is_short |= may_forget and any(arrays.values()) and arrays != in_backup.get((switch, segment))
+        was_cleared = latest.deployments[name].counter_epoch != state.deployments[name].counter_epoch
+        is_short = was_cleared or theirs.counters != ours.counters
         state.totals[name] = replace(
             ours,
             register_losses=max(ours.register_losses, theirs.register_losses),
@@ -270,6 +276,7 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
             queued_digests=tally.queued_digests,
             sealed_queues=tally.sealed_queues,
         )
+        counters.keep_later_counts(state, latest, node, now_s)
     for name in sorted(state.deployments.keys() & latest.deployments.keys()):
         in_backup_totals, so_far = state.totals.get(name, Totals()), latest.totals.get(name, Totals())
         state.totals[name] = replace(
@@ -277,9 +284,11 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
             counts=so_far.counts,
             unsettled=so_far.unsettled,
             overestimate=so_far.overestimate,
+            held_packet_outs=so_far.held_packet_outs,
         )
         if lost := sum(generation.lost for generation in latest.generations_of(name)):
-            add_unknown_fates(state, name, lost)
+            restarted = frozenset[str]().union(*(each.restarted for each in latest.generations_of(name)))
+            settlement.fear_losses(state, name, lost, crashed=restarted)
 
 
 def _raise_packet_counts(state: State, saved: State) -> None:

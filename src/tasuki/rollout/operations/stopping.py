@@ -183,8 +183,8 @@ def _save_counts(given: Situation) -> State:
     state = situation.state
     if not state.stop:
         raise ConflictError("The cluster was started again before its stop had ended.")
-    for node, report in situation.observed.reports.items():
-        accounts.absorb(state, node, report, situation.observed.before_restart.get(node), situation.now_s)
+    for node in situation.observed.reports:
+        accounts.absorb_report(situation, node)
     losses.date_reports(situation, given.state, situation.observed.reports)
     if accounts.have_tallies_moved(given.state, state):
         # Without an event, counts alone might not be stored at once.

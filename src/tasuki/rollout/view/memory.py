@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, field, replace
 
@@ -14,6 +14,7 @@ from tasuki.rollout.model.indexed import Stamp
 from tasuki.rollout.view.budget import Budget
 from tasuki.rollout.view.route_orders import RouteOrders
 
+_KEPT_SERIALS = 4096
 _KEPT_DETOURS = 1024
 
 
@@ -104,8 +105,19 @@ class Memory:
     """By deployment, the last release for which no harmless early routes were found."""
     collecting: Budget = field(default_factory=Budget)
     """For the detours that garbage collection causes."""
+    serials: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=_KEPT_SERIALS))
+    """The state's latest serials, each with the last time at which a step found it."""
     faults: list[tuple[str | None, Exception]] = field(default_factory=list)
     """Bugs that were contained and are yet to be logged, each with the deployment that met it."""
+
+    def note_serial(self, serial: int, now_s: float) -> None:
+        if self.serials and self.serials[-1][1] == serial:
+            self.serials.pop()
+        self.serials.append((now_s, serial))
+
+    def serial_by(self, time_s: float) -> float:
+        """Return a serial above which all were given out after this time, by this leader's own clock."""
+        return next((serial for found_s, serial in self.serials if found_s >= time_s), math.inf)
 
     def put_off_drains(self, tried_s: float, rest_s: float, *, was_slow: bool) -> None:
         """Delay the next attempt for the switches whose drain failed at `tried_s`."""

@@ -41,6 +41,8 @@ class Observed:
     """For how long each of these nodes was out of reach, the last time."""
     before_restart: Mapping[str, NodeReport] = field(default_factory=dict)
     """The last report of each node's previous boot, which the planner may not have seen."""
+    booted_s: Mapping[str, float] = field(default_factory=dict)
+    """A time, on this leader's clock, by which the process of each node's latest report had started."""
     is_complete: bool = False
     """Whether every node has been heard of.
 
@@ -130,6 +132,7 @@ class Observer:
         self._dead: dict[str, bool] = {}  # Whether each has cells on its disk.
         self._back: dict[str, float] = {}
         self._before_restart: dict[str, NodeReport] = {}
+        self._booted_s = IndexedTable[str, float]()
         self._faultless = IndexedTable[int, frozenset[str]]()
         self._ailing: set[str] = set()
         self._troubles: dict[str, set[int]] = {}
@@ -153,6 +156,7 @@ class Observer:
                 with_cells=frozenset(node for node, has_cells in self._dead.items() if has_cells),
                 back=dict(self._back),
                 before_restart=dict(self._before_restart),
+                booted_s=self._booted_s.snapshot,
                 is_complete=not self._unheard,
                 news=self._news,
                 pressing_news=self._news - self._minor_news,
@@ -197,6 +201,8 @@ class Observer:
             self._note_sender(node)
             self._dead.pop(node, None)
             self._latest_revision = max(self._latest_revision, report.revision)
+            if earlier is None or earlier.boot != report.boot:
+                self._booted_s[node] = now_s - report.uptime_s
             if earlier and earlier.boot != report.boot:
                 self._before_restart[node] = earlier
             is_news = node in self._down or earlier is None or _standing(earlier) != _standing(report)

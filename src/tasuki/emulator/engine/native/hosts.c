@@ -91,9 +91,15 @@ bool deliver(Datapath *self, Outlet *outlet) {
         if (delivery->outlet != outlet->number)
             continue;
         u32 header[] = {htobe32(VXLAN_HAS_VNI << 24), htobe32(delivery->vni << 8)}, failed = 0;
+        size_t packets = outlet->origins.used / sizeof(Origin);
+        Rule *rule = packets ? *find_rule(self->loop, ((Origin *)outlet->origins.bytes)->tag) : NULL;
+        if (rule)
+            keep_count(rule, DELIVERING, packets);
         if (delivery->socket_count)
             failed = write_datagrams(delivery->sockets, delivery->socket_count,
                                      (Frame){(u8 *)header, sizeof header}, contents(outlet->records));
+        if (rule)
+            keep_count(rule, DELIVERED, packets);
         if (failed)
             upcall(self, UNREACHABLE, delivery->vni, (Frame){(u8 *)&failed, sizeof failed});
         return true;

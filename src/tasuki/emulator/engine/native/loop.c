@@ -238,6 +238,8 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, Label label, u6
     }
     rule->counts[REPLICATED] += *machine->waiting_copies;
     rule->counts[OVER_DEMAND] += *machine->waiting_copies;
+    keep_count(rule, REPLICATED, *machine->waiting_copies);
+    keep_count(rule, OVER_DEMAND, *machine->waiting_copies);
     self->has_dropped |= *machine->waiting_copies > 0;
     if (label.excess)
         self->excess_s += cpu_clock() - started_s;

@@ -7,6 +7,8 @@ enum {
     OVER_DEMAND, TOO_LATE, TOO_MANY_PASSES, CLONE_LOST, ENGINE_FAULT, OVERTAKEN, REPLICATED, RUN_US, ARRIVED,
     EVENT_COUNT = ARRIVED, DEPARTED = ARRIVED + EXCESS,
 };
+/* A row of kept counts has a word for each event, and these. See emulator/device/last_counts.py. */
+enum { DELIVERING = EVENT_COUNT, DELIVERED, ROW_WORDS };
 enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = 256 << 10 };
 enum { NO_ROUTE_OUTLET = SAMPLES_OUTLET + 5, GATE_OUTLETS = 2 * SAMPLES_OUTLET, NO_TAG = -1 };
 enum { VNI_KEY = 1 << 24, MOST_MARK_TABLES = 1 << 20 };
@@ -27,6 +29,7 @@ typedef struct Rule {
     size_t number_count, exit_count;
     bool counted, is_sampled, may_defer, sheds_excess, sees_flows;
     u64 counts[EVENT_COUNT], *arrivals; /* `arrivals` has one for each link in `numbers`. */
+    Py_buffer kept; /* Its deployment's row of counts that outlive the process, if there is one. */
     /* A segment checks marks against these tables. Only packets of `ordered_group` keep theirs. */
     i64 *tables, earlier_passes, ordered_group;
     size_t table_count;
@@ -118,9 +121,16 @@ static inline void mark_counted(Loop *self, Rule *rule) {
     }
 }
 
+static inline void keep_count(Rule *rule, int word, u64 packets) {
+    if (rule->kept.buf)
+        ((u64 *)rule->kept.buf)[word] += packets;
+}
+
 static inline void count(Loop *self, Rule *rule, int event) {
     mark_counted(self, rule);
     rule->counts[event]++;
+    if (event != RAN)
+        keep_count(rule, event, 1);
     self->has_dropped |= event >= PROGRAM && event <= OVERTAKEN;
 }
 

@@ -129,6 +129,7 @@ static void drop_rule(Rule **place) {
     Rule *rule = *place;
     *place = rule->next;
     Py_XDECREF(rule->machine);
+    PyBuffer_Release(&rule->kept);
     PyBuffer_Release(&rule->lane_numbers);
     PyMem_Free(rule->tables);
     PyMem_Free(rule);
@@ -222,6 +223,24 @@ static PyObject *set_lanes(Loop *self, PyObject *arguments) {
     return PyObject_GetBuffer(numbers, &rule->lane_numbers, PyBUF_WRITABLE) < 0 ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *keep_counts(Loop *self, PyObject *arguments) {
+    i64 key;
+    PyObject *words;
+    Py_buffer row;
+    Rule *rule;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "LO", &key, &words) ||
+        !(rule = key == NO_TAG ? &self->untagged : rule_to_change(self, key)) ||
+        PyObject_GetBuffer(words, &row, PyBUF_WRITABLE) < 0)
+        return NULL;
+    if (row.len != ROW_WORDS * sizeof(u64) || (uintptr_t)row.buf % sizeof(u64)) {
+        PyBuffer_Release(&row);
+        return PyErr_Format(PyExc_ValueError, "a row of counts has %d aligned words", ROW_WORDS);
+    }
+    PyBuffer_Release(&rule->kept);
+    rule->kept = row;
+    Py_RETURN_NONE;
+}
+
 static PyObject *loop_marks(Loop *self, PyObject *arguments) {
     i64 number;
     if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &number))
@@ -281,6 +300,7 @@ static void loop_dealloc(Loop *self) {
         forget_markers(markers_of(self, link));
     FOR_EACH(MarkTable, table, self->mark_tables)
         forget_marks(self->mark_tables, table);
+    PyBuffer_Release(&self->untagged.kept);
     release(&self->mark_tables);
     release(&self->markers);
     release(&self->marked);
@@ -302,6 +322,7 @@ PyTypeObject LoopType = {
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
         {"set_ordering", (PyCFunction)set_ordering, METH_VARARGS, NULL},
         {"set_lanes", (PyCFunction)set_lanes, METH_VARARGS, NULL},
+        {"keep_counts", (PyCFunction)keep_counts, METH_VARARGS, NULL},
         {"marks", (PyCFunction)loop_marks, METH_VARARGS, NULL},
         {"merge_marks", (PyCFunction)loop_merge_marks, METH_VARARGS, NULL},
         {"forget_marks", (PyCFunction)loop_forget_marks, METH_VARARGS, NULL},

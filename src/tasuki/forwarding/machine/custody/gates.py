@@ -114,8 +114,9 @@ class Gates:
             if is_safe:
                 kind.let_out(numbers)
             else:
-                deployment = gate.runs[0].generation.routes.deployment
-                self._traffic.books.count_outside(deployment, DIGEST_SWITCH_FAILURE, len(numbers))
+                books, deployment = self._traffic.books, gate.runs[0].generation.routes.deployment
+                books.count_outside(deployment, DIGEST_SWITCH_FAILURE, len(numbers))
+                books.uncounted = books.has_dropped = True
         if lot.on_outcome:
             lot.on_outcome(is_safe)
 

@@ -13,7 +13,10 @@ _PACKET_S = 5e-8
 
 
 class Books:
-    """`run_s` is how long all segments have run here."""
+    """`run_s` is how long all segments have run here.
+
+    The loop keeps its own counts beyond the process. The `count_` methods are for all others, and keep them.
+    """
 
     def __init__(self, node: str, loop: Loop, links: Links, vertices: Mapping[int, Vertex]) -> None:
         self.counts: defaultdict[str, Counter[str]] = defaultdict(Counter)
@@ -34,14 +37,14 @@ class Books:
             if event == Event.RAN:
                 ran.append(self._vertices[tag])
             elif event in (Event.ENTERED, Event.REPLICATED):
-                self.count_in(self._vertices[tag], Event(event).name.lower(), count)
+                self._book_in(self._vertices[tag], Event(event).name.lower(), count)
                 self._vertices[tag].generation.recent_work_s += count * _PACKET_S * (event == Event.ENTERED)
             elif event == Event.RUN_US:
                 self.run_s += count / 1e6
                 self._vertices[tag].generation.run_s += count / 1e6
                 self._vertices[tag].generation.recent_work_s += count / 1e6
             elif event - Event.DEPARTED in deliveries:
-                self.count_out(tag, "delivered", count)
+                self._book_out(tag, "delivered", count)
             elif event >= Event.DEPARTED:
                 if neighbour := self._links.neighbours.get(event - Event.DEPARTED):
                     self._count_departures(self._vertices[tag], neighbour, count)
@@ -49,28 +52,41 @@ class Books:
                 if neighbour := self._links.neighbours.get(event - Event.ARRIVED):
                     self._count_arrivals(self._vertices[tag], neighbour, count)
             else:
-                self.count_out(tag, Event(event).name.lower(), count)
+                self._book_out(tag, Event(event).name.lower(), count)
         return ran
 
     def count_in(self, vertex: Vertex, name: str, packets: int) -> None:
         """Counts packets that have entered, or have been made, at an entry."""
-        self.book(vertex, packets)
-        self.counts[vertex.generation.routes.deployment][name] += packets
+        self._book_in(vertex, name, packets)
+        self._loop.kept.add(vertex.generation.routes.deployment, name, packets)
 
     def count_out(self, tag: int, reason: str, packets: int) -> None:
-        """Counts packets that have been delivered or dropped."""
-        self.uncounted = True
-        self.has_dropped |= reason != "delivered"
-        if (vertex := self._vertices.get(tag)) is None:
-            self.counts[NO_DEPLOYMENT][reason] += packets
-        else:
-            self.book(vertex, -packets)
-            self.counts[vertex.generation.routes.deployment][reason] += packets
+        """Counts packets that have been dropped."""
+        self._loop.kept.add(self._book_out(tag, reason, packets), reason, packets)
 
     def count_outside(self, deployment: str, reason: str, lost: int) -> None:
         """Counts lost digests, and drops before a packet has entered a generation or after it has left."""
-        self.uncounted = self.has_dropped = True
         self.counts[deployment][reason] += lost
+        self._loop.kept.add(deployment, reason, lost)
+
+    def forget(self, deployment: str) -> None:
+        self.counts.pop(deployment, None)
+        self._loop.kept.forget(deployment)
+
+    def _book_in(self, vertex: Vertex, name: str, packets: int) -> None:
+        self.book(vertex, packets)
+        self.counts[vertex.generation.routes.deployment][name] += packets
+
+    def _book_out(self, tag: int, reason: str, packets: int) -> str:
+        """Returns the packets' deployment."""
+        self.uncounted = True
+        self.has_dropped |= reason != "delivered"
+        deployment = NO_DEPLOYMENT
+        if vertex := self._vertices.get(tag):
+            self.book(vertex, -packets)
+            deployment = vertex.generation.routes.deployment
+        self.counts[deployment][reason] += packets
+        return deployment
 
     def count_unsent(self, neighbour: str, batch: Batch, reason: str) -> None:
         """Counts as dropped some packets that had left the loop for a link."""

@@ -135,11 +135,11 @@ class Traffic:
             )
 
     def _delivery(self, outlet: int, batch: Batch) -> Delivery | PacketsIn:
+        routes = self.vertices[outlet - HOST_OUTLETS].generation.routes
         if (port := self.rules.deliveries[outlet]).is_cpu:
-            routes = self.vertices[outlet - HOST_OUTLETS].generation.routes
             origin = Origin(routes.generation, routes.version)
             return PacketsIn(routes.deployment, batch.records, batch.packets, origin)
-        return Delivery(port, batch.records)
+        return Delivery(port, batch.records, routes.deployment, batch.packets)
 
     def _note_large_frames(self, outlet: int, batch: Batch) -> None:
         for piece in batch.pieces(self.loop):

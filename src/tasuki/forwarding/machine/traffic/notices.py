@@ -13,6 +13,8 @@ class Delivery:
 
     port: Port
     records: bytes
+    deployment: str
+    count: int
 
 
 @dataclass(frozen=True, slots=True)

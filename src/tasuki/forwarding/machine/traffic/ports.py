@@ -36,7 +36,7 @@ class Ports:
         *,
         sort_output: Callable[[], None],
     ) -> None:
-        self.strays = Strays()
+        self.strays = Strays(loop.kept)
         self.last_transfer = 0
         self._loop, self._links, self._books, self._rules, self._buffer = loop, links, books, rules, buffer
         self._sort_output = sort_output
@@ -187,9 +187,10 @@ class Ports:
         """Counts datagrams that were given up before their port opened, for its tenant if that is known."""
         self._books.uncounted = True
         if deployment is None:
-            self._books.counts[NO_DEPLOYMENT]["unknown_vni"] += packets
+            self._books.count_outside(NO_DEPLOYMENT, "unknown_vni", packets)
         else:
-            self._books.counts[deployment].update(entered=packets, no_path=packets)
+            self._books.count_outside(deployment, "entered", packets)
+            self._books.count_outside(deployment, "no_path", packets)
 
     def _enter_strays_of(self, vni: int, routes: NodeRoutes) -> None:
         if not (lots := self.strays.take(vni)):

@@ -17,6 +17,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from itertools import chain
 
+from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.machine.traffic.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import (
@@ -79,7 +80,8 @@ class Allowance:
 class Strays:
     """`ports` has the deployment of each VNI that the leader has announced, and is None before any config."""
 
-    def __init__(self) -> None:
+    def __init__(self, kept: KeptCounts) -> None:
+        self._kept = kept
         self.ports: Mapping[int, str] | None = None
         self._kept_bytes = 0
         self.lots: dict[int, deque[Lot]] = {}
@@ -97,6 +99,7 @@ class Strays:
     def disown(self, vni: int) -> int:
         """Gives up a VNI's strays so that no deployment can claim them. Says how many are yet uncounted."""
         del self.unclaimed[vni]
+        self._kept.add_strays(vni, -self._overflow[vni])
         return self._overflow.pop(vni, 0) + sum(lot.packets for lot in self.take(vni))
 
     def start_afresh(self, vni: int) -> int:
@@ -126,7 +129,9 @@ class Strays:
             if self._kept_bytes >= (MOST_BUFFERED_BYTES if is_awaited else MOST_STRAY_BYTES):
                 is_remembered = vni in self._overflow or len(self._overflow) < _MOST_REMEMBERED_VNIS
                 self._overflow[vni if is_remembered else None] += 1
+                self._kept.add_strays(vni if is_remembered else None, 1)
                 continue
+            self._kept.add_strays(vni, 1)
             lots = self.lots.setdefault(vni, deque())
             if not lots or lots[-1].since != self._retries or lots[-1].is_barred:
                 lots.append(Lot(self._retries, bytearray()))
@@ -150,6 +155,7 @@ class Strays:
     def take(self, vni: int) -> deque[Lot]:
         lots = self.lots.pop(vni, deque())
         self._kept_bytes -= sum(lot.size_bytes for lot in lots)
+        self._kept.add_strays(vni, -sum(lot.packets for lot in lots))
         return lots
 
     def bar(self, vni: int) -> None:
@@ -164,6 +170,7 @@ class Strays:
         self._retries += 1
         overflow, self._overflow = self._overflow, Counter()
         for named, packets in overflow.items():
+            self._kept.add_strays(named, -packets)
             yield None if named is None else self.ports.get(named), packets
         for vni, lots in list(self.lots.items()):
             deployment = self.ports.get(vni)
@@ -171,6 +178,7 @@ class Strays:
             while lots and lots[0].since < oldest_kept:
                 lot = lots.popleft()
                 self._kept_bytes -= lot.size_bytes
+                self._kept.add_strays(vni, -lot.packets)
                 if not deployment and (vni in self.unclaimed or len(self.unclaimed) < _MOST_REMEMBERED_VNIS):
                     self.unclaimed[vni] += lot.packets
                 yield deployment, lot.packets

@@ -1,0 +1,75 @@
+"""Takes in the counts with which a node's process ended, as the node's next process reports them.
+
+They are that boot's final report, but without its generations' balances. So each generation whose balance
+they outdate is marked as `recounted`, and `settlement.py` corrects its losses once it has closed.
+
+A node that is dead has `await_successor_s` to come back before any count of its is reported as lost.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
+
+from msgspec import structs
+
+from tasuki.forwarding import NodeReport
+from tasuki.forwarding.node import LastCounts
+from tasuki.rollout.model.count_records import Tally
+from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.state import State
+from tasuki.rollout.model.totals import is_kept
+from tasuki.rollout.view.situation import Situation
+
+
+def unheard(tally: Tally, report: NodeReport) -> Sequence[LastCounts]:
+    """Return the last counts of a tally's boot and of each later one, or none if the report lacks the first.
+
+    Any others may be in the totals already, as when a node has run on another machine meanwhile.
+    """
+    boots = [each.boot for each in report.last_counts]
+    return report.last_counts[boots.index(tally.boot) :] if tally.boot in boots else ()
+
+
+def with_packet_counts(situation: Situation, node: str, tally: Tally, last: LastCounts) -> Tally:
+    """Raise a tally's packet counts to the last of its boot.
+
+    A switch's are left out for a deployment that has stopped waiting for them. What they would show as
+    dropped is already counted as `switch_failure`.
+    """
+    state, is_rack = situation.state, node in situation.fabric.endpoints
+    counts, marked = dict(tally.counts), set[str]()
+    for generation in state.generations.on(node):
+        name = generation.deployment
+        has_moved = bool(Counter(last.counts.get(name)) - Counter(counts.get(name)))
+        is_source = is_rack or node in generation.routing.copiers
+        had_it = generation.stage is not Stage.PENDING and not has_run_since(
+            situation, node, generation.number
+        )
+        if had_it and (is_source or has_moved):
+            state.generations[generation.number] = replace(
+                generation, recounted=generation.recounted | {node}
+            )
+            marked.add(name)
+    for name, final in last.counts.items():
+        if is_kept(state, name) and (is_rack or name in marked or _awaits(state, name, node)):
+            counts[name] = dict(Counter(final) | Counter(counts.get(name)))
+    return structs.replace(tally, counts=counts, strays=last.strays)
+
+
+def _awaits(state: State, deployment: str, node: str) -> bool:
+    totals = state.totals.get(deployment)
+    return totals is not None and totals.unsettled is not None and node in totals.unsettled.awaited
+
+
+def has_run_since(situation: Situation, node: str, generation: int) -> bool:
+    """Say whether a node's present process is older than a generation, so that no earlier one had it."""
+    booted_s = situation.observed.booted_s.get(node)
+    return booted_s is not None and generation > situation.memory.serial_by(booted_s)
+
+
+def is_successor_due(situation: Situation, node: str) -> bool:
+    """Say whether a node has died so lately that its next process may be about to report its last counts."""
+    observed = situation.observed
+    if node not in observed.dead:
+        return False
+    return 0 <= situation.now_s - observed.down[node] < situation.policy.await_successor_s

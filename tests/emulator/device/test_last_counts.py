@@ -1,0 +1,112 @@
+"""What a node's next process finds of its counts is what the node itself would have reported."""
+
+import gc
+import os
+from random import Random
+
+import pytest
+
+from tasuki.emulator.device.last_counts import LastingCounts
+from tasuki.emulator.engine.direct import DirectCounter, RowCounters
+from tasuki.emulator.engine.kept_memory import KeptMemory, regions_in
+from tasuki.emulator.engine.memory import Counters
+from tasuki.forwarding.machine.traffic.strays import ANNOUNCED_RETRIES, Strays
+from tasuki.forwarding.packets import record, vxlan_header
+
+
+class Holder:
+    """Stands for the replica whose rows may count."""
+
+
+def lasting(boot="first", disk=None) -> LastingCounts:
+    return LastingCounts("node", boot, None, disk)
+
+
+def hit(values: memoryview, slot: int) -> None:
+    values[2 * slot] += 1
+    values[2 * slot + 1] += 60
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_direct_counter_is_recovered_whatever_has_become_of_its_rows_and_banks(seed):
+    random, counts = Random(seed), lasting()
+    counter, replicas = DirectCounter(counts.counter(1, "segment", "name")), []
+    for step in range(400):
+        if not replicas or random.random() < 0.03:
+            replicas = [*replicas[-1:], (holder := Holder(), rows := RowCounters([1, 2]), [])]
+            counter.add_replica(holder, rows)
+        _, rows, taken = random.choice(replicas)
+        match random.choice(["take", "take", "hit", "hit", "hit", "release", "close", "forget"]):
+            case "take":
+                taken.append(rows.take(random.randrange(3, 300), is_new=random.random() < 0.5))
+                rows.grow()
+            case "hit":
+                hit(rows.values, random.choice([0, 1, *taken]))
+            case "release" if taken:
+                rows.release(taken.pop(random.randrange(len(taken))))
+            case "close":
+                rows.through = step + 1
+                counter.close_replaced(range(300), step + 1)
+            case "forget":
+                counter.forget("sweep", counter.offer("sweep")[:1])
+        assert counts.read()[-1].counters.get("segment", {}).get("name", {}) == counter.nonzero()
+
+
+def test_a_large_counter_takes_memory_only_where_it_has_counted_and_only_while_it_exists():
+    memory = KeptMemory()
+    region = memory.region(("large",), 1 << 24)
+    region.words[-2] = 7
+    assert sum(sum(region.words[span.start : span.stop]) for span in region.written()) == 7
+    assert os.fstat(memory.descriptor).st_blocks * 512 <= 4 << 20
+    del region
+    gc.collect()
+    assert (os.fstat(memory.descriptor).st_blocks, list(regions_in(memory.descriptor))) == (0, [])
+
+
+def test_only_the_present_pipelines_counters_are_recovered():
+    counts = lasting()
+    hit((old := Counters(counts.counter(1, "segment", "name"))).values(range(4)), 0)
+    counts.end_pipeline()
+    hit((new := Counters(counts.counter(2, "segment", "name"))).values(range(8, 12)), 1)
+    [last] = counts.read()
+    assert (last.pipeline, last.counters) == (2, {"segment": {"name": new.nonzero()}})
+    assert (old.nonzero(), new.nonzero()) == ({0: (1, 60)}, {9: (1, 60)})
+
+
+def test_counters_are_not_known_after_a_crash_amid_a_move():
+    counts = lasting()
+    hit((counter := Counters(memory := counts.counter(1, "segment", "name"))).values(range(4)), 0)
+    with memory.moving():
+        assert (counts.read()[-1].pipeline, counts.read()[-1].counters) == (0, {})
+    assert counts.read()[-1].counters == {"segment": {"name": counter.nonzero()}}
+
+
+def test_the_packets_of_a_send_that_is_cut_short_are_of_unknown_fate():
+    counts = lasting()
+    with counts.delivering("app", 3):
+        assert counts.read()[-1].counts == {"app": {"switch_failure": 3, "unknown_fate": 3}}
+    assert counts.read()[-1].counts == {"app": {"delivered": 3}}
+
+
+def test_strays_are_recovered_only_while_they_wait():
+    strays = Strays(counts := lasting())
+    strays.announce({1: "app"})
+    strays.put(b"".join(record(0, vxlan_header(vni) + bytes(14)) for vni in (1, 1, 2, 3, 4)))
+    strays.take(3)
+    strays.disown(4)
+    assert counts.read()[-1].strays == strays.uncounted() == {1: 2, 2: 1}
+    for _ in range(ANNOUNCED_RETRIES + 1):
+        list(strays.age())
+        assert counts.read()[-1].strays == strays.uncounted()
+    assert not strays.uncounted()
+
+
+def test_terminated_processes_pass_their_counts_on_until_one_has_had_a_config(tmp_path):
+    for boot in ("first", "second"):
+        (counts := lasting(boot, tmp_path)).add("app", "no_path", len(boot))
+        counts.leave_on_disk()
+    third = lasting("third", tmp_path)
+    found = [(each.boot, each.counts["app"]["no_path"]) for each in third.inherited]
+    assert found == [("first", 5), ("second", 6)]
+    third.forget_inherited()
+    assert ([each.boot for each in third.read()], lasting("fourth", tmp_path).inherited) == (["third"], ())
