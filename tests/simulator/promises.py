@@ -295,7 +295,8 @@ class Promises:
             return True
         last = packet.at_first_switch or packet.at_endpoint
         unreported = self._stored_sequences[last.boot] <= last.sequence
-        return unreported and {packet.at_endpoint.boot, last.boot} <= self.boots_without_counts
+        has_no_witness = unreported and last.boot in self.killed_boots
+        return has_no_witness and packet.at_endpoint.boot in self.boots_without_counts
 
     def check_accounts(self, state: State, *, nodes_failed: bool, endpoints_died: bool) -> None:
         """Called at the end, when nothing is in flight."""
