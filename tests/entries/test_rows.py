@@ -3,6 +3,7 @@
 import pytest
 
 from tasuki import api
+from tasuki.api.wording import show_row
 from tasuki.client import rows
 from tasuki.errors import InputError
 
@@ -46,9 +47,8 @@ def test_addresses_are_shown_as_such_and_wildcards_left_out():
     match = dict(
         zip((key.name for key in TABLE.keys), ([10 << 24, 8], [1, 255], [0, 65535], 1 << 24), strict=True)
     )
-    assert (
-        rows.show_match(match, TABLE)
-        == "hdr.ipv4.dstAddr=10.0.0.0/8 hdr.ipv6.srcAddr=::1&&&::ff meta.flow_count=16777216"
-    )
     call = {"action_name": "Ingress.forward", "action_params": {"dstAddr": 0x0800_0000_0111, "port": 2}}
-    assert rows.show_call(call, TABLE) == "Ingress.forward dstAddr=08:00:00:00:01:11 port=2"
+    assert show_row({"match": match, **call}, TABLE).split("  ->  ") == [
+        "hdr.ipv4.dstAddr=10.0.0.0/8 hdr.ipv6.srcAddr=::1&&&::ff meta.flow_count=16777216",
+        "Ingress.forward dstAddr=08:00:00:00:01:11 port=2",
+    ]
