@@ -3,6 +3,11 @@
 **Problem.** Public programs and labs were refused or misread. A source of 4 KB was "too large", because p4c writes it as 102 MB, of which 3.3 MB is not white space.
 A sum of 90 terms was refused. A field that was a key twice lost a key in listings. A lab's VyOS routers became racks, and its hosts vanished.
 
+## White space
+
+A program's file loses its white space as it is read. Doing the same in the server was built, and taken back: a version must be read back byte for byte, and storing it with its
+white space would lift the bound on what the leader holds. So a request that somebody writes by hand is still measured as it is sent.
+
 ## The depth of an expression
 
 The limit of 160 came from Python's 1,000 frames. p4c masks after each addition, so a term takes two operators and four levels of JSON.

@@ -37,17 +37,15 @@ def indented(text: bytes, after: bytes) -> bytes:
     return text.replace(after, after + b" " * 65 * MIB, 1)
 
 
-def test_white_space_between_rows_has_a_bound():
-    body = indented(document(1, entries={"table_entries": []}), b'"table_entries": [')
+@pytest.mark.parametrize("after", [b"{", b'"table_entries": ['])
+def test_white_space_has_a_bound(after):
     with pytest.raises(InputError, match="white space"):
-        read_sent_request("mine", body)
+        read_sent_request("mine", indented(document(1, entries={"table_entries": []}), after))
 
 
-@pytest.mark.parametrize("after", [b"{", b'"program": {', b'"ports": [', b'"entries": {'])
-def test_other_white_space_counts_against_no_bound_and_is_not_stored(after):
-    body = document(1, entries={"table_entries": []})
-    _, stored = read_sent_request("mine", indented(body, after))
-    assert len(stored) < len(body) and json.loads(stored) == json.loads(body)
+def test_a_program_that_is_sent_with_too_much_indentation_is_told_to_leave_it_out():
+    with pytest.raises(InputError, match="Leave out any indentation"):
+        read_sent_request("mine", indented(document(1), b'"program": {'))
 
 
 def test_a_programs_file_is_read_without_its_indentation(tmp_path):

@@ -18,7 +18,10 @@ def require_bounded(body: bytes, keys: Mapping[str, msgspec.Raw]) -> None:
     """Raise if a part of a document is too large. A large file's rows have been taken out of it already."""
     program, entries = (memoryview(keys.get(key, b"")) for key in ("program", "entries"))
     if len(program) > MAX_DOCUMENT_BYTES:
-        raise InputError(f"A deployment's program may have {MAX_DOCUMENT_BYTES >> 20} MiB.")
+        raise InputError(
+            f"A deployment's program may have {MAX_DOCUMENT_BYTES >> 20} MiB as it is sent. "
+            "Leave out any indentation, as `tasuki apply` does."
+        )
     are_commands = bytes(entries[:1]) == b'"'  # They are checked once they have been turned into entries.
     if len(entries) > MAX_DOCUMENT_BYTES and not are_commands:
         raise InputError(

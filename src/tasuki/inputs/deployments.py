@@ -158,12 +158,7 @@ def plain_request(body: bytes) -> bytes:
         keys = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
     except (ValueError, RecursionError):
         return body
-    try:
-        require_bounded(body, keys)
-    except InputError:  # A document is stored as it was sent, unless its white space takes it over a bound.
-        if (smaller := compact(body)) is body:
-            raise
-        return plain_request(smaller)
+    require_bounded(body, keys)
     if keys.pop(_DERIVED_KEY, None) is not None:
         body = _encode(keys, "The deployment")
     program, entries, p4info = (bytes(keys.get(key, b"{}")) for key in ("program", "entries", "p4info"))

@@ -52,6 +52,7 @@ def test_a_deep_nest_of_casts_compiles(cast):
         lambda rest, _: op("&", op("-", B, rest), 0xFFFF),
         lambda rest, _: op("two_comp_mod", op("+", rest, B), 16),
         lambda rest, _: op("usat_cast", op("+", rest, B), 16),
+        lambda rest, _: op("~", op("~", rest)),
         lambda rest, n: op("?", op("==", A, n), n, op("^", rest, B)),
     ],
 )
