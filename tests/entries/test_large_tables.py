@@ -12,12 +12,14 @@ from tasuki.client.chunks import with_chunks_named
 from tasuki.control.compiling.file_rows import list_chunks, load_chunked_entries
 from tasuki.emulator.engine import Segment
 from tasuki.entries import Catalog, Contents, Kind, Schema, Space, View, banks, items
+from tasuki.entries.drift import drift_from
 from tasuki.entries.edits import Edit, Mode
 from tasuki.entries.large_files import Stored, as_sent, chunks_in, take_chunks_out, to_store, with_texts
 from tasuki.entries.merging import merge
 from tasuki.entries.packed import Chunk, PackedItems, PackedRows
 from tasuki.errors import InputError
 from tasuki.inputs import plain_entries, plain_request
+from tests.support.merging import finish
 from tests.support.programs.large_tables import large_program, rows
 from tests.support.programs.oversized import frame, row, shown_in
 
@@ -177,3 +179,12 @@ def test_a_copy_for_a_replay_costs_its_tenant_far_less_than_a_listing():
     view = View(Schema.of(PROGRAM), Contents({BIG: {b"%d" % key: b"" for key in range(COUNT)}}))
     view.copy()
     assert 0 < view.listed < COUNT / 100
+
+
+def test_the_drift_of_a_table_in_chunks_counts_no_row_that_was_only_inserted_again():
+    entries = [p4.Entry((p4.Masked(key, 0xFFFF),), (p4.Call("show", (key % 2,)),)) for key in range(5)]
+    given = [items.item_of(entry, 0) for entry in entries]
+    file = Catalog(Schema.of(large_program(10)), {BIG: PackedItems(Chunk.of([k], [v]) for k, v in given[:4])})
+    present = dict([items.item_of(entries[1], 1 << 30), (given[2][0], given[1][1]), *given[3:]])
+    drift = finish(drift_from(file, file, Contents({BIG: present}), {BIG}))
+    assert drift == {"big": {"missing": 1, "changed": 1, "added": 1}}

@@ -1,6 +1,7 @@
 """What comes back is just what went: a row, or only its rates or arguments."""
 
 import json
+import signal
 
 import pytest
 from finsy.proto import p4r
@@ -307,6 +308,8 @@ def test_a_held_versions_argument_is_kept_once_a_write_has_given_the_same(new_sw
     client.pause(switch.name)
     client.restore(switch.name, 2) if given_by == "an undo" else submit(switch, **OFFSET_KEYS)
     write(switch, modify=[offset_route(1, 10, offset)])
+    if given_by == "an undo":  # The next leader must know of the write too.
+        switch.rig.cluster.signal(signal.SIGKILL, client.cluster().leader)
     assert losses(switch, **PLAIN.keys(max_hops=20)) == [("entry_does_not_fit",)]
     for _ in range(2):
         submit(switch, **WITH_OFFSET.keys(added_params={"route": {"offset": 6}}))

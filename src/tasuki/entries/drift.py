@@ -1,7 +1,7 @@
 """Counts the rows in which a version's entries differ from a file's, for `plan` and `apply` to report."""
 
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Iterator
 from itertools import islice
 
 from tasuki.entries import items
@@ -9,6 +9,7 @@ from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import file_rows, unconverted_items
 from tasuki.entries.contents import Contents
 from tasuki.entries.items import Space
+from tasuki.entries.packed import PackedItems
 from tasuki.entries.rows import SESSIONS, Items, Rows, Steps, is_a_meter, item_spaces, rows_in, spaces_of
 
 Drift = dict[str, Counter[str]]
@@ -42,12 +43,22 @@ def drift_from(file: Catalog, own: Catalog, contents: Contents, written: Contain
 
 
 def _of_items(file: Items, present: Items) -> Steps[Counter[str]]:
-    counts, pairs = Counter[str](), iter(file.items())
-    while some := list(islice(pairs, _COMPARED_IN_A_STEP)):
-        unlike = [(value, own) for key, value in some if (own := present.get(key)) != value]
-        counts += _tally((items.body_in(value), own and items.body_in(own)) for value, own in unlike)
+    counts = Counter[str]()
+    for keys, values in _in_pieces(file):
+        if (found := list(map(present.get, keys))) != values:
+            unlike = (pair for pair in zip(values, found, strict=True) if pair[0] != pair[1])
+            counts += _tally((items.body_in(value), own and items.body_in(own)) for value, own in unlike)
         yield
     return counts + Counter(added=len(present) - len(file) + counts["missing"])
+
+
+def _in_pieces(held: Items) -> Iterator[tuple[list[bytes], list[bytes]]]:
+    if isinstance(held, PackedItems):
+        yield from (chunk.open() for chunk in held.chunks)
+        return
+    keys, values = iter(held), iter(held.values())
+    while some := list(islice(keys, _COMPARED_IN_A_STEP)):
+        yield some, list(islice(values, len(some)))
 
 
 def _of_rows(file: Rows, present: Rows) -> Steps[Counter[str]]:

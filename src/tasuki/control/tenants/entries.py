@@ -5,7 +5,7 @@ import contextlib
 import time
 import weakref
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence, Set
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import Generic, TypeVar
@@ -13,35 +13,31 @@ from typing import Generic, TypeVar
 import msgspec
 
 from tasuki.control.callers import commit_guard, require_token
-from tasuki.control.pacing import BulkPace, in_steps
+from tasuki.control.pacing import in_steps
 from tasuki.control.persistence.blobs import Blobs
 from tasuki.control.persistence.store_room import require_room
 from tasuki.control.pool.workers import Workers
+from tasuki.control.tenants.updates import check_each, read_packed, takes_room, weight
 from tasuki.control.tenants.writing import Writing
 from tasuki.entries import (
     MOST_UPDATES,
     Catalog,
     CheckedUpdate,
-    Rejection,
     Schema,
     Space,
     Update,
     View,
     read_write,
 )
-from tasuki.entries.contents import MOST_BYTES_IN_A_WRITE
-from tasuki.entries.documents import read_runs
 from tasuki.entries.drift import Drift
 from tasuki.entries.edits import Edit, Merged, Mode, Serving
 from tasuki.entries.excerpts import Excerpt
-from tasuki.entries.items import encode
 from tasuki.entries.keeping import rates_of_direct_meters
 from tasuki.entries.runs import Checked, Run, count_updates
 from tasuki.errors import (
     DeposedError,
     InputError,
     NotFoundError,
-    QuotaError,
     UnavailableError,
 )
 from tasuki.forwarding.feeds import Fed, Feed
@@ -51,7 +47,7 @@ from tasuki.rollout.wishes import intent
 from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Kept, Rates, Repeatable, Write, Writer, Written, writer
-from tasuki.writes.rates import ROWS_OF_A_RUN_FOR_AN_UPDATE, ByteRates
+from tasuki.writes.rates import ByteRates
 
 LARGEST_INLINE_BYTES = 16 << 10
 """A longer document is parsed in a worker, which costs a millisecond and spares the event loop."""
@@ -118,7 +114,7 @@ class Entries:
         if len(updates) > MOST_UPDATES:
             raise InputError(f"A write may have {MOST_UPDATES} updates.")
 
-        return await self._write(name, partial(_check_each, updates), how, tenant, confirm)
+        return await self._write(name, partial(check_each, updates), how, tenant, confirm)
 
     async def write_runs(
         self, name: str, runs: Sequence[Run], how: Write, confirm: Confirm, tenant: str | None
@@ -147,7 +143,7 @@ class Entries:
         async def check(schema: Schema) -> Checked:
             if len(document) <= LARGEST_INLINE_BYTES:
                 return read_write(document, schema)
-            packed = await self._workers.run(partial(_read_packed, document, schema.encoded), tenant)
+            packed = await self._workers.run(partial(read_packed, document, schema.encoded), tenant)
             runs, updates = msgspec.msgpack.decode(packed, type=tuple[list[Run], list[CheckedUpdate]])
             return runs or updates
 
@@ -493,10 +489,10 @@ class Entries:
             if schema is not checked_for:
                 updates = await check(schema)
             if not is_charged:
-                if any(map(_takes_room, updates)):
+                if any(map(takes_room, updates)):
                     require_room(self._term, tenant)
                 is_charged = True
-                if wait_s := self._rates.wait_s(payer, sum(map(_weight, updates)), time.monotonic()):
+                if wait_s := self._rates.wait_s(payer, sum(map(weight, updates)), time.monotonic()):
                     await asyncio.sleep(wait_s)
             if owed_s := self._byte_rates.owed_s(payer, time.monotonic()):
                 await asyncio.sleep(owed_s)
@@ -582,26 +578,6 @@ class Entries:
         await self._writing.run(on_caught_up)
 
 
-async def _check_each(updates: Iterable[Update], schema: Schema) -> Checked:
-    checked, size_bytes, pace = [], 0, BulkPace()
-    for update in updates:
-        checked.append(each := schema.check(update))
-        size_bytes += len(each.body or b"") if isinstance(each, CheckedUpdate) else 0
-        if size_bytes > MOST_BYTES_IN_A_WRITE:
-            raise QuotaError(f"A write may have {MOST_BYTES_IN_A_WRITE >> 20} MiB, with its groups' weights.")
-        await pace.step()
-    return checked
-
-
-def _takes_room(part: CheckedUpdate | Run | Rejection) -> bool:
-    return bool(part.bodies if isinstance(part, Run) else isinstance(part, CheckedUpdate) and part.body)
-
-
-def _weight(part: CheckedUpdate | Run | Rejection) -> int:
-    """Say how many updates it counts as, against its tenant's rate."""
-    return 1 + (len(part.keys) // ROWS_OF_A_RUN_FOR_AN_UPDATE if isinstance(part, Run) else 0)
-
-
 def _clones_to_keep(writes: DeploymentWrites, origin: int, schema: Schema) -> frozenset[str]:
     """Name the session tables that a new version must keep.
 
@@ -609,13 +585,3 @@ def _clones_to_keep(writes: DeploymentWrites, origin: int, schema: Schema) -> fr
     """
     names = frozenset(space.name for space in schema.session_spaces if writes.has_sessions(origin))
     return names.difference(tables_left_out(writes.release_of(origin).chain.warnings))
-
-
-def _read_packed(document: bytes, schema: bytes) -> bytes:
-    """Parse a write in a worker.
-
-    Input and output are MessagePack, which the leader reads ten times faster.
-    """
-    decoded = Schema.decode(schema)
-    runs = read_runs(document, decoded)
-    return encode((runs, []) if runs else ([], read_write(document, decoded)))
