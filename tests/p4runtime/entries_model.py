@@ -176,6 +176,8 @@ class Change:
     """Only if a pause holds the latest version back."""
     written_while_held: frozenset[tuple[str, object]] = frozenset()
     written_offsets: dict[object, int] = field(default_factory=dict)
+    last_file: dict[str, Table] | None = None
+    """The latest version's, before the serving file has stood in for any of its rows."""
     judged: dict[str, Writes] = field(default_factory=dict)
     """The latest version's writes, once the change is made."""
 
@@ -186,7 +188,7 @@ class Change:
 
     def _uncover_writes(self) -> None:
         """Where a held file has a write that serves, put the serving file's row in its place."""
-        serving, latest = self.serving, copy.deepcopy(self.latest)
+        serving, latest, self.last_file = self.serving, copy.deepcopy(self.latest), self.latest.file
         for table in KEYS:
             for key, row in serving.writes(table).items():
                 given = row, serving.file[table].get(key)
@@ -263,6 +265,10 @@ class Change:
         if self.serving:
             self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
         self._withdraw()
+        if self.version.is_ranked(ROUTES) and not self.latest.is_ranked(ROUTES):
+            rows = self.latest.tables[ROUTES]
+            given = {k: row for k, row in self.latest.file[ROUTES].items() if does(row) == does(rows.get(k))}
+            rows |= {k: row for k, row in given.items() if rows[k].order >= FIRST_INSERTED}
         self.version.were_filled = self.latest.filled if self.serving else {}
         if self.serving and self.keeps is not False and self.undone is None:
             self._uncover_writes()
@@ -295,6 +301,8 @@ class Change:
             and version.were_filled.get(key) != does(row)
             and does(version.tables[ROUTES].get(key)) == does(row._replace(offset=None))
         }
+        if version.passes_over and not version.shape.has_offset:
+            version.trimmed |= self._written_with_offsets()
 
     def _count_again(self, table: str) -> None:
         """A write that serves is discarded by each held version that lacks it."""
@@ -314,10 +322,17 @@ class Change:
         earlier = [each.trimmed for each in reversed((self.undone or ()) if undone is None else undone)]
         if undone is None and self.serving and self.serving.shape.has_offset and self.keeps is not False:
             earlier.append(self.serving.writes(ROUTES))
+        if undone is None and self.version.passes_over:
+            earlier.insert(0, self._written_with_offsets())
         for trimmed in earlier if table == ROUTES else ():
             if (whole := trimmed.get(key)) and does(whole._replace(offset=None)) == does(row):
                 return row._replace(offset=whole.offset)
         return None
+
+    def _written_with_offsets(self) -> Table:
+        """Return the routes that serve, with the offsets that were written to a held version."""
+        rows = self.latest.tables[ROUTES]
+        return {k: rows[k]._replace(offset=offset) for k, offset in self.written_offsets.items() if k in rows}
 
     def _converted(self, table: str, key, row: Row) -> Row | None:
         return self.version.converted(self.latest.shape, table, key, row, may_drop=self.undone is not None)
@@ -361,10 +376,11 @@ class Change:
             )
             rows, on_top = rows if is_new and not version.inherited else {}, writes | latest.tables[table]
             if not is_new:
-                (kept := replace(version, file={})).inherit(replace(latest, inherited=None), needs_room=False)
+                last = replace(latest, inherited=None, file=self.last_file or latest.file)
+                (kept := replace(version, file={})).inherit(last, needs_room=False)
                 version.kept_file[table] = kept.file[table]
                 version.kept_from[table] = (latest.kept_from if self.serving else {}).get(
-                    table, latest.file[table]
+                    table, last.file[table]
                 )
         elif self.keeps is None:
             for key, row in latest.tables[table].items():
@@ -532,7 +548,7 @@ class Model:
             undone,
             serving=None if latest is self.serving else self.serving,
             written_while_held=written,
-            written_offsets=dict(self.written_offsets) if latest is not self.serving else {},
+            written_offsets=dict(self.written_offsets) if self.held else {},
         )
 
     @property

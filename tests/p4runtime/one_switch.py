@@ -165,7 +165,11 @@ class Comparison:
                 if verb != DELETE and latest.shape.has_offset > model.serving.shape.has_offset:
                     model.written_offsets[key] = row.offset
             model.written_while_held.discard((table, key))
-            if key in latest.writes(table) and model.serving.has_the_key(latest.shape, table, key):
+            held = model.versions[len(model.versions) - model.held :]
+            has_returned = any(key in each.returned[table] for each in held)
+            if (has_returned or key in latest.writes(table)) and model.serving.has_the_key(
+                latest.shape, table, key
+            ):
                 model.written_while_held.add((table, key))
 
     def _try_write(self, verb: int, table: str, key, row: Row, idempotency_key: str) -> str:

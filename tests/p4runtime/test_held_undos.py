@@ -4,7 +4,7 @@ import pytest
 
 from tasuki.rollout.model.history import KEPT_VERSIONS
 from tests.p4runtime.test_keeping import NO_RULES, PLAIN, submit, write
-from tests.support.programs.lab import rule
+from tests.support.programs.lab import Shape, route, rule
 
 
 def rows_of(switch) -> list[dict]:
@@ -97,3 +97,13 @@ def test_an_undo_brings_back_the_rows_that_a_forgotten_held_version_discarded(ne
         assert submit(switch, **held, accept_loss=True).discarded_rows == 1
     resume(switch)
     assert undo(switch, 1) == [rule(1, 11)]
+
+
+@pytest.mark.parametrize("keeps", [None, True])
+def test_a_held_version_with_priorities_makes_no_row_a_written_one(new_switch, keeps):
+    switch = new_switch(**PLAIN.keys(route(1, 11)))
+    write(switch, delete=[route(1)], insert=[route(1, 11)])
+    switch.rig.client.pause(switch.name)
+    ranked = route(1, 11) | {"match": {"a": 1}, "priority": 1}
+    submit(switch, **Shape(has_second_key=True).keys(ranked, keep_entries=keeps))
+    assert submit(switch, **PLAIN.keys()).discarded_rows == 0

@@ -129,12 +129,13 @@ def test_an_undo_keeps_the_rows_that_serve_however_many_configs_were_saved(new_s
     assert met(switch, 1).rule == 11
 
 
-def test_a_held_version_that_is_undone_and_restored_has_its_written_arguments(new_switch):
+@pytest.mark.parametrize("restored", [[1, 2], [1, 1, 1, 2]])
+def test_a_held_version_that_is_undone_and_restored_has_its_written_arguments(new_switch, restored):
     switch = new_switch(**PLAIN.keys())
     switch.rig.client.pause(switch.name)
     submit(switch, **OFFSET_KEYS)
     write(switch, insert=[offset_route(1, 10, 7)])
-    for version in (1, 2):
+    for version in restored:
         switch.rig.client.restore(switch.name, version)
     resume(switch)
     assert met(switch, 1).route == 17

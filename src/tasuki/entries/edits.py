@@ -58,7 +58,7 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     A key has True if its row still differs from the file. Its deletion would then leave no trace.
     """
     of_held: "SetAside | None" = None
-    """For an undo of held versions, the rows of the last one that it trims."""
+    """For an undo of held versions, the rows of the last one that it trims, and in turn of earlier ones."""
     filled: dict[Space, Filled] = {}
     """The new version's rows with arguments from its `added_params`, or those of unserved ones before it."""
     were_filled: dict[Space, Filled] = {}
@@ -81,6 +81,10 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     def is_empty(self) -> bool:
         unwritten = self.filled or self.revived or self.spared or self.completed
         return not (self.writes or unwritten or self.withdrawn or self.ranks)
+
+    @property
+    def parts(self) -> list["SetAside"]:
+        return [self, *(self.of_held.parts if self.of_held else ())]
 
     def rows_of(self, space: Space) -> EarlierRows:
         return EarlierRows(self.schema, self.writes.get(space, {}), self.were_filled.get(space, {}))

@@ -1,6 +1,7 @@
 """Merges each space of a deployment in the cheapest way that is right for it."""
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 from tasuki.entries.catalog import Catalog
 from tasuki.entries.comparing import file_rows, written_rows
@@ -24,6 +25,8 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
     """Merge an edit into the `contents` of the latest version, which do not change."""
     if edit.serving:
         edit = yield from without_written_arguments(edit, latest.schema, contents, edit.serving)
+    of_held = [part for each in edit.saved for part in each.parts[1:]] if edit.mode is Mode.UNDO else []
+    edit = replace(edit, saved=(*edit.saved, *of_held))  # An earlier undo may have passed over versions too.
     base: dict[Space, Items] = {}
     merged = Merged(Catalog(edit.given.schema, base), SetAside(latest.schema, {}), edit.given)
     job, stranded = Job(latest, contents, edit, merged, base), None
@@ -42,7 +45,7 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
         elif not (yield from stranded.merge_alone(space)) and space in job.new_spaces:
             yield from _merge_space(job, space, FromServing())
     if edit.saved and edit.mode is Mode.UNDO:
-        yield from job.undoing.keep_arguments_of(edit.saved[0])
+        yield from job.undoing.keep_arguments_of([edit.saved[0], *of_held])
     if edit.serving and edit.is_held and not merged.misfits:
         direct = job.straight_from(edit.serving, merged)
         for space in direct.old_spaces:

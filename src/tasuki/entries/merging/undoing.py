@@ -89,7 +89,7 @@ class Undoing:
     """Puts what the `undone` edits have set aside, the latest first, into the rows of a `merged` version."""
 
     def __init__(self, undone: Sequence[SetAside], merged: Merged) -> None:
-        self._undone = [part for each in undone for part in (each, each.of_held) if part]
+        self._undone = [part for each in undone for part in each.parts]
         self._merged, self._schema = merged, merged.catalog.schema
         self._step = items.Step(ITEMS_IN_A_STEP)
 
@@ -105,19 +105,30 @@ class Undoing:
                 return list(keys.values())
         return []
 
-    def keep_arguments_of(self, held: SetAside) -> Steps[None]:
-        """Set aside the parts of rows that only a held version has, in case that version is restored."""
-        own, kept = self._merged.set_aside, SetAside(held.schema, {}, were_filled=held.were_filled)
-        for space in held.writes.keys() & set(spaces_of(self._schema)):
-            trimming = Trimming(held.schema, self._schema, space)
-            for key, row in held.writes[space].items() if trimming else ():
-                if self._step.is_full_after(row.body if row else None):
-                    yield
-                if row and trimming.trims(row, filled_in(held.were_filled.get(space, {}), key, row.body)):
-                    kept.writes.setdefault(space, {})[key] = row
-                    kept.trimmed.setdefault(space, {})[key] = True
-                    own.writes.setdefault(space, {})
-                    own.of_held = kept
+    def keep_arguments_of(self, held: Sequence[SetAside]) -> Steps[None]:
+        """Set aside the parts of rows that only held versions have, in case one of them is restored.
+
+        Of several versions of a row, the first is kept.
+        """
+        last, seen = self._merged.set_aside, set[tuple[Space, bytes]]()
+        for each in held:
+            kept = SetAside(each.schema, {}, were_filled=each.were_filled)
+            for space in each.writes.keys() & set(spaces_of(self._schema)):
+                trimming, filled = Trimming(each.schema, self._schema, space), each.were_filled.get(space, {})
+                for key, row in each.writes[space].items() if trimming else ():
+                    if self._step.is_full_after(row.body if row else None):
+                        yield
+                    if (
+                        row
+                        and (space, key) not in seen
+                        and trimming.trims(row, filled_in(filled, key, row.body))
+                    ):
+                        seen.add((space, key))
+                        kept.writes.setdefault(space, {})[key] = row
+                        kept.trimmed.setdefault(space, {})[key] = True
+                        self._merged.set_aside.writes.setdefault(space, {})
+            if kept.writes:
+                last.of_held, last = kept, kept
 
     def trimmed_rows(self, space: Space, *, before: SetAside | None = None) -> list[EarlierRows]:
         """Return the rows as they were until some edit trimmed them, or an edit `before` a given one did."""
