@@ -43,6 +43,8 @@ One that is *superseded in part* says at its top by what.
 
 - [Choosing hosts](decisions/choosing-hosts.md), *superseded in part*
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
+- [Spare copies in place of pins](decisions/spare-copies-for-pins.md)
+- [No program is blamed for a failure](decisions/no-program-is-blamed-for-a-failure.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
@@ -155,6 +157,9 @@ One that is *superseded in part* says at its top by what.
 - [Adding and removing machines](decisions/adding-and-removing-machines.md)
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
 - [The store says which operator's tokens have ended](decisions/ended-tokens-are-stored.md)
+- [A restore keeps tokens, numbers and the audit trail](decisions/what-a-restore-keeps.md)
+- [An etcd that hides its quota, or is far away](decisions/an-etcd-of-ones-own.md)
+- [The page holds a session, and never a token](decisions/signing-in-to-the-page.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*
 - [The leader keeps running sums, and orders its routes](decisions/running-sums-and-route-orders.md)
 - [The leader wakes only what waits](decisions/waking-only-what-waits.md)
@@ -169,6 +174,8 @@ One that is *superseded in part* says at its top by what.
 - [Strings follow their fields](decisions/strings-follow-their-fields.md)
 - [One function says whether a node may go, and its queues go to the store](decisions/letting-a-node-go.md)
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
+- [Deep expressions, repeated names and a lab's routers](decisions/unusual-programs-and-labs.md)
+- [The page's rows are worded and searched by the server](decisions/rows-on-the-page.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
 - [Send only what has changed, and only what is awaited](decisions/a-thin-southbound.md)
 - [The reconciler works in time slices](decisions/the-reconciler-works-in-time-slices.md)
@@ -254,7 +261,6 @@ One that is *superseded in part* says at its top by what.
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
-- [Without `senders`, hosts in the cluster's networks can send on each other's VNIs](bugs/access/anyone-could-send-on-any-vni.md)
 - [The history of one tenant's writes can take a gigabyte of a switch](bugs/overload/padded-rows-filled-a-switch.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)

@@ -9,9 +9,10 @@ from dataclasses import replace
 from functools import partial
 
 from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
-from tasuki.fabric import Refusal
+from tasuki.fabric import Reason, Refusal
 from tasuki.place import (
     Placement,
+    lacks_room,
 )
 from tasuki.rollout.admitting.drafts import Unfinished
 from tasuki.rollout.admitting.fitting import Fitter, worth_making_room_for
@@ -24,7 +25,7 @@ from tasuki.rollout.model.heritage import require_heritage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, until
-from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import intent, tenancy
 from tasuki.rollout.wishes.fairness import quota_of
 
@@ -99,6 +100,7 @@ class Admission:
             outcome = yield from self.fitter.first_split_that_fits(
                 subject, store, fit_draft, make_room=make_room
             )
+            failure = yield from self._failure_to_blame(submission, outcome)
         except GeneratorExit:  # The request has timed out.
             self._note_cut_short(edit, searches)
             raise
@@ -107,12 +109,20 @@ class Admission:
             newcomers[edit.tenant] -= edit.version == 1
         if isinstance(outcome, Refusal):
             require_heritage(self._now().state, name, edit.restores, edit.heritage)
-            failed = self._now().observed.down.keys() - self._now().state.requested()
-            if failed and any(reason.code == "rollout" for reason in outcome.reasons):
-                # The other rollout may be waiting for a failed node, and a failure must not refuse an edit.
-                raise UnavailableError(f"Another rollout must end before that of {name}. Try again shortly.")
-            return outcome
+            return _unless_passing(self._now(), name, outcome, failure)
         return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
+
+    def _failure_to_blame(self, submission: Submission, outcome: object) -> Procedure[Reason | None]:
+        """Name the failures, if a version that found no place would fit once they have healed."""
+        if not isinstance(outcome, Refusal) or outcome.is_final or not (failed := rest.unhealed(self._now())):
+            return None
+        draft = rest.healed(self._now())
+        if isinstance((yield from Admission(lambda: draft, self._splitters)._propose(submission)), Refusal):
+            return None
+        down = failed & self._now().observed.down.keys()
+        awaited = f"{in_words(down & draft.fabric.switches.keys() or down)} can be reached" if down else ""
+        message = f"{submission.name} fits only once {awaited or 'the fabric has recovered from a failure'}."
+        return Reason("out_of_reach", message, remedy="Try again then.")
 
     def _note_cut_short(self, edit: intent.Edit, searches: SearchLog) -> None:
         situation, found = self._now(), (*searches.begun, *searches.inherited)
@@ -142,6 +152,14 @@ class Admission:
             return (
                 yield from Admission(lambda: draft, self._splitters).dry_run(replace(submission, after=()))
             )
+        outcome = yield from self._propose(submission)
+        if isinstance(outcome, Refusal) and (
+            failure := (yield from self._failure_to_blame(submission, outcome))
+        ):
+            return Refusal((failure, *outcome.reasons))
+        return outcome
+
+    def _propose(self, submission: Submission) -> Procedure[Proposal | Refusal]:
         edit = self._edit(submission)
         self._check_quota(submission)
         subject, tried = _subject(edit, submission), []
@@ -232,6 +250,19 @@ class Admission:
             return True
 
         yield from until(is_decided)
+
+
+def _unless_passing(situation: Situation, name: str, refusal: Refusal, failure: Reason | None) -> Refusal:
+    """Raise UnavailableError if a failure is to blame. Only the room of switches long lost counts as gone."""
+    requested = situation.state.requested()
+    if situation.observed.down.keys() - requested and any(each.code == "rollout" for each in refusal.reasons):
+        raise UnavailableError(f"Another rollout must end before that of {name}. Try again shortly.")
+    if failure is None:
+        return refusal
+    is_short_of_room = lacks_room(refusal) or refusal.reasons[0].code == "link_capacity"
+    if is_short_of_room and situation.switches_to_avoid() - requested:
+        return Refusal((failure, *refusal.reasons))
+    raise UnavailableError(f"{failure.message} {failure.remedy}")
 
 
 def _subject(edit: intent.Edit, submission: Submission) -> Subject:
