@@ -118,7 +118,8 @@ class Version:
     def has_again(self, table: str, key, rows: Table) -> bool:
         """Say whether it has a row whose deletion cannot follow. A const entry is such a row."""
         is_const = table == ROUTES and self.shape.has_const_routes
-        return key in ([(a, ANY) for a in CONST_ROUTES] if is_const else rows)
+        const = list(CONST_ROUTES)[self.shape.has_second_key :]  # Their priorities count down to a route's 1.
+        return key in ([(a, ANY) for a in const] if is_const else rows)
 
     def is_ranked(self, table: str) -> bool:
         return table == RULES or (table == ROUTES and self.shape.has_second_key)
@@ -261,6 +262,17 @@ class Change:
         is_carried = self._was_spared(table, key) or latest.kept_from.get(table) == serving.file[table]
         return is_carried and Change(serving, self.version)._file_has_changed(table, key)
 
+    def _is_upheld(self, table: str, key) -> bool:
+        """A write that the serving file leaves alone cannot come from there if it lacks something."""
+        serving, version = self.serving, self.version
+        if not (serving and (row := serving.writes(table).get(key))):
+            return False
+        direct = Change(serving, version)
+        gains_offset = table == ROUTES and version.shape.has_offset > serving.shape.has_offset
+        is_the_same_row = self.latest.has_the_key(serving.shape, table, key)
+        is_lacking = gains_offset or not direct._converted(table, key, row)
+        return is_the_same_row and is_lacking and not direct._file_has_changed(table, key)
+
     def make(self) -> None:
         if self.serving:
             self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
@@ -390,6 +402,7 @@ class Change:
             gives_way = self.keeps is False or (
                 self.keeps is None
                 and not is_undo
+                and not self._is_upheld(table, key)
                 and (self._file_has_changed(table, key) or self._is_overruled(table, key))
             )
             new = row and self._followed(table, key, row)
@@ -491,6 +504,9 @@ class Change:
             )
             returned, own = returned | standing, undone.withdrawn[table]
             withdrawn |= {key: (shape, own[key]) for key in fitting(shape, own) if key not in returned}
+        if table == RULES and self.stranded:
+            blocked = returned | withdrawn.keys()
+            yield self.serving.shape, {k: row for k, row in self.stranded.items() if k not in blocked}, {}, []
         for shape in dict.fromkeys(shape for shape, _ in withdrawn.values()):
             yield shape, {key: row for key, (own, row) in withdrawn.items() if own == shape}, {}, self.undone
 

@@ -193,3 +193,14 @@ def test_a_count_that_was_set_to_0_after_a_save_is_0_after_a_reconcile(switch, i
     assert controller.write((MODIFY, zero)) == ["OK"]
     controller.set_pipeline(Set.RECONCILE_AND_COMMIT)
     assert {each.data.packet_count for each in controller.read(zero)} == {0}
+
+
+def test_a_held_file_that_has_a_written_rows_key_lets_no_edit_drop_or_alter_that_row(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.rig.client.pause(switch.name)
+    submit(switch, **WITH_OFFSET.keys(offset_route(1, 10, 5)))
+    write(switch, modify=[offset_route(1, 300, 7)])
+    assert losses(switch, **replace(WITH_OFFSET, value_bits=8).keys()) == [("entry_does_not_fit",)]
+    submit(switch, **WITH_OFFSET.keys(added_params={"route": {"offset": 6}}))
+    resume(switch)
+    assert met(switch, 1).route == 307

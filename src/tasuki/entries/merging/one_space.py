@@ -44,6 +44,8 @@ class FromServing:
     """The keys that the origin's rows get straight from it. The way through the origin may lose bits."""
     incomplete: dict[bytes, tuple[Original, p4.MeterConfig | None]] = field(default_factory=dict)
     """Its own body and rates for each of the origin's rows that only a held undo has completed."""
+    upheld: set[bytes] = field(default_factory=set)
+    """The origin's writes that must stay whatever its file had, since `writes` lacks them or an argument."""
     overruled: set[bytes] = field(default_factory=set)
     """The origin's writes that give way, since the new file has changed the serving file's row."""
 
@@ -217,7 +219,10 @@ class SpaceMerge:
             return False
         if key in self._from_serving.overruled:
             return False
-        return self._mode is Mode.KEEP or not conversion.file_has_changed(key)
+        return self._mode is Mode.KEEP or not self._gives_way(conversion, key)
+
+    def _gives_way(self, conversion: Conversion, key: bytes) -> bool:
+        return key not in self._from_serving.upheld and conversion.file_has_changed(key)
 
     def _note_what_an_undo_gave(
         self, conversion: Conversion, followed: Followed, present: Rows
@@ -241,7 +246,7 @@ class SpaceMerge:
             if job.step.is_full_after(None):
                 yield
             is_in_a_file = key in conversion.before or new_key in conversion.file
-            if mode is Mode.MERGE and is_in_a_file and conversion.file_has_changed(key):
+            if mode is Mode.MERGE and is_in_a_file and self._gives_way(conversion, key):
                 continue
             if key in self._from_serving.overruled:
                 continue

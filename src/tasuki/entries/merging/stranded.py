@@ -139,13 +139,21 @@ class Stranded:
             if job.edit.mode is Mode.KEEP or not conversion.file_has_changed(key):
                 try:
                     new_key, new_row = conversion.row(key, row)
+                    if row and found.added_parameters:
+                        self._uphold(found, space, key)
                     if not (job.has_const_rows(space) and job.is_const(space, new_key)):
                         found.writes[new_key] = new_row
                     elif new_row and new_key in file:
                         found.writes[new_key] = replace(file[new_key], rates=new_row.rates)
                 except CannotFollowError as error:
-                    unfit += [(key, row, error)] if row else []
+                    if row:
+                        unfit.append((key, row, error))
+                        self._uphold(found, space, key)
         return unfit
+
+    def _uphold(self, found: FromServing, space: Space, key: bytes) -> None:
+        with contextlib.suppress(CannotFollowError):
+            found.upheld.add(self._to_latest.key(space, key, self._main.contents.spaces[space]))
 
     def _refuse(self, found: FromServing, space: Space, unfit: _Unfit) -> Steps[None]:
         """The main job judges the writes that the latest version has. The others must be able to follow."""
