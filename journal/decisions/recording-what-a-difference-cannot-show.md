@@ -44,10 +44,22 @@ A note takes about as much as its row, and is made only while a newer version ha
 - A trimmed row was thought to need a guard against getting its argument twice. That guard lost the argument whenever a held version had given it back and was replaced, and it is gone.
 - A run of the promise check seemed to lose two rows in an edit. They had come from a held undo, and its model lacked the rule that withdraws them. With the rule, all 413 steps agree.
 
-Fresh seeds of the strict models found two more faults. An edit over a held undo could lack a parameter that only that undo had dropped, which a test had demanded. And an undo to a held undo changed the order of revived rows.
-The model of one switch had a fault too: an undo copied `passes_over` from the version that it restored.
-
 Reading found one more race. An edit copied the serving rows before it took the deployment's turn, so a deletion that came in between could be undone. Both versions are now read in one turn.
+
+## What fresh seeds found
+
+The models were made strict: `held_versions` excuses no argument, and also compares `discarded_rows`. Runs that edit only a parameter and two keys, with an undo in every fourth or fifth step, found far more than the usual mix.
+
+| in the cluster | found by |
+|---|---|
+| An edit over a held undo could lack a parameter that only that undo had dropped. A test had demanded that. | `held_versions` |
+| A write gave way to an edit because a held file had its key, and was lost if it did not fit. | `held_versions` |
+| A row that an undo brought back without an argument never got it again. | `held_versions` |
+| A table that gained priorities took a row that had been deleted and inserted again for a write. | `held_versions` |
+| A second undo of held versions dropped the arguments that the first had kept for them. | `one_switch` |
+| An undo to a held undo changed the order of revived rows. | the promise check's ledger |
+
+Six more differences were faults of `one_switch`'s model, which mirrors the merge rule by rule. The model that never hears of held versions had none, so it is the better judge.
 
 ## What it did not do
 

@@ -121,6 +121,14 @@ class Version:
         const = list(CONST_ROUTES)[self.shape.has_second_key :]  # Their priorities count down to a route's 1.
         return key in ([(a, ANY) for a in const] if is_const else rows)
 
+    @property
+    def with_offsets(self) -> Table:
+        """The routes that it has trimmed or set aside, whose offsets were written."""
+        aside = self.set_aside[1][ROUTES] if self.set_aside and self.set_aside[0].has_offset else {}
+        return {
+            k: row for k, row in aside.items() if row and self.were_filled.get(k) != does(row)
+        } | self.trimmed
+
     def is_ranked(self, table: str) -> bool:
         return table == RULES or (table == ROUTES and self.shape.has_second_key)
 
@@ -331,7 +339,7 @@ class Change:
 
     def _untrimmed(self, table: str, key, row: Row | None, undone: list[Version] | None = None) -> Row | None:
         """Return a written row with the offset that an undo took from it. The serving version may have it."""
-        earlier = [each.trimmed for each in reversed((self.undone or ()) if undone is None else undone)]
+        earlier = [each.with_offsets for each in reversed((self.undone or ()) if undone is None else undone)]
         if undone is None and self.serving and self.serving.shape.has_offset and self.keeps is not False:
             earlier.append(self.serving.writes(ROUTES))
         if undone is None and self.version.passes_over:

@@ -316,3 +316,13 @@ def test_a_held_versions_argument_is_kept_once_a_write_has_given_the_same(new_sw
         submit(switch, **WITH_OFFSET.keys(added_params={"route": {"offset": 6}}))
     resume(switch)
     assert met(switch, 1).route == 10 + offset
+
+
+def test_a_row_that_came_back_without_an_argument_gets_it_with_the_next_undo(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    switch.deploy(**OFFSET_KEYS, keep_entries=False)
+    for version, expected in ((1, 10), (2, 17)):
+        undo(switch, version)
+        assert met(switch, 1).route == expected

@@ -68,7 +68,7 @@ class SpaceMerge:
             keys = yield from keys_written_while_held(held, job.origin, present, space)
             shown, _ = yield from job.writes_and_file(space)
             self._written_while_held = [key for key in keys if key not in shown]
-        if space in job.new_spaces and (trimmed := job.completing.trimmed_rows(space)):
+        if space in job.new_spaces and (trimmed := job.completing.trimmed_rows(space, job.origin)):
             # A file's row may equal a trimmed one that was deleted. Only a written row gets arguments back.
             present, before = yield from job.present_and_file(space)
             writes = yield from written_rows(present, before, job.origin, space)

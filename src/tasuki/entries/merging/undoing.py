@@ -130,14 +130,16 @@ class Undoing:
             if kept.writes:
                 last.of_held, last = kept, kept
 
-    def trimmed_rows(self, space: Space, *, before: SetAside | None = None) -> list[EarlierRows]:
-        """Return the rows as they were until some edit trimmed them, or an edit `before` a given one did."""
+    def trimmed_rows(
+        self, space: Space, schema: Schema, *, before: SetAside | None = None
+    ) -> list[EarlierRows]:
+        """Return the rows that were set aside with arguments which `schema` lacks, the latest first.
+
+        A row may have stayed without those, or come back without them. Only edits `before` one count.
+        """
         start = next((place + 1 for place, each in enumerate(self._undone) if each is before), 0)
-        return [
-            each.rows_of(space)._replace(writes={key: each.writes[space][key] for key in trimmed})
-            for each in self._undone[start:]
-            if (trimmed := each.trimmed.get(space))
-        ]
+        earlier = (each for each in self._undone[start:] if each.writes.get(space))
+        return [each.rows_of(space) for each in earlier if Trimming(each.schema, schema, space)]
 
     def bring_back(
         self, space: Space, rows: Rows, file: Rows, written: set[bytes], convert: Convert
@@ -150,10 +152,8 @@ class Undoing:
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
             trimmed, were_filled = set_aside.trimmed.get(space, {}), set_aside.were_filled.get(space, {})
             trimming = Trimming(set_aside.schema, self._schema, space) if trimmed else None
-            whole, earlier = (
-                {k: row for k, row in writes.items() if row},
-                self.trimmed_rows(space, before=set_aside),
-            )
+            earlier = self.trimmed_rows(space, set_aside.schema, before=set_aside)
+            whole = {key: row for key, row in writes.items() if row} if earlier else {}
             originals = yield from originals_of(whole, [], earlier, follower, space)
             added = parameters - parameters_of(set_aside.schema, space)
             for key, row in sorted(writes.items(), key=lambda write: write[1].order if write[1] else -1):
@@ -163,10 +163,8 @@ class Undoing:
                     filled = filled_in(were_filled, key, row.body) if row else set()
                     unwritten = added
                     if original := originals.get(key):
-                        filled, unwritten = (
-                            original.filled,
-                            parameters - parameters_of(original.follower.origin, space),
-                        )
+                        filled = original.filled
+                        unwritten = parameters - parameters_of(original.follower.origin, space)
                     new_key, new_row = convert(key, row, filled, original, follower)
                     if not (row and trimming and key in trimmed and trimming.trims(row, filled)):
                         met.add(new_key)
