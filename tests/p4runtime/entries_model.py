@@ -118,7 +118,16 @@ class Version:
     def has_again(self, table: str, key, rows: Table) -> bool:
         """Say whether it has a row whose deletion cannot follow. A const entry is such a row."""
         is_const = table == ROUTES and self.shape.has_const_routes
-        return key in ([(a, ANY) for a in CONST_ROUTES] if is_const else rows)
+        const = list(CONST_ROUTES)[self.shape.has_second_key :]  # Their priorities count down to a route's 1.
+        return key in ([(a, ANY) for a in const] if is_const else rows)
+
+    @property
+    def with_offsets(self) -> Table:
+        """The routes that it has trimmed or set aside, whose offsets were written."""
+        aside = self.set_aside[1][ROUTES] if self.set_aside and self.set_aside[0].has_offset else {}
+        return {
+            k: row for k, row in aside.items() if row and self.were_filled.get(k) != does(row)
+        } | self.trimmed
 
     def is_ranked(self, table: str) -> bool:
         return table == RULES or (table == ROUTES and self.shape.has_second_key)
@@ -176,6 +185,8 @@ class Change:
     """Only if a pause holds the latest version back."""
     written_while_held: frozenset[tuple[str, object]] = frozenset()
     written_offsets: dict[object, int] = field(default_factory=dict)
+    last_file: dict[str, Table] | None = None
+    """The latest version's, before the serving file has stood in for any of its rows."""
     judged: dict[str, Writes] = field(default_factory=dict)
     """The latest version's writes, once the change is made."""
 
@@ -186,7 +197,7 @@ class Change:
 
     def _uncover_writes(self) -> None:
         """Where a held file has a write that serves, put the serving file's row in its place."""
-        serving, latest = self.serving, copy.deepcopy(self.latest)
+        serving, latest, self.last_file = self.serving, copy.deepcopy(self.latest), self.latest.file
         for table in KEYS:
             for key, row in serving.writes(table).items():
                 given = row, serving.file[table].get(key)
@@ -259,10 +270,25 @@ class Change:
         is_carried = self._was_spared(table, key) or latest.kept_from.get(table) == serving.file[table]
         return is_carried and Change(serving, self.version)._file_has_changed(table, key)
 
+    def _is_upheld(self, table: str, key) -> bool:
+        """A write that the serving file leaves alone cannot come from there if it lacks something."""
+        serving, version = self.serving, self.version
+        if not (serving and (row := serving.writes(table).get(key))):
+            return False
+        direct = Change(serving, version)
+        gains_offset = table == ROUTES and version.shape.has_offset > serving.shape.has_offset
+        is_the_same_row = self.latest.has_the_key(serving.shape, table, key)
+        is_lacking = gains_offset or not direct._converted(table, key, row)
+        return is_the_same_row and is_lacking and not direct._file_has_changed(table, key)
+
     def make(self) -> None:
         if self.serving:
             self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
         self._withdraw()
+        if self.version.is_ranked(ROUTES) and not self.latest.is_ranked(ROUTES):
+            rows = self.latest.tables[ROUTES]
+            given = {k: row for k, row in self.latest.file[ROUTES].items() if does(row) == does(rows.get(k))}
+            rows |= {k: row for k, row in given.items() if rows[k].order >= FIRST_INSERTED}
         self.version.were_filled = self.latest.filled if self.serving else {}
         if self.serving and self.keeps is not False and self.undone is None:
             self._uncover_writes()
@@ -295,6 +321,8 @@ class Change:
             and version.were_filled.get(key) != does(row)
             and does(version.tables[ROUTES].get(key)) == does(row._replace(offset=None))
         }
+        if version.passes_over and not version.shape.has_offset:
+            version.trimmed |= self._written_with_offsets()
 
     def _count_again(self, table: str) -> None:
         """A write that serves is discarded by each held version that lacks it."""
@@ -311,13 +339,20 @@ class Change:
 
     def _untrimmed(self, table: str, key, row: Row | None, undone: list[Version] | None = None) -> Row | None:
         """Return a written row with the offset that an undo took from it. The serving version may have it."""
-        earlier = [each.trimmed for each in reversed((self.undone or ()) if undone is None else undone)]
+        earlier = [each.with_offsets for each in reversed((self.undone or ()) if undone is None else undone)]
         if undone is None and self.serving and self.serving.shape.has_offset and self.keeps is not False:
             earlier.append(self.serving.writes(ROUTES))
+        if undone is None and self.version.passes_over:
+            earlier.insert(0, self._written_with_offsets())
         for trimmed in earlier if table == ROUTES else ():
             if (whole := trimmed.get(key)) and does(whole._replace(offset=None)) == does(row):
                 return row._replace(offset=whole.offset)
         return None
+
+    def _written_with_offsets(self) -> Table:
+        """Return the routes that serve, with the offsets that were written to a held version."""
+        rows = self.latest.tables[ROUTES]
+        return {k: rows[k]._replace(offset=offset) for k, offset in self.written_offsets.items() if k in rows}
 
     def _converted(self, table: str, key, row: Row) -> Row | None:
         return self.version.converted(self.latest.shape, table, key, row, may_drop=self.undone is not None)
@@ -361,10 +396,11 @@ class Change:
             )
             rows, on_top = rows if is_new and not version.inherited else {}, writes | latest.tables[table]
             if not is_new:
-                (kept := replace(version, file={})).inherit(replace(latest, inherited=None), needs_room=False)
+                last = replace(latest, inherited=None, file=self.last_file or latest.file)
+                (kept := replace(version, file={})).inherit(last, needs_room=False)
                 version.kept_file[table] = kept.file[table]
                 version.kept_from[table] = (latest.kept_from if self.serving else {}).get(
-                    table, latest.file[table]
+                    table, last.file[table]
                 )
         elif self.keeps is None:
             for key, row in latest.tables[table].items():
@@ -374,6 +410,7 @@ class Change:
             gives_way = self.keeps is False or (
                 self.keeps is None
                 and not is_undo
+                and not self._is_upheld(table, key)
                 and (self._file_has_changed(table, key) or self._is_overruled(table, key))
             )
             new = row and self._followed(table, key, row)
@@ -475,6 +512,9 @@ class Change:
             )
             returned, own = returned | standing, undone.withdrawn[table]
             withdrawn |= {key: (shape, own[key]) for key in fitting(shape, own) if key not in returned}
+        if table == RULES and self.stranded:
+            blocked = returned | withdrawn.keys()
+            yield self.serving.shape, {k: row for k, row in self.stranded.items() if k not in blocked}, {}, []
         for shape in dict.fromkeys(shape for shape, _ in withdrawn.values()):
             yield shape, {key: row for key, (own, row) in withdrawn.items() if own == shape}, {}, self.undone
 
@@ -532,7 +572,7 @@ class Model:
             undone,
             serving=None if latest is self.serving else self.serving,
             written_while_held=written,
-            written_offsets=dict(self.written_offsets) if latest is not self.serving else {},
+            written_offsets=dict(self.written_offsets) if self.held else {},
         )
 
     @property
