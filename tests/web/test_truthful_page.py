@@ -271,15 +271,17 @@ def test_fabric_shows_a_lost_copy_to_the_operator_and_to_its_tenant(page, visit,
     rig.deploy("acme.app", vni)
     hosts = [host.switch for segment in rig.client.explain("acme.app").segments for host in segment.hosts]
     host = min(hosts, key=hosts.count)
-    lost = f"acme.app.*{hosts.count(host)} cop(y|ies) lost"
+    lost = f"acme.app.*degraded.*acme.app has lost {hosts.count(host)} cop"
     visit()
     expect(page.locator(".panel")).to_contain_text("In service")
     rig.cluster.stop(host)
     try:
-        expect(page.locator(".panel section", has_text="Lost copies")).to_contain_text(re.compile(lost))
+        expect(page.locator(".panel section", has_text="Not healthy")).to_contain_text(re.compile(lost))
         visit(token=token)
         expect(page.locator(".panel")).to_contain_text(re.compile(f"^acme{lost}"))
+        open_tab(page, "Programs")
+        expect(page.locator(".heading .badge")).to_have_text(["live", "degraded"])
     finally:
         rig.cluster.start(host)
-    expect(page.locator(".panel .badge", has_text="lost")).to_have_count(0)
+    expect(page.locator("main .badge", has_text="degraded")).to_have_count(0)
     eventually(lambda: not rig.client.cluster().failures)

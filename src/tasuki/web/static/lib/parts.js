@@ -16,6 +16,7 @@ const TONES = new Map(
     draining: "warn",
     paused: "warn",
     detoured: "warn",
+    degraded: "warn",
     blocked: "bad",
     stranded: "bad",
     down: "bad",
@@ -40,8 +41,13 @@ export const badge = (state) => h("span.badge", { class: TONES.get(state) }, wor
 
 export const stateOf = ({ state, stopped }) => (stopped ? "stopped" : state);
 
-export const lostCopiesBadge = ({ lost_copies: lost }) =>
-  lost > 0 && h("span.badge.warn", `${number(lost)} ${lost === 1 ? "copy" : "copies"} lost`);
+/** A deployment that is stopped, or has yet to serve, is down too. Its state says so already. */
+export const isAiling = ({ health, serving, stopped }) => health !== "healthy" && serving && !stopped;
+
+export const healthBadge = (deployment) => isAiling(deployment) && badge(deployment.health);
+
+export const healthLines = (deployment) =>
+  isAiling(deployment) && deployment.health_reasons.map(({ message }) => h("p.muted", message));
 
 /** As `tasuki status` has it: the live version, and then the latest if that is another. */
 export const versionsOf = ({ version, live_version }) =>

@@ -9,7 +9,9 @@ import {
   deploymentLink,
   eventList,
   facts,
-  lostCopiesBadge,
+  healthBadge,
+  healthLines,
+  isAiling,
   meter,
   reason,
   section,
@@ -115,21 +117,13 @@ export function routesPanel(title, routed, { pair, deployment, tenant }) {
 }
 
 function badges({ deployment, detoured }) {
-  return [
-    badge(stateOf(deployment)),
-    detoured && badge("detoured"),
-    deployment.stranded.length > 0 && badge("stranded"),
-    lostCopiesBadge(deployment),
-  ];
+  return [badge(stateOf(deployment)), healthBadge(deployment), detoured && badge("detoured")];
 }
 
 function summaryLine(routed) {
   const { name } = routed.deployment;
-  return h(
-    "p.line",
-    h("a.name", { href: addressWith({ deployment: name, tenant: null }) }, name),
-    badges(routed),
-  );
+  const link = h("a.name", { href: addressWith({ deployment: name, tenant: null }) }, name);
+  return [h("p.line", link, badges(routed)), healthLines(routed.deployment)];
 }
 
 function pairSections(routed, chosenPair) {
@@ -141,6 +135,7 @@ function pairSections(routed, chosenPair) {
       h("a", { href: addressOf({ view: "programs", deployment: name }) }, "Program"),
       h("a", { href: addressOf({ view: "rollouts", deployment: name }) }, "Rollouts"),
     ),
+    healthLines(routed.deployment),
     waiting_for && h("p.muted", `Waiting for ${waiting_for}.`),
     versionNote(routed.deployment, version, "The segments and bytes are of"),
     facts(["Version", versionsOf(routed.deployment)], ["Segments", segments], ["Added bytes", metadata_bytes]),
@@ -192,7 +187,7 @@ function pairLines(pair, walks, current) {
 export function overviewPanel({ status, maintenance, events }, { cluster, deployments }) {
   const [total, serving] = [sum(Object.values(cluster.switches)), cluster.switches.in_service];
   const unsettled = deployments.filter((each) => stateOf(each) !== "live" || each.stranded.length);
-  const weakened = deployments.filter(({ lost_copies }) => lost_copies > 0);
+  const ailing = deployments.filter(isAiling);
   const widest = Math.max(0, ...deployments.map(({ metadata_bytes }) => metadata_bytes));
   const down = Object.keys(status.states).filter((name) => status.states[name] === "down");
   const names = (title, all) =>
@@ -212,11 +207,7 @@ export function overviewPanel({ status, maintenance, events }, { cluster, deploy
       ),
     status.drained_links.length > 0 && section("Links under maintenance", maintenance.map(linkLines)),
     unsettled.length > 0 && section("Not fully live", unsettled.map(unsettledLines)),
-    weakened.length > 0 &&
-      section(
-        "Lost copies",
-        weakened.map((each) => h("p.line", deploymentLink(each.name), lostCopiesBadge(each))),
-      ),
+    ailing.length > 0 && section("Not healthy", ailing.map(ailingLines)),
     section("Latest events", eventList(events)),
   ];
 }
@@ -227,6 +218,10 @@ function linkLines({ links, drained_links, links_blocked }) {
   return links.map(({ a, b }) =>
     h("p.line", h("a.name", { href: addressOf({ view: "maintenance" }) }, `${a} – ${b}`), badge(state)),
   );
+}
+
+function ailingLines(deployment) {
+  return [h("p.line", deploymentLink(deployment.name), healthBadge(deployment)), healthLines(deployment)];
 }
 
 function unsettledLines(deployment) {

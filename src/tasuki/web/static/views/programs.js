@@ -11,7 +11,8 @@ import {
   facts,
   factsOfCounts,
   heading,
-  lostCopiesBadge,
+  healthBadge,
+  healthLines,
   meter,
   noneChosen,
   reason,
@@ -99,7 +100,8 @@ function listItem(deployment, current, budgetBytes) {
     current,
     content: [
       h("span.name", name),
-      state === "live" ? meter(metadata_bytes, budgetBytes, "carried") : badge(state),
+      healthBadge(deployment) ||
+        (state === "live" ? meter(metadata_bytes, budgetBytes, "carried") : badge(state)),
       h("span.number.muted", `${metadata_bytes} B`),
     ],
   };
@@ -113,10 +115,11 @@ function summary(deployment, explanation, serving) {
     heading(
       h("span.name", name),
       badge(state),
-      lostCopiesBadge(deployment),
+      healthBadge(deployment),
       link("fabric", "Routes"),
       link("rollouts", "Rollouts"),
     ),
+    healthLines(deployment),
     waiting_for && h("p.muted", `Waiting for ${waiting_for}.`),
     serving && section(`Version ${serving.version} serves on`, hostList(serving)),
     versionNote(deployment, explanation.version, "The segments and bytes below are of"),
