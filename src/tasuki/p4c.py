@@ -16,6 +16,7 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.p4.bmv2.annotations import annotated, with_register_signs
 from tasuki.p4.bmv2.architectures import refuse_other_source
+from tasuki.p4.types.source import LAST_TYPED_PASS, with_declared_types
 
 P4C = "p4c-bm2-ss"
 _DEFINE = re.compile(r"[A-Za-z_]\w*(\([\w,. ]*\))?(=[^\n\0]*)?", re.ASCII)
@@ -79,7 +80,7 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
             Path(folder, name) for name in ("program.json", "p4info.json", "entries.json", "parsed.p4")
         )
         command = [str(Path(compiler).absolute()), *_naming(source), "-o", str(compiled)]
-        command += preprocessing.arguments(source)
+        command += [*preprocessing.arguments(source), "--dump", folder, "--top4", LAST_TYPED_PASS]
 
         def errors_of(*options: str) -> str | None:
             run = subprocess.run(
@@ -90,7 +91,7 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
         no_p4info = errors_of("--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries))
         if no_p4info is None:
             program = annotated(_written(compiled), _written(p4info), _written(entries))
-        elif (errors := errors_of("--pp", str(parsed), "--dump", folder, "--top4", _LAST_PASS)) is not None:
+        elif (errors := errors_of("--pp", str(parsed), "--top4", _LAST_PASS)) is not None:
             refuse_other_source(text, errors, str(source))
             raise InputError(f"{P4C} rejects {source}:\n{errors}")
         elif _WRITABLE_ENTRIES.search(parsed.read_bytes()):
@@ -104,6 +105,8 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
             registers = _REGISTER.findall(_written(resolved).decode())
             signs = {name or own_name: kind == "int" for name, kind, own_name in registers}
             program = with_register_signs(_written(compiled), signs)
+        typed = max(Path(folder).glob(f"*{LAST_TYPED_PASS}*"))
+        program = with_declared_types(program, _written(typed).decode())
     return msgspec.json.decode(program, type=dict[str, Any]) | {"program": f"./{source.name}"}
 
 

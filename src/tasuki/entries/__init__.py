@@ -11,7 +11,6 @@ timed        which rows with idle time-outs were written lately
 catalog      a version's schema with the entries that it starts from
 following    an item of one version, converted for another
 filling      which arguments `added_params` gave, and nobody wrote
-enum_members which members of plain enums a row has
 rows         entries as their writer thinks of them
 comparing    what the present rows differ by from a file's
 edits        what a merge is given, and what it gives back

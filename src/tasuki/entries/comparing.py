@@ -18,7 +18,6 @@ from tasuki.entries.rows import (
     Steps,
     are_alike,
     item_spaces,
-    rates_table,
     rows_in,
 )
 from tasuki.entries.schema import Schema
@@ -58,7 +57,7 @@ def file_rows(file: Catalog, schema: Schema, space: Space, *, needs_room: bool =
         if step.is_full_after(row.body):
             yield
         with contextlib.suppress(CannotFollowError):
-            new_key, rates = follower.key(space, key), row.rates if rates_table(schema, space) else None
+            new_key, rates = follower.key(space, key), follower.rates(space, row.rates)
             followed[new_key] = Row(row.order, follower.body(space, new_key, row.body), rates)
     if not needs_room:
         return followed

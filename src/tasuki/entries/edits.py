@@ -157,6 +157,8 @@ class Merged:
     discarded: Counter[str] = field(default_factory=Counter)
     restored_rows: int = 0
     misfits: list[str] = field(default_factory=list)
+    lost_meanings: dict[str, str] = field(default_factory=dict)
+    """By table, profile or meter, why some of its discarded writes would have meant something else."""
     successors: dict[str, Successors] = field(default_factory=dict)
     result: Contents = field(default_factory=Contents)
     """The new version's items, only to be read. A space that stays as it is shares the present items."""

@@ -12,6 +12,8 @@ converted back, so two versions that serve side by side always agree on which ro
 | priorities, where it had none | gets its prefix's length plus 1, so the longer prefix still wins |
 | another priority for this row of the program's own `entries` | gets that priority |
 | an added parameter | gets the value in that version's `added_params` |
+| another type for a key or a parameter | gets the number with the same meaning: see `p4/types/recoding.py` |
+| another unit for a meter | cannot keep its rates |
 """
 
 from collections.abc import Container
@@ -21,21 +23,41 @@ from tasuki import p4
 from tasuki.entries import items
 from tasuki.entries.filling import parameter_name
 from tasuki.entries.items import SESSION_SPACES, Body, Kind, Space
+from tasuki.entries.rows import is_a_meter, rates_table
 from tasuki.entries.schema import Schema
 from tasuki.p4 import Call, TableSignature
-from tasuki.p4.key_conversion import CannotFollowError, spellings_of
+from tasuki.p4.key_conversion import (
+    CannotFollowError,
+    MeaningLostError,
+    recoded,
+    spellings_of,
+    with_recodings,
+)
+from tasuki.p4.metering.rates import MEASURE
 from tasuki.p4.source_rows import Renumbering
+from tasuki.p4.types.description import parameter_holder
+from tasuki.p4.types.recoding import Recoding, recoding_between, why_rates_are_lost
 
 
 class Follower:
     """Converts items of `origin` for `schema`.
 
     It `drops_arguments` that `schema` has no parameter for only if told to, since that loses their values.
+    It `keeps_unknown_members` of an enum under their numbers only for a version that is about to be replaced.
     """
 
-    def __init__(self, origin: Schema, schema: Schema, *, drops_arguments: bool = False) -> None:
+    def __init__(
+        self,
+        origin: Schema,
+        schema: Schema,
+        *,
+        drops_arguments: bool = False,
+        keeps_unknown_members: bool = False,
+    ) -> None:
         self.origin, self.schema = origin, schema
-        self._drops_arguments = drops_arguments
+        self._drops_arguments, self._keeps_unknown_members = drops_arguments, keeps_unknown_members
+        self._tables: dict[str, tuple[TableSignature, TableSignature]] = {}
+        self._recodings: dict[Space, dict[str, dict[str, Recoding]]] = {}
         self._renumberings: dict[Space, Renumbering | None] = {}
         self._takes_any_body: dict[Space, bool] = {}
 
@@ -43,7 +65,35 @@ class Follower:
         """Say whether whatever `origin` can hold in a space is the very same in `schema`, and fits there."""
         is_as_large = self.origin.capacity(space) <= self.schema.capacity(space)
         is_alike = not self.is_rekeyed(space) and self.schema.allows_all_of(self.origin, space)
-        return is_as_large and is_alike and self._renumbering(space) is None
+        return is_as_large and is_alike and self._renumbering(space) is None and self._keeps_meanings(space)
+
+    def tables(self, name: str) -> tuple[TableSignature, TableSignature]:
+        """Return a table as both versions have it, with the recodings between their keys."""
+        if name not in self._tables:
+            self._tables[name] = with_recodings(
+                self.origin.tables[name],
+                self.schema.tables[name],
+                (self.origin.types, self.schema.types),
+                keeps_unknown_members=self._keeps_unknown_members,
+            )
+        return self._tables[name]
+
+    def why_rates_are_lost(self, space: Space) -> str | None:
+        """Say why the rates in a meter's space, or those of a table's rows, would mean other rates."""
+        old, new = (rates_table(each, space) for each in (self.origin, self.schema))
+        names = (old.name, new.name) if old and new else (space.name, space.name)
+        if not (is_a_meter(space) or (old and new)):
+            return None
+        meters = (name.removeprefix(p4.RATES_PREFIX) for name in names)
+        return why_rates_are_lost(self.origin.types, self.schema.types, *meters)
+
+    def rates(self, space: Space, rates: p4.MeterConfig | None) -> p4.MeterConfig | None:
+        """Return a row's direct meter's rates, unless `schema` has no meter in which they mean the same."""
+        return (
+            rates
+            if rates and rates_table(self.schema, space) and not self.why_rates_are_lost(space)
+            else None
+        )
 
     def key(self, space: Space, key: bytes, held: Container[bytes] = ()) -> bytes:
         """Return an item's key in `schema`. Of a row's `spellings`, one that is `held` already is taken."""
@@ -57,7 +107,7 @@ class Follower:
         """
         if (renumbering := self._renumbering(space)) is None:
             return [key]
-        old, new = self.origin.tables[space.name], self.schema.tables[space.name]
+        old, new = self.tables(space.name)
         row = items.unpack_row_key(key, old)
         found = spellings_of(row, old.keys, new.keys)
         if _can_merge_rows(old, new) and row not in spellings_of(found[0], new.keys, old.keys):
@@ -103,7 +153,7 @@ class Follower:
                 raise CannotFollowError(f"there is no {space}")
             self._renumberings[space] = None
             if space.kind is Kind.ROW and not p4.is_added(space.name):
-                old, new = self.origin.tables[space.name], self.schema.tables[space.name]
+                old, new = self.tables(space.name)
                 if (renumbering := Renumbering(old, new)).is_needed or old.keys != new.keys:
                     self._renumberings[space] = renumbering
         return self._renumberings[space]
@@ -114,17 +164,49 @@ class Follower:
             if old and new and old.keys != new.keys:
                 rekeyed = replace(old, keys=new.keys, has_priorities=new.has_priorities)
                 origin = replace(origin, tables={**origin.tables, space.name: rekeyed})
-            self._takes_any_body[space] = space in SESSION_SPACES or self.schema.allows_all_of(origin, space)
+            is_alike = self.schema.allows_all_of(origin, space) and self._keeps_meanings(space)
+            self._takes_any_body[space] = space in SESSION_SPACES or is_alike
         return self._takes_any_body[space]
+
+    def _keeps_meanings(self, space: Space) -> bool:
+        return not (self._recodings_in(space) or self.why_rates_are_lost(space))
+
+    def _recodings_in(self, space: Space) -> dict[str, dict[str, Recoding]]:
+        """Return, by action and parameter, the recodings of a space that both versions have."""
+        if space not in self._recodings:
+            found = self._recodings[space] = {}
+            schemas = self.origin, self.schema
+            old, new = ({} if p4.is_added(space.name) else each.actions_of(space) for each in schemas)
+            for action in old.keys() & new.keys():
+                widths = {each.name: each.bits for each in old[action]}
+                for name, bits in ((each.name, each.bits) for each in new[action] if each.name in widths):
+                    holder = parameter_holder(action, name)
+                    if recoding := recoding_between(
+                        self.origin.types,
+                        self.schema.types,
+                        (holder, holder),
+                        (widths[name], bits),
+                        keeps_unknown_members=self._keeps_unknown_members,
+                    ):
+                        found.setdefault(action, {})[name] = recoding
+        return self._recodings[space]
 
     def _call(self, space: Space, call: Call, filled: Container[str]) -> Call:
         old, new = (each.actions_of(space).get(call.action) for each in (self.origin, self.schema))
         if old is None or new is None:
             return call  # The schema's own check names the action.
+        if call.action == MEASURE and (lost := self.why_rates_are_lost(space)) and is_a_meter(space):
+            raise MeaningLostError(lost)
         old_names, new_names = [each.name for each in old], [each.name for each in new]
-        if old_names == new_names and not filled:
+        recodings = self._recodings_in(space).get(call.action, {})
+        if old_names == new_names and not (filled or recodings):
             return call
         arguments = dict(zip(old_names, call.arguments, strict=True))
+        replaced = {
+            n for n in self.schema.added_arguments(call.action) if parameter_name(call.action, n) in filled
+        }
+        for name in sorted(recodings.keys() - replaced):
+            arguments[name] = recoded(arguments[name], recodings[name], parameter_holder(call.action, name))
         written = {n: each for n, each in arguments.items() if parameter_name(call.action, n) not in filled}
         if not self._drops_arguments and (gone := sorted(written.keys() - set(new_names))):
             raise CannotFollowError(f"action {call.action!r} has no parameter {gone[0]!r}")

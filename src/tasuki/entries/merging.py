@@ -61,7 +61,7 @@ from tasuki.entries.rows import (
 from tasuki.entries.schema import Schema
 from tasuki.entries.undoing import Trimming, Undoing, stranded_in
 from tasuki.entries.updates import Rejection
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 MOST_MISFITS_NAMED = 10
 _Hidden = dict[bytes, tuple[Row | None, Row | None]]
@@ -473,6 +473,7 @@ class _Merge:
                     filled = filled | only_held
                 new_key, new_row = self._converted(self._follower, space, key, row, file, filled, original)
                 new_key = self._direct_keys.get(space, {}).get(key, new_key)
+                self._note_lost_meaning(space, row)
                 if taken.get(new_key) and new_row:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
                 if not taken.get(new_key):
@@ -480,6 +481,8 @@ class _Merge:
                 unwritten = parameters - parameters_of(original.follower.origin, space) if original else added
                 if new_row and (names := unwritten | (filled & parameters)):
                     note_filled(are_filled, names, new_key, new_row.body)
+            except MeaningLostError as error:
+                self._note_lost_meaning(space, row, error)
             except CannotFollowError as error:
                 if row and self._must_follow(space, key, before, file):
                     self._note_unfit_row(space, key, row, error)
@@ -507,14 +510,14 @@ class _Merge:
     ) -> tuple[bytes, Row | None]:
         """Convert a write. Of a const entry only the rates were written. Rates go with their meter."""
         new_key = follower.key(space, key, file)
+        if row and row.rates and not follower.rates(space, row.rates):
+            row = Row(row.order, row.body)
         if const := self._const_rows.get(space, {}).get(new_key):
             return new_key, replace(const, rates=row.rates, cell=row.cell) if row else const
         if row is None:
             if not self._schema.is_writable(space):
                 raise CannotFollowError("the table has const entries")
             return new_key, None
-        if row.rates and not rates_table(self._schema, space):
-            row = Row(row.order, row.body)
         if not follower.origin.is_writable(space):
             if new_key not in file:
                 raise CannotFollowError("the program no longer has it")
@@ -747,6 +750,13 @@ class _Merge:
                 changes.append(Change(key, value, key not in base))
         return changes
 
+    def _note_lost_meaning(
+        self, space: Space, row: Row | None, error: MeaningLostError | None = None
+    ) -> None:
+        """With no `error` the row itself has followed, though perhaps without its rates."""
+        if row and (why := error or (row.rates and self._follower.why_rates_are_lost(space))):
+            self._merged.lost_meanings.setdefault(space.name, str(why))
+
     def _note_unfit_row(self, space: Space, key: bytes, row: Row, why: CannotFollowError) -> None:
         entity = items.unpack(item_spaces(self._origin, space)[0], key, row.body, self._origin.tables)
         self._note_misfit(f"{describe(entity, self._origin)}: {why}")
@@ -834,6 +844,9 @@ class _MergeOfStranded(_Merge):
                         kept[new_key] = new_row
                     elif new_row and new_key in file:
                         kept[new_key] = replace(file[new_key], rates=new_row.rates)
+                    self._note_lost_meaning(space, row)
+                except MeaningLostError as error:
+                    self._note_lost_meaning(space, row, error)
                 except CannotFollowError as error:
                     unfit += [(key, row, error)] if row else []
         if unfit and self._edit.mode is Mode.MERGE and self._origin.is_writable(space):

@@ -25,6 +25,7 @@ from tasuki.p4 import ActionProfile, Call, TableSignature
 from tasuki.p4.faults import Place, Value, find, read_number, shown, unknown
 from tasuki.p4.key_conversion import fault_in_match
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE
+from tasuki.p4.types.description import Types
 
 MOST_METADATA_BYTES = 1 << 16
 TOO_MANY_KEYS = f"The rows of a write may have {MAX_MATCH_WORDS} words of keys, counting those left out."
@@ -69,6 +70,7 @@ class Schema:
     unused: tuple[str, ...] = ()
     added_params: Mapping[str, Mapping[str, str]] = field(default_factory=dict)
     """By action and parameter, the value for rows that were written without one, in hexadecimal."""
+    types: Types = field(default_factory=Types)
 
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":

@@ -46,6 +46,7 @@ class Trimming:
 
     def __init__(self, origin: Schema, schema: Schema, space: Space) -> None:
         self._takes_rates = bool(rates_table(origin, space) and not rates_table(schema, space))
+        self._takes_rates |= bool(Follower(origin, schema).why_rates_are_lost(space))
         old, new = ({} if space == SESSIONS else each.actions_of(space) for each in (origin, schema))
         self._lost_parameters = {
             action: {parameter_name(action, name) for name in lost}

@@ -25,6 +25,7 @@ _PASSED_OVER = (
     "accept_loss",
     "added_params",
     "key_changes",
+    "kept_names",
     "p4info",
     "cookie",
     "tests",

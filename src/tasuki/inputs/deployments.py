@@ -24,8 +24,8 @@ from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
 COMPILER_KEYS = ("defines", "include_dirs")
 """The keys that tell p4c how to compile a file's program. They are never sent to the server."""
 
-_DERIVED_KEY = "key_changes"
-"""Tasuki adds it to a stored document, which a user may fetch and send again. What is sent is ignored."""
+_DERIVED_KEYS = ("key_changes", "kept_names")
+"""Tasuki adds these to a stored document, which a user may fetch and send again. What is sent is ignored."""
 
 _CONTROL_CHARACTER = re.compile(rb"[\x00-\x08]")
 """No text has such a character, but in a binary P4Info the tag of every id is one."""
@@ -159,7 +159,7 @@ def plain_request(body: bytes) -> bytes:
     except (ValueError, RecursionError):
         return body
     require_bounded(body, keys)
-    if keys.pop(_DERIVED_KEY, None) is not None:
+    if [keys.pop(each) for each in _DERIVED_KEYS if each in keys]:
         body = _encode(keys, "The deployment")
     program, entries, p4info = (bytes(keys.get(key, b"{}")) for key in ("program", "entries", "p4info"))
     # A compiler repeats no key, and the program is most of a body.

@@ -2,10 +2,15 @@
 
 from collections.abc import Sequence
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from tasuki.p4.entries import Masked, Match, Range
 from tasuki.p4.faults import shown
 from tasuki.p4.program import PRIORITY_KINDS
-from tasuki.p4.signatures import KeySignature
+from tasuki.p4.signatures import KeySignature, TableSignature
+from tasuki.p4.types.description import Types, key_holder
+from tasuki.p4.types.recoding import Recoding, recoding_between
 
 Keys = tuple[KeySignature, ...]
 RowKey = tuple[tuple[Match, ...], int]
@@ -14,6 +19,41 @@ RowKey = tuple[tuple[Match, ...], int]
 
 class CannotFollowError(Exception):
     """An item has no counterpart in the other version. The message says why."""
+
+
+class MeaningLostError(CannotFollowError):
+    """An item would mean something else in the other version, whose types differ."""
+
+
+def recoded(number: int, recoding: Recoding, holder: str) -> int:
+    if why := recoding.why_lost(number):
+        raise MeaningLostError(f"{holder}: {why}")
+    return recoding.new_number(number)
+
+
+def with_recodings(
+    old: TableSignature,
+    new: TableSignature,
+    types: tuple[Types, Types],
+    *,
+    keeps_unknown_members: bool = False,
+) -> tuple[TableSignature, TableSignature]:
+    """Pair two versions of a table, so that `spellings_of` converts between the types of their keys."""
+    before, forth, back = {key.name: key for key in old.keys}, {}, {}
+    for key in (key for key in new.keys if key.name in before):
+        holders = key_holder(old.name, key.name), key_holder(new.name, key.name)
+        bits = before[key.name].bits, key.bits
+        if recoding := recoding_between(*types, holders, bits, keeps_unknown_members=keeps_unknown_members):
+            forth[key.name] = recoding
+            back[key.name] = recoding_between(
+                types[1], types[0], (holders[1], holders[0]), (bits[1], bits[0])
+            )
+    if not forth:
+        return old, new
+    return (
+        replace(old, keys=tuple(replace(key, recoding=back.get(key.name) or UNSET) for key in old.keys)),
+        replace(new, keys=tuple(replace(key, recoding=forth.get(key.name, UNSET)) for key in new.keys)),
+    )
 
 
 def fault_in_match(match: Match, key: KeySignature) -> str | None:
@@ -48,7 +88,7 @@ def spellings_of(row: RowKey, old: Keys, new: Keys) -> list[RowKey]:
         part, was = by_name.pop(each.name, (None, each))
         converted.append(_converted(part, was, each))
         is_left_alone = each.kind == was.kind and each.kind in ("ternary", "range") and was.bits < each.bits
-        as_written.append(part if part and is_left_alone else converted[-1])
+        as_written.append(part if part and is_left_alone and not each.recoding else converted[-1])
     for part, gone in by_name.values():
         if part != _everything(gone):
             raise CannotFollowError(f"the table has no key {gone.name!r}")
@@ -75,12 +115,35 @@ def _converted(part: Match | None, old: KeySignature, new: KeySignature) -> Matc
         part = Masked(part.low, old_ones)
     elif isinstance(part, Masked) and new.kind == "range" and part.mask == old_ones:
         part = Range(part.value, part.value)
+    if new.recoding:
+        part = _recoded_match(part, new.recoding, old_ones, new_ones, f"key {new.name}")
     if isinstance(part, Masked):  # A mask that reaches the top bit goes on to the new top bit.
         above = new_ones & ~old_ones if part.mask > old_ones >> 1 else 0
         part = Masked(part.value, (part.mask | above) & new_ones)
     if fault := fault_in_match(part, new):
         raise CannotFollowError(f"key {new.name!r}: {fault}")
     return part
+
+
+def _recoded_match(part: Match, recoding: Recoding, old_ones: int, new_ones: int, holder: str) -> Match:
+    """Convert a match's numbers. A match for several follows only if none is a member that changes."""
+    if isinstance(part, Masked) and part.mask == old_ones:
+        return Masked(recoded(part.value, recoding, holder), part.mask)
+    if isinstance(part, Range) and part.low == part.high:
+        return Range(*[recoded(part.low, recoding, holder)] * 2)
+    if any(map(part.matches, recoding.changed_members)):
+        raise MeaningLostError(f"{holder}: it matches several numbers, of an enum that has changed")
+    if isinstance(part, Range):
+        low, high = (recoded(each, recoding, holder) for each in (part.low, part.high))
+        if high - low != part.high - part.low:
+            raise MeaningLostError(f"{holder}: its range runs from positive numbers on to negative ones")
+        return Range(low, high)
+    sign_bit = (min(old_ones, new_ones) + 1) >> 1
+    if part.mask < sign_bit and not recoding.retyped:  # A cast leaves the low bits alone.
+        return part
+    if recoding.signs != (False, False) and part.mask | sign_bit - 1 != old_ones:
+        raise MeaningLostError(f"{holder}: its mask has only some of the bits that give a number's sign")
+    return Masked(recoded(part.value, recoding, holder), part.mask)
 
 
 def _everything(key: KeySignature) -> Match:

@@ -132,7 +132,9 @@ def remembered_keys(changes: Iterable[KeyChange]) -> int:
 
 
 def are_numbered_alike(old: Keys, new: Keys) -> bool:
-    """Say whether each place has the same key as before, if perhaps by a new name."""
+    """Say whether each place has the same key as before, if perhaps by a new name, with its numbers."""
+    if any(key.recoding for key in new):
+        return False
     moved = {key.name for key in old} & {key.name for key in new}
     shapes = [[(key.kind, key.bits, key.name if key.name in moved else "") for key in k] for k in (old, new)]
     return shapes[0] == shapes[1]

@@ -5,21 +5,28 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 import xxhash
+from msgspec import UNSET, UnsetType
 
 from tasuki.p4.entries import Match, match_id, row_id
 from tasuki.p4.limits import words
 from tasuki.p4.metering.rates import MeterConfig, rates_table_of
 from tasuki.p4.program import MatchKind, Parameter, Program, Table, is_added
+from tasuki.p4.types.recoding import Recoding
 from tasuki.records import Record
 
 
 class KeySignature(Record, frozen=True):
-    """`mask` is the key's own mask in hexadecimal, since it may be too wide for a stored number."""
+    """`mask` is the key's own mask in hexadecimal, since it may be too wide for a stored number.
+
+    Only a key that is paired with another version's has a `recoding`, which converts that version's numbers
+    to its own: see `with_recodings`.
+    """
 
     name: str
     kind: MatchKind
     bits: int
     mask: str | None = None
+    recoding: Recoding | UnsetType = UNSET
 
     @property
     def visible_bits(self) -> int:

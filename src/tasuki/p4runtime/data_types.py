@@ -23,8 +23,8 @@ _ENUM_BITS = 32
 class DataType:
     """`kind` is the field of `P4Data` that holds a value. `names` are those of the members, or of the values.
 
-    `signed_bits` is 0 for an unsigned type. `translated` is the name of a translated type.
-    `bits` is the width of a lone number in the program, or 0 if the P4Info does not give it.
+    `signed_bits` is 0 for an unsigned type. `translated` is the name of a translated type, and `enum`
+    that of an enum. `bits` is the width of a lone number in the program, or 0 if the P4Info does not give it.
     """
 
     kind: str = "bitstring"
@@ -33,6 +33,7 @@ class DataType:
     signed_bits: int = 0
     translated: str = ""
     bits: int = 0
+    enum: str = ""
 
     @property
     def is_struct_like(self) -> bool:
@@ -111,10 +112,11 @@ class DataTypes:
                 found = DataType("bool", bits=1)
             case "serializable_enum":
                 enum = info.serializable_enums.get(spec.serializable_enum.name)
-                found = DataType("enum_value", bits=enum.underlying_type.bitwidth if enum else 0)
+                bits = enum.underlying_type.bitwidth if enum else 0
+                found = DataType("enum_value", bits=bits, enum=spec.serializable_enum.name)
             case "enum" if spec.enum.name in info.enums:
                 names = tuple(each.name for each in info.enums[spec.enum.name].members)
-                found = DataType("enum", names=names, bits=_ENUM_BITS)
+                found = DataType("enum", names=names, bits=_ENUM_BITS, enum=spec.enum.name)
             case "error":
                 found = DataType("error", names=tuple(info.error.members), bits=_ENUM_BITS)
             case "tuple":

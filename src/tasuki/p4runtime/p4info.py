@@ -6,7 +6,7 @@ A derived P4Info has the names and ids that p4c would have given, unless the sou
 import base64
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 
 from finsy.proto import p4i
@@ -19,7 +19,6 @@ from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.memo import recall
 from tasuki.p4.access import signed_registers
-from tasuki.p4.bmv2.annotations import members_in
 from tasuki.p4runtime.packets import MOST_FIELDS
 
 PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
@@ -33,8 +32,6 @@ _MATCH_TYPES = {
 _LONGEST_KEPT_NAME = 63
 _PREFIX_SHIFT = 24
 _WORD = (1 << 32) - 1
-
-Members = Mapping[str, tuple[str, ...]]
 
 
 def read_p4info(text: str) -> p4i.P4Info:
@@ -82,19 +79,6 @@ def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> di
 def has_string_types(p4info: str | None) -> bool:
     types = read_p4info(p4info).type_info.new_types.values() if p4info is not None else ()
     return any(each.translated_type.HasField("sdn_string") for each in types)
-
-
-def enum_members(program: bytes, p4info: str | None) -> Members:
-    """List the members of each register of a plain `enum` or `error`, by the P4Info or else the source."""
-    members = members_in(program)
-    if p4info is not None:
-        info = read_p4info(p4info)
-        for register in info.registers:
-            if register.type_spec.HasField("error"):
-                members[register.preamble.name] = tuple(info.type_info.error.members)
-            elif (name := register.type_spec.enum.name) in info.type_info.enums:
-                members[register.preamble.name] = tuple(m.name for m in info.type_info.enums[name].members)
-    return members
 
 
 def _signs_in_the_program(program: p4.Program, externs: p4.Externs) -> dict[str, bool]:

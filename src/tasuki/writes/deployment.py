@@ -16,8 +16,7 @@ from tasuki.entries.runs import Run
 from tasuki.entries.timed import TimedWrites
 from tasuki.errors import InputError, NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Record
-from tasuki.rollout import Build, Deployment, Generation, Release, Situation, version_key
-from tasuki.rollout.model.deployment_records import DisputedNumbers
+from tasuki.rollout import Build, Deployment, Generation, Release, Situation
 from tasuki.rollout.model.heritage import HeritageChangedError
 from tasuki.writes import log
 from tasuki.writes.feeding import Feeding
@@ -90,7 +89,6 @@ class DeploymentWrites:
         self.role_configs = stored.head.role_configs
         self.listeners = frozenset(stored.head.listeners)
         self._opened: dict[int, _Opened] = {}
-        self._disputed: DisputedNumbers = ()
         """The numbers of enums' members on which the `releases` disagree."""
         self._versions: list[Version] = []
         """The versions of `releases`, the latest first, once they are open."""
@@ -119,9 +117,6 @@ class DeploymentWrites:
         planned = state.releases_of(deployment)
         older = [release for release in running if release and release not in planned]
         releases = older + planned if deployment.target is not None else []
-        later = sorted({release.version for release in releases})[1:]
-        versions = filter(None, (state.versions.get(version_key(deployment.id, each)) for each in later))
-        self._disputed = tuple(each for version in versions for each in version.disputed)
         if releases != self.releases:
             self.releases, self._versions, self._two_banks = releases, [], None
         in_use = [*planned, *filter(None, (state.release(each.release) for each in generations))]
@@ -508,7 +503,7 @@ class DeploymentWrites:
             lineage, schema = self._coming
             label = "the version that is being admitted"
             others.append(Version(label, schema, lineage, opened.contents, is_older=False))
-        return JointTransaction(latest, others, self._two_banks or (), self._disputed)
+        return JointTransaction(latest, others, self._two_banks or ())
 
     def _note(self, revision: int, changes: Mapping[int, Mapping[Space, list[Change]]]) -> None:
         self.revision = revision

@@ -21,7 +21,6 @@ from tasuki.entries import (
     Verb,
 )
 from tasuki.entries.contents import MOST_BYTES, MOST_BYTES_IN_A_WRITE
-from tasuki.entries.enum_members import members_in_row
 from tasuki.entries.following import Follower
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import (
@@ -37,9 +36,7 @@ from tasuki.entries.items import (
 from tasuki.entries.partial import completed, has_more_than_an_action
 from tasuki.entries.rows import rates_table
 from tasuki.entries.runs import Run
-from tasuki.p4.bmv2.enums import Holder
 from tasuki.p4.key_conversion import CannotFollowError
-from tasuki.rollout.model.deployment_records import DisputedNumbers
 from tasuki.writes.two_banks import TwoBanks, take_room
 
 _ITEMS_IN_A_STEP = 500
@@ -50,9 +47,6 @@ _TOO_MANY = Rejection(
 _TOO_LARGE = Rejection(
     Code.RESOURCE_EXHAUSTED,
     f"a write may change {MOST_BYTES_IN_A_WRITE >> 20} MiB, counting the rows that follow a group",
-)
-_DISPUTED_MEMBER = Rejection(
-    Code.FAILED_PRECONDITION, "it has a member of an enum that a version which still serves numbers otherwise"
 )
 _MOST_WORK_BYTES = 16 * MOST_BYTES_IN_A_WRITE
 """The most bytes of all the values that a write makes, including any that it overwrites or rolls back."""
@@ -91,11 +85,7 @@ class JointTransaction:
         latest: Version,
         others: Sequence[Version],
         banks: Sequence[TwoBanks] = (),
-        disputed: DisputedNumbers = (),
     ) -> None:
-        self._disputed: dict[Holder, set[int]] = {}
-        for holder, numbers in disputed:
-            self._disputed.setdefault(holder, set()).update(numbers)
         self._sizes_before = {each: each.size for each in banks}
         self._latest, self._others = latest, others
         self._own = Transaction(latest.contents)
@@ -107,7 +97,12 @@ class JointTransaction:
                 self._newest.setdefault(version.lineage, version)
         self._followers = {
             version: (
-                Follower(latest.schema, version.schema, drops_arguments=version.is_older),
+                Follower(
+                    latest.schema,
+                    version.schema,
+                    drops_arguments=version.is_older,
+                    keeps_unknown_members=version.is_older,
+                ),
                 Follower(version.schema, latest.schema),
             )
             for version in self._newest.values()
@@ -133,7 +128,7 @@ class JointTransaction:
         done = len(own.steps)
         keys = {b: self._key_in_banks(b, update) for b in self._sizes_before if b.space == update.space}
         rows_before = {banks: banks.rows_for(key) for banks, key in keys.items()}
-        rejection = self._why_disputed(update) or own.apply(update, self._latest.schema, order)
+        rejection = own.apply(update, self._latest.schema, order)
         if rejection is None and update.space in SESSION_SPACES:
             self._log_in_both_pipelines(update)
         rejection = rejection or self._repeat(own.steps[done:], update, order)
@@ -164,25 +159,13 @@ class JointTransaction:
                     self._count(space, value, -1)
         return rejection
 
-    def _why_disputed(self, update: CheckedUpdate) -> Rejection | None:
-        """Rows hold an enum's member as its number, which is not converted for the other versions."""
-        if not self._disputed:
-            return None
-        found = members_in_row(self._disputed, self._latest.schema, update.space, update.key, update.body)
-        return _DISPUTED_MEMBER if any(found) else None
-
     def apply_run(self, run: Run, first_order: int) -> bool:
         """Apply a whole run at once, if `apply` is sure to reject none of its updates.
 
         Otherwise change nothing, and return False.
         """
         space, keys, contents = run.space, run.keys, self._own.contents
-        if (
-            self._newest
-            or self._disputed
-            or not contents.is_plain(space)
-            or not self._is_plain_everywhere(space)
-        ):
+        if self._newest or not contents.is_plain(space) or not self._is_plain_everywhere(space):
             return False
         if is_an_insert := run.verb is Verb.INSERT:
             values = values_of(range(first_order, first_order + len(keys)), run.bodies)
@@ -330,6 +313,8 @@ class JointTransaction:
             key = self._key_in(version, update.space, update.key)
         except CannotFollowError:
             return None
+        if update.meter_config and (why := self._followers[version][0].why_rates_are_lost(update.space)):
+            return _does_not_fit(version, why)
         has_the_row = version.contents.get(update.space, key) is not None
         if has_the_row != (update.verb is Verb.DELETE):
             transaction = self._transactions[version.lineage]

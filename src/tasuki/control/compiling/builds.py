@@ -313,7 +313,7 @@ def catalog_of(name: str, body: bytes, row_texts: bytes = b"") -> bytes:
 
 def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
     schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
-    return schema.with_added_params(request.added_params)
+    return replace(schema.with_added_params(request.added_params), types=request.types())
 
 
 def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:

@@ -15,9 +15,10 @@ from tasuki import p4
 from tasuki.control.compiling.request import Request, read_request
 from tasuki.entries import Schema, items
 from tasuki.entries.edits import Merged, Successors
+from tasuki.entries.following import Follower
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason
-from tasuki.p4.key_conversion import CannotFollowError, Keys, RowKey, spellings_of
+from tasuki.p4.key_conversion import CannotFollowError, Keys, RowKey, spellings_of, with_recodings
 from tasuki.p4.program import HITS_PREFIX
 from tasuki.p4.rekeying import (
     MOST_REMEMBERED_KEYS,
@@ -29,6 +30,7 @@ from tasuki.p4.rekeying import (
     remembered_keys,
 )
 from tasuki.p4.source_rows import Renumbering
+from tasuki.p4.types.description import Types
 
 _MOST_RENUMBERED_ROWS = 1 << 18
 
@@ -51,18 +53,19 @@ def inherit_key_changes(name: str, latest: bytes, body: bytes) -> tuple[bytes | 
     try:
         old = read_request(name, latest)
         programs = _programs_to_compare(old, new)
+        types = (old.types(), new.types()) if programs else (Types(), Types())
     except (InputError, UnsupportedError, msgspec.DecodeError):
         # The compiler reports an invalid new document. An unreadable old document must not block its own
         # repair.
         return None, False
-    changes = _key_changes(old.key_changes, *programs) if programs else old.key_changes
+    changes = _key_changes(old.key_changes, types, *programs) if programs else old.key_changes
     return _document_with(changes, new, body), changes != old.key_changes
 
 
 def tables_to_check(merged: Merged) -> list[RekeyedTable]:
     """Select the tables with priorities, since only there can a row have two spellings."""
-    old, new = merged.set_aside.schema.tables, merged.catalog.schema.tables
-    tables = (RekeyedTable(old[name], new[name], rows) for name, rows in merged.successors.items())
+    follower = Follower(merged.set_aside.schema, merged.catalog.schema)
+    tables = (RekeyedTable(*follower.tables(name), rows) for name, rows in merged.successors.items())
     return [each for each in tables if each.old.has_priorities or each.new.has_priorities]
 
 
@@ -84,7 +87,7 @@ def ended_rows(merged: Merged) -> Iterator[Reason]:
     """Warn of each table whose keys change, if it has rows with state that no row takes over."""
     origin, schema = merged.set_aside.schema, merged.catalog.schema
     for name, successors in sorted(merged.successors.items()):
-        old, new = origin.tables[name], schema.tables[name]
+        old, new = Follower(origin, schema).tables(name)
         state = ["counts"] * (name in origin.direct_counters) + ["buckets"] * bool(old.rates_table)
         if state and old.keys != new.keys and (count := list(successors.values()).count(None)):
             message = (
@@ -114,11 +117,14 @@ def _document_with(changes: KeyChanges, request: Request, body: bytes) -> bytes 
 
 def _programs_to_compare(old: Request, new: Request) -> list[p4.Program]:
     """Load both programs, or neither if no row's state can be at stake."""
-    is_at_stake = old.program != new.program and (old.has_row_state or new.has_direct_arrays)
+    is_edited = (old.program, old.p4info) != (new.program, new.p4info)
+    is_at_stake = is_edited and (old.has_row_state or new.has_direct_arrays)
     return [p4.load_program(each.program, each.entries) for each in (old, new)] if is_at_stake else []
 
 
-def _key_changes(inherited: KeyChanges, before: p4.Program, after: p4.Program) -> KeyChanges:
+def _key_changes(
+    inherited: KeyChanges, types: tuple[Types, Types], before: p4.Program, after: p4.Program
+) -> KeyChanges:
     found = dict(inherited)
     earlier_tables, tables = before.tables(), after.tables()
     for name, table in earlier_tables.items():
@@ -134,11 +140,12 @@ def _key_changes(inherited: KeyChanges, before: p4.Program, after: p4.Program) -
             continue
         signature = p4.signature_of(table, after)
         if earlier is None:
-            found[name] = _with_edit(name, changes, changes[-1].new, signature.keys, [])
+            last_keys = tuple(replace(key, recoding=msgspec.UNSET) for key in changes[-1].new)
+            found[name] = _with_edit(name, changes, last_keys, signature.keys, [])
         elif _starts_afresh(earlier, table, changes):
             found[name] = ()
         else:
-            was = p4.signature_of(earlier, before)
+            was, signature = with_recodings(p4.signature_of(earlier, before), signature, types)
             was = replace(was, keys=signature.keys) if are_numbered_alike(was.keys, signature.keys) else was
             found[name] = _with_edit(
                 name, changes, was.keys, signature.keys, _renumbered(earlier, was, signature)

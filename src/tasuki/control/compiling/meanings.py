@@ -1,163 +1,107 @@
-"""Finds the stored numbers that would stand for other names after an edit. It runs in a worker.
+"""Finds the cells, counts and strings that would mean something else after an edit. It runs in a worker.
 
-Cells and rows hold an enum's member, or a translated string, as a number that no edit changes.
+Switches hand a register's cells on as numbers, and cast them at most. So an edit under which any cell would
+need another conversion is a loss, whatever the cells hold at present. Rows are converted by `following.py`.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 
+import msgspec
+
+from tasuki.control.compiling.orphans import meaning_lost
 from tasuki.control.compiling.pipeline_configs import load_config
 from tasuki.control.compiling.request import Request, read_request
-from tasuki.entries import Catalog, Schema, Space, items
-from tasuki.entries.edits import Merged, Serving, SetAside
-from tasuki.entries.enum_members import MemberNumbers, members_in_row
-from tasuki.entries.following import Follower
-from tasuki.entries.merging import writes_in
-from tasuki.entries.rows import ITEMS_IN_A_STEP, Row, Steps
-from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
-from tasuki.p4.bmv2.enums import Enums, Holder, holders_of_enums
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.bmv2.unnamed import KeptNames
+from tasuki.p4.types.description import register_holder
+from tasuki.p4.types.recoding import Recoding, counters_of_other_tables, recoding_between
+from tasuki.p4runtime.declared_types import shown_register_holder
 from tasuki.p4runtime.strings import FieldTypes, Numbers, carried_over, fields_set_aside
 from tasuki.rollout.model.deployment_records import DisputedNumbers
 
-Moved = Mapping[Holder, Mapping[int, str]]
-"""For each place that holds an enum, the members that get other numbers, by their present numbers."""
-_REMEDY = "since that gets another number. Add members at the end, or give them values."
-
 
 @dataclass(frozen=True, slots=True)
-class MovedMembers:
-    """What an edit moves of the version that serves, and of the latest one."""
+class LostMeanings:
+    """The reasons to refuse an edit, and the numbers that it and the version that serves read differently."""
 
-    of_serving: Moved = field(default_factory=dict)
-    """With the members that the latest version appends, since those can be written already."""
-    of_latest: Moved = field(default_factory=dict)
+    reasons: tuple[Reason, ...] = ()
     disputed: DisputedNumbers = ()
 
-    def __bool__(self) -> bool:
-        return bool(self.of_serving or self.of_latest)
 
+def lost_meanings(name: str, serving: bytes, latest: bytes, body: bytes) -> LostMeanings:
+    """Compare a document's registers and direct counters with those of the version that serves.
 
-def moved_members(name: str, serving: bytes, latest: bytes, body: bytes) -> MovedMembers:
-    """Compare a document's enums with those of the version that serves, and of the latest one."""
-    served, last, new = (read_request(name, each) for each in (serving, latest, body))
-    if any(_moved_by_enum(each.enums, new.enums) for each in (served, last)):
-        try:
-            new.load_program()  # Only a sound program can be searched.
-        except UnsupportedError:  # The compiler refuses it, with the reason.
-            return MovedMembers()
-    of_serving, of_latest, unwritable = _moved(served, new), _moved(last, new), dict(_disputed(served, last))
-    for holder, members in of_latest.items():
-        for number in members.keys() - set(unwritable.get(holder, ())):
-            of_serving.setdefault(holder, {}).setdefault(number, members[number])
-    return MovedMembers(of_serving, of_latest, _disputed(served, new))
-
-
-def _disputed(one: Request, other: Request) -> DisputedNumbers:
-    there, back = _moved(one, other), _moved(other, one)
-    return tuple(
-        (holder, tuple(sorted({*there.get(holder, ()), *back.get(holder, ())})))
-        for holder in sorted({*there, *back})
-    )
-
-
-def _moved(old: Request, new: Request) -> dict[Holder, dict[int, str]]:
-    by_enum, moved = _moved_by_enum(old.enums, new.enums), dict[Holder, dict[int, str]]()
-    for holder, enums in holders_of_enums(old.program, new.program).items() if by_enum else ():
-        moved[holder] = {n: member for enum in enums for n, member in by_enum.get(enum, {}).items()}
-    for register in old.enum_members.keys() & new.enum_members.keys():
-        moved["register", register] = _moved_among(old.enum_members[register], new.enum_members[register])
-    return {holder: members for holder, members in moved.items() if members}
-
-
-def _moved_by_enum(old: Enums, new: Enums) -> dict[str, dict[int, str]]:
-    """An enum that is gone counts as renamed to the new one that has most of its members."""
-    added, moved = [new[name] for name in new if name not in old], {}
-    for name, members in old.items():
-        successor = new.get(name) or max(added, key=lambda each: len({*each} & {*members}), default=())
-        moved[name] = _moved_among(members, successor)
-    return {name: members for name, members in moved.items() if members}
-
-
-def _moved_among(old: Sequence[str], new: Iterable[str]) -> dict[int, str]:
-    """A removed member counts as moved if another takes its number. A renamed one does not."""
-    numbers = {member: number for number, member in enumerate(new)}
-    moves = ((number, numbers.get(member, number)) for number, member in enumerate(old))
-    return {each: old[each] for move in moves if move[0] != move[1] for each in move if each < len(old)}
-
-
-def renumbered_cells(moved: Moved) -> tuple[Reason, ...]:
-    """Give a reason for each register of which a member gets another number."""
-    message = f"Cells of register {{}} that hold {{}} would hold another member, {_REMEDY}"
-    return tuple(
-        Reason(DATA_LOSS, message.format(name, members[min(members)]), subjects=(name,))
-        for (kind, name, *_), members in sorted(moved.items())
-        if kind == "register"
-    )
-
-
-def renumbered_rows(
-    moved: MovedMembers, merged: Merged, file: Catalog, kept_from: Serving | None
-) -> Steps[tuple[Reason, ...]]:
-    """Give a reason for each table or profile in which a write would be to another member.
-
-    The new `file` speaks for its own rows. An edit that keeps all entries gives those that serve as
-    `kept_from`. Any other row that it keeps is a held file's, and has the latest version's numbers.
+    Cells may also have been written under the `latest` version's members, unless those were disputed.
     """
-    schema, step = merged.catalog.schema, items.Step(ITEMS_IN_A_STEP)
-    members: dict[Space, str] = {}
-    for set_aside in filter(None, (merged.set_aside, merged.stranded)):
-        members |= yield from _displaced(moved, set_aside, file)
-    back = Follower(schema, (kept_from.catalog if kept_from else file).schema, drops_arguments=True)
-    for space, rows in (yield from writes_in(merged.result, schema, file)).writes.items():
-        for key, row in rows.items():
-            if step.is_full_after(None):
-                yield
-            own = moved.of_serving
-            if kept_from and not (row and _has_row(kept_from, back, space, key, row)):
-                own = moved.of_latest if row else {}
-            if found := next(members_in_row(own, schema, space, key, row.body if row else None), None):
-                members[space] = own[found[0]][found[1]]
-                break
-    message = f"Written rows of {{}} that have {{}} would have another member, {_REMEDY}"
-    reasons = {s.name: Reason(DATA_LOSS, message.format(s, members[s]), subjects=(s.name,)) for s in members}
-    return tuple(reasons.values())
+    served, new = read_request(name, serving), read_request(name, body)
+    last = served if latest == serving else read_request(name, latest)
+    reasons = dict(_lost_cells(served, new, {}))
+    if last is not served:
+        reasons = dict(_lost_cells(last, new, _disputed(served, last), only_members=True)) | reasons
+    for counter, table, new_table in _moved_counters(served, new):
+        why = f"it would count for table {new_table}, and has the counts of {table}. Give it a new name"
+        reasons[counter] = meaning_lost("The counts of direct counter", counter, why)
+    disputed = sorted(_disputed(served, new).items())
+    return LostMeanings(
+        tuple(reasons.values()), tuple((("register", each), tuple(sorted(n))) for each, n in disputed)
+    )
 
 
-def _has_row(serving: Serving, follower: Follower, space: Space, key: bytes, row: Row) -> bool:
-    try:
-        value = serving.contents.get(space, own_key := follower.key(space, key))
-    except CannotFollowError:
-        return False
-    if value is None or items.sources_in(row.body):
-        return value is not None
-    try:
-        return items.body_in(value) == follower.body(space, own_key, row.body)
-    except CannotFollowError:
-        return False
+def _lost_cells(
+    old: Request, new: Request, unwritable: Mapping[str, set[int]], *, only_members: bool = False
+) -> Iterator[tuple[str, Reason]]:
+    for register, recoding in _recodings(old, new):
+        numbers = sorted(recoding.changed_members.keys() - unwritable.get(register, set()))
+        if numbers:
+            member = recoding.changed_members[numbers[0]]
+            moves = f"the member {member} gets another number. Add members at the end, or give them values"
+            why = recoding.why_lost(numbers[0]) or moves
+        elif recoding.changes_sign and not only_members:
+            why = "it becomes signed" if recoding.signs[1] else "it becomes unsigned"
+        else:
+            why = "" if only_members else recoding.retyped
+        if why:
+            yield register, meaning_lost("The cells of register", register, why)
 
 
-def _displaced(moved: MovedMembers, set_aside: SetAside, file: Catalog) -> Steps[dict[Space, str]]:
-    """Find the writes that give way to the file, perhaps only because its rows have moved with a member."""
-    members, disputed, step = {}, dict(moved.disputed), items.Step(ITEMS_IN_A_STEP)
+def _disputed(one: Request, other: Request) -> dict[str, set[int]]:
+    found: dict[str, set[int]] = {}
+    for register, recoding in (*_recodings(one, other), *_recodings(other, one, keeps_unknown_members=True)):
+        if recoding.changed_members:
+            found.setdefault(register, set()).update(recoding.changed_members)
+    return found
 
-    def first_in(
-        wanted: MemberNumbers, schema: Schema, space: Space, keys: Iterable[bytes]
-    ) -> Steps[tuple[Holder, int] | None]:
-        for key in keys:
-            if step.is_full_after(None):
-                yield
-            if found := next(members_in_row(wanted, schema, space, key), None):
-                return found
-        return None
 
-    for space, rows in set_aside.writes.items():
-        found = yield from first_in(moved.of_serving, set_aside.schema, space, rows)
-        if found and (yield from first_in(disputed, file.schema, space, file.base.get(space, ()))):
-            members[space] = moved.of_serving[found[0]][found[1]]
-    return members
+def _recodings(
+    old: Request, new: Request, *, keeps_unknown_members: bool = False
+) -> Iterator[tuple[str, Recoding]]:
+    if _are_alike(old, new) or not (old.register_bits and new.register_bits):
+        return
+    before, after = old.types(), new.types()
+    for name in sorted(old.register_bits.keys() & new.register_bits.keys()):
+        shown, bits = shown_register_holder(name), (old.register_bits[name], new.register_bits[name])
+        for holder in (*[shown] * (shown in before.values and shown in after.values), register_holder(name)):
+            if recoding := recoding_between(
+                before, after, (holder, holder), bits, keeps_unknown_members=keeps_unknown_members
+            ):
+                yield name, recoding
+
+
+def _moved_counters(old: Request, new: Request) -> Iterator[tuple[str, str, str]]:
+    if not _are_alike(old, new) and old.has_direct_arrays and new.has_direct_arrays:
+        yield from counters_of_other_tables(old.types(), new.types())
+
+
+def _are_alike(old: Request, new: Request) -> bool:
+    return (old.program, old.p4info) == (new.program, new.p4info)
+
+
+def keep_names(body: bytes, kept_names: KeptNames) -> bytes:
+    """Return a document whose unnamed externs have the names that its deployment's state is stored under."""
+    keys = msgspec.json.decode(body, type=dict[str, msgspec.Raw])
+    return msgspec.json.encode({**keys, "kept_names": kept_names})
 
 
 def exchanged_strings(

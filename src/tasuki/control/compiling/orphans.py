@@ -1,4 +1,6 @@
-"""Finds the written rows that an edit discards because their table, profile, meter or value set is gone."""
+"""Finds the written rows that an edit discards because their table, profile, meter or value set is gone,
+or because they would mean something else.
+"""
 
 from collections import Counter
 
@@ -16,10 +18,16 @@ def orphaned_rows(merged: Merged) -> Steps[tuple[Reason, ...]]:
     counts = Counter[tuple[str, str]]()
     for set_aside in filter(None, (merged.set_aside, merged.stranded)):
         counts |= yield from _orphans_in(set_aside, merged.catalog.schema)
-    return tuple(
+    gone = tuple(
         Reason(DATA_LOSS, f"{kind} {name} is gone, with its written rows: {count:,}.", subjects=(name,))
         for (kind, name), count in sorted(counts.items())
     )
+    lost = ((name.removeprefix(p4.RATES_PREFIX), why) for name, why in sorted(merged.lost_meanings.items()))
+    return *gone, *(meaning_lost("What is written to", name, why) for name, why in lost)
+
+
+def meaning_lost(what: str, name: str, why: str) -> Reason:
+    return Reason(DATA_LOSS, f"{what} {name} would mean something else: {why}.", subjects=(name,))
 
 
 def orphaned_value_set(name: str) -> Reason:
@@ -29,7 +37,9 @@ def orphaned_value_set(name: str) -> Reason:
 def strands_any(merged: Merged) -> bool:
     """Say whether an edit leaves no place for some write, even a deletion, or trims or fills in a row."""
     own = merged.set_aside
-    return bool(own.trimmed or own.filled) or not own.writes.keys() <= set(spaces_of(merged.catalog.schema))
+    return bool(own.trimmed or own.filled or merged.lost_meanings) or not own.writes.keys() <= set(
+        spaces_of(merged.catalog.schema)
+    )
 
 
 def _orphans_in(set_aside: SetAside, schema: Schema) -> Steps[Counter[tuple[str, str]]]:

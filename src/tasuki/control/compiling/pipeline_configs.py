@@ -7,7 +7,7 @@ server.
 import contextlib
 import pickle
 from collections.abc import Mapping, Set
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import msgspec
@@ -17,7 +17,7 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 
 from tasuki.control.compiling.request import read_request
-from tasuki.control.compiling.value_sets import Declared, follow_value_sets
+from tasuki.control.compiling.value_sets import Declared, follow_value_sets, lost_value_sets
 from tasuki.entries import Schema
 from tasuki.entries.edits import Mode
 from tasuki.errors import InputError, UnsupportedError
@@ -38,6 +38,7 @@ _REPLACED_KEYS = (
     "cookie",
     "tests",
     "key_changes",
+    "kept_names",
 )
 _DEVICE_DATA_FIELD = 3
 _BYTES_FOR_EACH_PICKLED = 8
@@ -123,12 +124,14 @@ def with_settings(body: bytes, added: Settings) -> bytes | None:
 class KeptSettings:
     """A document with the settings that it keeps, if it lacked any, and the written value sets that go.
 
-    The `orphaned` sets go because the program no longer has them, and had members.
+    The `orphaned` sets go because the program no longer has them, and had members. `lost` says, of each
+    set that goes because its members would mean something else, why they would.
     """
 
     body: bytes | None
     discarded: tuple[str, ...]
     orphaned: tuple[str, ...]
+    lost: Mapping[str, str] = field(default_factory=dict)
 
 
 def keep_settings(
@@ -176,7 +179,12 @@ def keep_settings(
     followed = {name: present.value_sets.get(name, members) for name, members in changed.items()}
     discarded = tuple(sorted(name for name in followed if value_sets.get(name, []) != followed[name]))
     gone = () if mode is Mode.REPLACE else (name for name in discarded if name not in present.value_sets)
-    orphaned = tuple(gone)
+    at_stake = {
+        Mode.MERGE: {n: m for n, m in changed.items() if own.value_sets.get(n) == as_given.value_sets.get(n)},
+        Mode.KEEP: {n: m for n, m in as_they_are.value_sets.items() if n not in own.value_sets},
+    }.get(mode, {})
+    lost = lost_value_sets(at_stake, _declared(earlier), _declared(keys)) if at_stake else {}
+    orphaned = tuple(name for name in gone if not _declared(keys).has(name))
     if stranded_by:  # The others were counted when they were stranded, or are with the later document.
         stranded = _stranded(as_they_are, stranded_by).value_sets
         discarded = tuple(name for name in discarded if name in stranded and name not in orphaned)
@@ -187,12 +195,12 @@ def keep_settings(
         crcs={name: crc for name, crc in kept.crcs.items() if name not in own.crcs},
     )
     if lacking == Settings():
-        return KeptSettings(None, discarded, orphaned)
+        return KeptSettings(None, discarded, orphaned, lost)
     extended: dict[str, object] = dict(entries)
     for key, added in msgspec.structs.asdict(lacking.as_file()).items():
         extended[key] = [*msgspec.json.decode(entries.get(key, b"[]"), type=list[msgspec.Raw]), *added]
     extended["value_set_entries"] = Settings(value_sets=value_sets).as_file().value_set_entries
-    return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded, orphaned)
+    return KeptSettings(msgspec.json.encode({**keys, "entries": extended}), discarded, orphaned, lost)
 
 
 def _without_unratable_meters(settings: Settings, program: msgspec.Raw) -> Settings:
@@ -229,6 +237,10 @@ def _entries_in(keys: Mapping[str, msgspec.Raw]) -> dict[str, msgspec.Raw]:
 def _p4info_in(keys: Mapping[str, msgspec.Raw]) -> str | None:
     text: str | None = msgspec.json.decode(keys.get("p4info", b"null"), type=str | None)
     return text
+
+
+def _declared(keys: Mapping[str, msgspec.Raw]) -> Declared:
+    return Declared(bytes(keys["program"]), _p4info_in(keys))
 
 
 def _settings_in(keys: Mapping[str, msgspec.Raw], program: msgspec.Raw, p4info: str | None) -> Settings:

@@ -23,11 +23,13 @@ from tasuki.fabric import Port, Service, read_service
 from tasuki.inputs import COMPILER_KEYS, plain_request
 from tasuki.inputs.accepted_loss import take_accept_loss_out
 from tasuki.json_text import as_utf8, whole_if_possible
-from tasuki.p4.bmv2.enums import Enums, enums_in
+from tasuki.p4.bmv2.unnamed import KeptNames, with_kept_names
 from tasuki.p4.faults import Place, Value, decode
 from tasuki.p4.limits import MAX_NAME_LENGTH
 from tasuki.p4.rekeying import KeyChange, KeyChanges, with_key_changes
-from tasuki.p4runtime.p4info import Members, as_described, enum_members, has_string_types
+from tasuki.p4.types.description import Types
+from tasuki.p4runtime.declared_types import types_of
+from tasuki.p4runtime.p4info import as_described, has_string_types
 from tasuki.wire.directory import Directory
 
 NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
@@ -40,12 +42,15 @@ _IpAddress = ipaddress.IPv4Address | ipaddress.IPv6Address
 
 
 class _Array(msgspec.Struct):
+    name: Annotated[str, msgspec.Meta(max_length=MAX_NAME_LENGTH)] = ""
+    bitwidth: int = 0
     is_direct: bool = False
 
 
 class _Arrays(msgspec.Struct):
     counter_arrays: list[_Array] = []
     meter_arrays: list[_Array] = []
+    register_arrays: list[_Array] = []
 
 
 class _Several(msgspec.Struct, forbid_unknown_fields=True):
@@ -60,7 +65,7 @@ class _Named(msgspec.Struct):
 class Request:
     """`program`, `entries` and `tests` are still JSON. `digest` is that of the whole body.
 
-    The program has been told by the P4Info which of its `entries` are not const.
+    The program has been told by the P4Info which of its `entries` are not const, and has its `kept_names`.
     """
 
     name: str
@@ -79,8 +84,8 @@ class Request:
     row_texts: Mapping[str, bytes] = field(default_factory=dict)
     """The blob with the chunks' texts, by its digest. It is empty until the leader fills it in."""
     has_direct_arrays: bool = True
-    enum_members: Members = field(default_factory=dict)
-    enums: Enums = field(default_factory=dict)
+    register_bits: Mapping[str, int] = field(default_factory=dict)
+    kept_names: KeptNames = field(default_factory=dict)
     has_strings: bool = False
     accepts_loss: bool = False
     """Whether it was sent with `accept_loss`. No stored document has that key."""
@@ -93,6 +98,9 @@ class Request:
     def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
         return with_key_changes(program, self.key_changes)
+
+    def types(self) -> Types:
+        return types_of(self.program, self.p4info)
 
     def with_row_texts(self, texts: bytes) -> "Request":
         return replace(self, row_texts=dict.fromkeys(self.row_texts, texts))
@@ -145,7 +153,10 @@ def read_request(name: str, body: bytes) -> Request:
     with Place("key_changes"):
         key_changes = decode(changes, dict[str, tuple[KeyChange, ...]])
     text, number = _read_config(p4info, cookie)
-    program = as_described(program, text)
+    with Place("kept_names"):
+        kept_names = decode(msgspec.json.encode(rest.get("kept_names", {})), dict[str, str])
+    program = with_kept_names(as_described(program, text), kept_names)
+    has_direct_arrays, register_bits = _arrays_in(program)
     service = read_service(rest)
     return Request(
         name,
@@ -161,19 +172,21 @@ def read_request(name: str, body: bytes) -> Request:
         None if tests == b"null" else tests,
         tuple(rows.chunks) if rows else None,
         {rows.texts: b""} if rows else {},
-        has_direct_arrays=_has_direct_arrays(program),
-        enum_members=enum_members(program, text),
-        enums=enums_in(program),
+        has_direct_arrays=has_direct_arrays,
+        register_bits=register_bits,
+        kept_names=kept_names,
         has_strings=has_string_types(text),
     )
 
 
-def _has_direct_arrays(program: bytes) -> bool:
+def _arrays_in(program: bytes) -> tuple[bool, dict[str, int]]:
+    """Say whether a program has direct counters or meters, and give each register's width."""
     try:
         arrays = msgspec.json.decode(program, type=_Arrays)
     except (ValueError, RecursionError):  # The compiler says what is wrong with the document.
-        return True
-    return any(each.is_direct for each in (*arrays.counter_arrays, *arrays.meter_arrays))
+        return True, {}
+    has_direct_arrays = any(each.is_direct for each in (*arrays.counter_arrays, *arrays.meter_arrays))
+    return has_direct_arrays, {each.name: each.bitwidth for each in arrays.register_arrays}
 
 
 def read_sent_request(

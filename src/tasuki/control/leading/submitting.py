@@ -24,14 +24,8 @@ from tasuki.control.compiling.key_changes import (
     inherit_key_changes,
     tables_to_check,
 )
-from tasuki.control.compiling.meanings import (
-    MovedMembers,
-    exchanged_strings,
-    moved_members,
-    renumbered_cells,
-    renumbered_rows,
-)
-from tasuki.control.compiling.orphans import orphaned_rows, orphaned_value_set, strands_any
+from tasuki.control.compiling.meanings import LostMeanings, exchanged_strings, keep_names, lost_meanings
+from tasuki.control.compiling.orphans import meaning_lost, orphaned_rows, orphaned_value_set, strands_any
 from tasuki.control.compiling.pipeline_configs import keep_settings
 from tasuki.control.leading.leader import Document, Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
@@ -162,11 +156,11 @@ class _Edit:
         is_plain &= not (self._stranded_in or self.heritage.restored_files)
         reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
         reads_held_writes |= bool((held := await self._left_by_the_held_version()) and held.revived)
-        moved = await self._moved_members()
-        if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes or moved):
+        if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes):
             entries.release_writes(self.known)
         document, discarded, orphans = await self._with_settings_kept()
-        document, is_rekeyed = await self._with_key_changes(document)
+        document, is_rekeyed = await self._with_key_changes(await self._with_names_kept(document))
+        lost = await self._lost_meanings(document)
         change, strands_writes = EntriesChange(file), bool(self.heritage.stranded_in)
         try:
             if is_rekeyed:
@@ -184,7 +178,6 @@ class _Edit:
             change = replace(change, kept_files=self._kept_files(merged, file))
             if mode is not Mode.REPLACE:
                 orphans += await in_steps(orphaned_rows(merged))
-                orphans += await self._renumbered_rows(moved, merged, document) if moved else ()
                 strands_writes |= strands_any(merged)
             revise = partial(self._revised, merged.catalog.schema)
             blobs = {**document.blobs, change.set_aside: blob} if blob else document.blobs
@@ -202,8 +195,8 @@ class _Edit:
             change,
             carries_writes=mode is not Mode.REPLACE and has_serving_writes,
             discarded_rows=discarded.total(),
-            orphaned_rows=orphans + renumbered_cells(moved.of_serving if self.heritage.registers else {}),
-            disputed=moved.disputed,
+            orphaned_rows=orphans + lost.reasons,
+            disputed=lost.disputed,
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
         )
         change = await self._with_strings_compared(change, document)
@@ -317,7 +310,7 @@ class _Edit:
     async def _with_settings_kept(self) -> tuple[Document, Counter[str], tuple[Reason, ...]]:
         """Add the settings that the document keeps. Count the value sets that go, and name the orphaned."""
         leader, document, latest_body = self.leader, self.document, None
-        discarded, orphaned = Counter[str](), list[str]()
+        discarded, orphaned = Counter[str](), list[Reason]()
         for number in filter(None, (self._origin, self._stranded_in)):
             version, written = self._version(number), leader.entries.written_tables(self.known, number)
             is_as_its_file = version.document == version.file and not written
@@ -332,31 +325,30 @@ class _Edit:
             if kept.body:
                 document = await leader.read_amended(document, kept.body, self._tenant)
             discarded.update(kept.discarded)
-            orphaned += kept.orphaned
-        return document, discarded, tuple(map(orphaned_value_set, dict.fromkeys(orphaned)))
+            orphaned += map(orphaned_value_set, kept.orphaned)
+            orphaned += (meaning_lost("The members of value set", *each) for each in kept.lost.items())
+        return document, discarded, tuple(dict.fromkeys(orphaned))
 
-    async def _moved_members(self) -> MovedMembers:
-        """Compare the enums. A request that accepts or asks for a loss gets only the disputed numbers."""
-        serving, request, submission = self._serving_release, self.document.request, self.submission
-        is_asked_for = submission.accepts_loss or submission.clears_arrays or submission.restores
+    async def _lost_meanings(self, document: Document) -> LostMeanings:
+        """Compare the types of cells, and the tables of direct counters, with those that serve."""
+        serving, request = self._serving_release, document.request
         with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
-            if request.enum_members or request.enums:
+            if request.register_bits or request.has_direct_arrays:
                 latest = await self._body_of(self.known.version)
                 served = await self._body_of(serving.version) if serving else latest
-                comparing = partial(moved_members, self.known.name, served, latest, self.document.body)
-                moved = await self.leader.workers.run(comparing, self._tenant)
-                return MovedMembers(disputed=moved.disputed) if is_asked_for else moved
-        return MovedMembers()
+                comparing = partial(lost_meanings, self.known.name, served, latest, document.body)
+                lost = await self.leader.workers.run(comparing, self._tenant, deployment=self.known.id)
+                has_state = bool(self.heritage.registers or request.has_direct_arrays)
+                is_at_stake = serving and has_state and not self.submission.clears_arrays
+                return lost if is_at_stake else replace(lost, reasons=())
+        return LostMeanings()
 
-    async def _renumbered_rows(
-        self, moved: MovedMembers, merged: Merged, document: Document
-    ) -> tuple[Reason, ...]:
-        """Name the rows whose numbers would stand for other members. Writes wait meanwhile."""
-        file, kept_from = await self._given_by(document.body, *document.request.row_texts.values()), None
-        if self._mode is Mode.KEEP:
-            number = serving.version if (serving := self._serving_release) else self._origin
-            kept_from = await self.leader.entries.as_serving(self.known, number, file)
-        return await in_steps(renumbered_rows(moved, merged, file, kept_from))
+    async def _with_names_kept(self, document: Document) -> Document:
+        if document.request.kept_names == self.known.kept_names:
+            return document
+        keeping = partial(keep_names, document.body, self.known.kept_names)
+        body = await self.leader.workers.run(keeping, self._tenant)
+        return await self.leader.read_amended(document, body, self._tenant)
 
     async def _with_strings_compared(self, change: EntriesChange, document: Document) -> EntriesChange:
         """Add the fields whose numbers would stand for other strings to the losses."""

@@ -18,6 +18,7 @@ from tasuki.control.persistence import (
     old_key_changes,
     old_presets,
     old_strings,
+    old_types,
     schema,
 )
 from tasuki.control.persistence.conversion import BlobStore, Conversion
@@ -47,7 +48,9 @@ _STEPS_TO_6: list[Step] = [
     old_strings.note_string_types,
 ]
 
-_STEPS_TO_7: list[Step] = []
+_STEPS_TO_7: list[Step] = [
+    old_types.describe_types,
+]
 
 FAULT = "conversion_failed"
 """The kind of the event that says that a step has failed."""
@@ -86,9 +89,9 @@ async def changes_to_open(
 
 
 def _steps_from(stored_schema: int, *, lacks_files: bool) -> list[Step]:
-    if stored_schema >= 6:
-        return _STEPS_TO_7
-    return [*(_STEPS_TO_5 if lacks_files else ()), *_STEPS_TO_6, *_STEPS_TO_7]
+    """The names come first, since other steps load documents, and must find what is stored by name."""
+    earlier = [*(_STEPS_TO_5 if lacks_files else ()), *_STEPS_TO_6] if stored_schema < 6 else []
+    return [old_types.keep_unnamed_externs, *earlier, *_STEPS_TO_7]
 
 
 def _hold_back(conversion: Conversion, fault: str, now_s: float) -> None:

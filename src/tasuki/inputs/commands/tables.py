@@ -9,6 +9,7 @@ import msgspec
 from tasuki import p4
 from tasuki.errors import InputError
 from tasuki.inputs.commands.handles import Handles, decimal
+from tasuki.p4.bmv2.profiles import profiles_by_json_name
 from tasuki.p4.faults import Place, decode, full_name, read_number, shown
 from tasuki.p4.limits import MAX_SIZE
 from tasuki.p4.signatures import KeySignature
@@ -115,10 +116,10 @@ class Tables:
         }
         self._profiles: dict[str, _Profile] = {}
         self._profiles_by_table: dict[str, _Profile] = {}
-        for each in p4.load_profiles(document):
+        for json_name, each in profiles_by_json_name(document).items():
             users = [self._tables[name].signature for name in each.tables if name in self._tables]
             profile = _Profile({name: given for table in users for name, given in table.actions.items()})
-            self._profiles[each.name] = profile
+            self._profiles[json_name] = profile
             self._profiles_by_table |= dict.fromkeys(each.tables, profile)
 
     def _table(self, name: str) -> _Table:

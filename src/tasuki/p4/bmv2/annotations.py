@@ -34,8 +34,6 @@ class _Table(Struct, rename="camel"):
 class _TypeSpec(Struct):
     struct: _Named = msgspec.field(default_factory=_Named)
     bitstring: dict[str, Any] = {}
-    enum: _Named = msgspec.field(default_factory=_Named)
-    error: dict[str, Any] | None = None
 
 
 class _Typed(Struct, rename="camel"):
@@ -49,8 +47,6 @@ class _Struct(Struct):
 
 class _Types(Struct):
     structs: dict[str, _Struct] = {}
-    enums: dict[str, _Struct] = {}
-    error: dict[str, list[str]] = {}
 
 
 class _P4Info(Struct, rename="camel"):
@@ -95,31 +91,8 @@ def annotated(program: bytes, p4info: bytes, entries: bytes) -> bytes:
         if struct := members.get(learn_list["name"]):
             learn_list["members"] = [member.name for member in struct.members]
     types = {each.preamble.name: each.type_spec.bitstring for each in info.registers}
-    specs = {each.preamble.name: each.type_spec for each in info.registers}
-    for register in document.get("register_arrays", ()):
-        spec = specs.get(register["name"], _TypeSpec())
-        if spec.error is not None:
-            register["members"] = info.type_info.error.get("members", [])
-        elif enum := info.type_info.enums.get(spec.enum.name):
-            register["members"] = [member.name for member in enum.members]
     signs = {name: "int" in bitstring for name, bitstring in types.items() if bitstring}
     return with_register_signs(msgspec.json.encode(document), signs)
-
-
-class _Register(Struct):
-    name: str
-    members: tuple[str, ...] = ()
-
-
-class _Registers(Struct):
-    register_arrays: list[_Register] = []
-
-
-def members_in(program: bytes) -> dict[str, tuple[str, ...]]:
-    """Return what `annotated` has noted of the registers whose cells are members of an enum."""
-    with Place("program"):
-        registers = decode(program, _Registers).register_arrays if b'"members"' in program else ()
-    return {each.name: each.members for each in registers if each.members}
 
 
 def with_register_signs(program: bytes, signs: Mapping[str, bool]) -> bytes:

@@ -1,6 +1,5 @@
 """Reads p4c's JSON into a `Program`. Any `Program` returned can be written and run without an error."""
 
-from collections import Counter
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
@@ -16,6 +15,7 @@ from tasuki.p4.bmv2.operands import Scope
 from tasuki.p4.bmv2.parser import read_parser
 from tasuki.p4.bmv2.pipelines import PipelineReader
 from tasuki.p4.bmv2.primitives import writable
+from tasuki.p4.bmv2.unnamed import name_direct_counters
 from tasuki.p4.digests import LearnList, ask_for_digest, rewrite_digests
 from tasuki.p4.expressions import VALID, Const, op, valid
 from tasuki.p4.faults import Document, Place, by_name, decode, encoded, find
@@ -95,21 +95,10 @@ def load_segment(document: Document) -> Program:
 def _read_source(text: bytes, settings: Settings) -> tuple[_Read, Externs, list[schema.Array]]:
     """Also return the program's externs, and its counters as they are declared."""
     raw = decode(text, schema.Program)
-    _name_direct_counters_apart(raw.counter_arrays)
+    name_direct_counters(raw.counter_arrays)
     externs = Externs.of(raw)
     externs.check(settings)
     return _read(raw, settings, externs), externs, raw.counter_arrays
-
-
-def _name_direct_counters_apart(counters: list[schema.Array]) -> None:
-    """Name a direct counter after its table if another counter has its name, since cells go by that name.
-
-    p4c calls every unnamed one `counter`.
-    """
-    uses = Counter(each.name for each in counters)
-    for each in counters:
-        if each.is_direct and uses[each.name] > 1:
-            each.name = f"{each.binding}.{each.name}"
 
 
 def _read(raw: schema.Program, settings: Settings, externs: Externs) -> _Read:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from msgspec import Struct
 
 from tasuki.p4.bmv2.schema import Name
+from tasuki.p4.bmv2.unnamed import profile_name
 from tasuki.p4.faults import Document, decode
 from tasuki.p4.limits import MAX_SIZE
 
@@ -28,6 +29,7 @@ class _Table(Struct):
 class _Profile(Struct):
     name: Name
     max_size: int = 1024
+    kept_name: Name | None = None
 
 
 class _Pipeline(Struct):
@@ -41,7 +43,12 @@ class _Program(Struct):
 
 def load_profiles(document: Document) -> tuple[ActionProfile, ...]:
     """Return the profiles that some table uses."""
-    profiles = []
+    return tuple(profiles_by_json_name(document).values())
+
+
+def profiles_by_json_name(document: Document) -> dict[str, ActionProfile]:
+    """Commands and CRCs call an unnamed profile by p4c's name for it, which is not the profile's `name`."""
+    profiles = {}
     for pipeline in decode(document, _Program).pipelines:
         for profile in pipeline.action_profiles:
             tables = [table for table in pipeline.tables if table.action_profile == profile.name]
@@ -49,5 +56,6 @@ def load_profiles(document: Document) -> tuple[ActionProfile, ...]:
                 names = tuple(table.name for table in tables)
                 has_selector = all(table.type == "indirect_ws" for table in tables)
                 max_size = min(max(profile.max_size, 0), MAX_SIZE)
-                profiles.append(ActionProfile(profile.name, names, max_size, has_selector))
-    return tuple(profiles)
+                name = profile.kept_name or profile_name(profile.name, names)
+                profiles[profile.name] = ActionProfile(name, names, max_size, has_selector)
+    return profiles

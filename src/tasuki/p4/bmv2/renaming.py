@@ -13,6 +13,7 @@ from typing import NamedTuple
 from msgspec import Struct, structs
 
 from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.profiles import profiles_by_json_name
 from tasuki.p4.faults import Document, Place, decode
 from tasuki.p4.settings import CrcEntry
 
@@ -73,9 +74,11 @@ def follow_crcs(crcs: Mapping[str, CrcEntry], old: Document, new: Document) -> d
         for key, names in _grouped((call for call in before if not renamed[call.name]), likeness).items():
             if len(names) == len(theirs[key]) and (len(names) == 1 or {"inputs", "target"} <= set(likeness)):
                 renamed.update(zip(names, theirs[key], strict=True))
+    selectors = {each.name: name for name, each in profiles_by_json_name(new).items()}
+    renamed |= {name: selectors.get(each.name) for name, each in profiles_by_json_name(old).items()}
     followed = {}
     for name, crc in crcs.items():
-        if new_name := renamed.get(name, name):  # An action selector keeps its name.
+        if new_name := renamed.get(name, name):
             followed[new_name] = structs.replace(crc, calculation=new_name)
     return followed
 

@@ -95,6 +95,8 @@ class Array(Struct):
     """Tasuki's own, for a shard. The direct counter or meter of a table's shard has 0."""
     is_signed: bool | None = None
     """Whether a register is an `int<W>` in the source. p4c does not write it: see `annotations.py`."""
+    kept_name: Name | None = None
+    """Tasuki's own, for an unnamed direct counter: see `unnamed.py`."""
 
     @property
     def direct_name(self) -> str:

@@ -27,7 +27,7 @@ from tasuki.split.result import COMPILER_VERSION
 KeptFiles = Mapping[str, tuple[Space, ...]]
 """By an earlier file's digest, the spaces in which a version with `keep_entries` has that file's rows."""
 DisputedNumbers = tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
-"""Each register, key or parameter with an enum, and the numbers that two versions give to other members."""
+"""Each register with an enum, and the numbers that two versions give to other members."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,7 +77,7 @@ class Version:
     kept_files: KeptFiles = field(default_factory=dict)
     """Where the rows that it has kept came from. It is emptied once those rows count as written."""
     disputed: DisputedNumbers = ()
-    """Between it and the version that served. No write may have such a number while both run."""
+    """Between it and the version that served. No cell may be given such a number until it serves."""
 
     @property
     def submitted(self) -> str:
@@ -333,6 +333,8 @@ class Deployment:
     """The counter epoch of the last clearing that was committed, and that no undo has called off."""
     started_s: float = 0.0
     """When it last came out of a planned stop."""
+    kept_names: Mapping[str, str] = field(default_factory=dict, hash=False)
+    """What each of its documents gets as `kept_names`: see `p4/bmv2/unnamed.py`."""
 
     @property
     def is_interrupted(self) -> bool:

@@ -1,0 +1,7 @@
+"""What the numbers in a version's rows, cells and value sets mean, and how they follow an edit.
+
+description   the type of everything that holds state in one version
+source        notes in p4c's JSON the types that the P4 source declares
+inference     works out a description from p4c's JSON
+recoding      compares two descriptions
+"""

@@ -1,0 +1,81 @@
+"""The types of everything that holds state in one version of a program."""
+
+from collections.abc import Mapping
+from typing import Literal
+
+from tasuki.records import Record
+
+ERROR = "error"
+ENUM_BITS = 32
+"""The width that p4c gives to `error`, and to an enum without values."""
+
+Sign = Literal["unsigned", "signed", "unseen", "cast"]
+"""p4c's JSON gives no sign to a parameter or a register. It is `unseen` if no use shows it either, and `cast`
+if the only uses that bear on it are casts from or to a signed type."""
+
+
+class Enum(Record, frozen=True):
+    """`members` has each name's number in hexadecimal, since it may be too wide for a stored number.
+
+    An enum that `has_values` is one such as `enum bit<8>`, whose source gives the numbers.
+    """
+
+    members: Mapping[str, str]
+    bits: int = ENUM_BITS
+    has_values: bool = False
+
+    def numbers(self) -> dict[str, int]:
+        return {name: int(digits, 16) for name, digits in self.members.items()}
+
+
+class ValueType(Record, frozen=True, omit_defaults=True):
+    """The type of a key, a parameter, a cell or a value set's field, apart from its width.
+
+    It may be any of the `enums`, or a plain number. If it `is_proven`, it is the only one of the `enums`.
+    `constants` is a digest of the constants that the program gives it or compares it with, if there are any.
+    """
+
+    sign: Sign = "unsigned"
+    enums: tuple[str, ...] = ()
+    is_proven: bool = False
+    constants: str = ""
+
+
+PLAIN_NUMBER = ValueType()
+
+
+class Types(Record, frozen=True, omit_defaults=True):
+    """`values` is by holder, and lacks those of a `PLAIN_NUMBER`. `units` is by meter.
+
+    `counted_tables` has the table of each direct counter, and `tables` names all that have keys, if there is
+    such a counter. `code` is a digest of the program without the constants that may be members of an enum.
+    What an earlier release stored without types is not `is_described`, and follows an edit as it is.
+    """
+
+    values: Mapping[str, ValueType] = {}
+    enums: Mapping[str, Enum] = {}
+    units: Mapping[str, str] = {}
+    counted_tables: Mapping[str, str] = {}
+    tables: tuple[str, ...] = ()
+    code: str = ""
+    is_described: bool = False
+
+    def of(self, holder: str) -> ValueType:
+        return self.values.get(holder, PLAIN_NUMBER)
+
+
+def key_holder(table: str, key: str) -> str:
+    return f"key {key} of table {table}"
+
+
+def parameter_holder(action: str, parameter: str) -> str:
+    return f"parameter {parameter} of action {action}"
+
+
+def register_holder(register: str) -> str:
+    return f"register {register}"
+
+
+def value_set_holder(value_set: str, position: int) -> str:
+    """Name the field that is matched against the key at one position of a select."""
+    return f"field {position + 1} of value set {value_set}"
