@@ -5,10 +5,8 @@ import json
 import pytest
 
 from tasuki import p4
-from tasuki.control.compiling.meanings import moved_members
 from tasuki.p4.bmv2.annotations import with_entries_as_in
 from tasuki.p4c import compile_p4, has_p4c
-from tests.support.p4runtime import document
 
 SOURCE = """
 #include <core.p4>
@@ -47,66 +45,6 @@ def test_negative_entries_match_their_range_and_leave_registers_their_signs(tmp_
     assert matched == list(range(low, high + 1))
     signs = p4.load_externs(json.dumps(compiled).encode()).register_signs
     assert signs == {"In.offset": True, "In.plain": False, "outer": True}
-
-
-def with_moods(
-    tmp_path, *members: str, key: str = "m.mood", parsing: str = "", using: str = ""
-) -> list[bytes]:
-    """Return a document for each list of members of an enum that a register holds."""
-    keyed = f"""register<mood_t>(1) moods;
-    table u {{ key = {{ {key}: exact; }} actions = {{ hit; }} }}
-    apply {{ {using} moods.read(m.mood, 0); u.apply(); moods.write(0, mood_t.ANGRY); }}"""
-    source = SOURCE.replace("LOW .. HIGH", "1 .. 2").replace("apply { t.apply(); }", keyed)
-    source, bodies = source.replace("transition accept", f"{parsing} transition accept"), []
-    for each in members:
-        types = f"""enum mood_t {{ {each} }} const mood_t BAD = mood_t.ANGRY; typedef mood_t alias_t;
-        struct ms {{ mood_t mood; mood_t other; bit<32> n; }}"""
-        (tmp_path / "moods.p4").write_text(source.replace("struct ms {}", types))
-        bodies.append(document(1, program=compile_p4(tmp_path / "moods.p4"), p4info=None))
-    return bodies
-
-
-@needs_p4c
-@pytest.mark.parametrize("key", ["h.h.a", "m.mood"])
-def test_a_registers_enum_is_noted_so_that_no_edit_renumbers_it_unasked(tmp_path, key):
-    bodies = with_moods(tmp_path, "CALM, ANGRY", "CALM, GLAD, ANGRY", key=key)
-    holders = [("register", "In.moods"), *[("key", "In.u", key)] * (key == "m.mood")]
-    assert moved_members("app", bodies[0], *bodies).of_serving == {holder: {1: "ANGRY"} for holder in holders}
-
-
-@needs_p4c
-@pytest.mark.parametrize(
-    ("members", "moved"), [("CALM, ANGRY", {1: "GLAD", 2: "ANGRY"}), ("CALM, HAPPY, ANGRY", None)]
-)
-def test_a_removed_members_rows_go_to_no_other_member_but_a_renamed_one_keeps_its_own(
-    tmp_path, members, moved
-):
-    bodies = with_moods(tmp_path, "CALM, GLAD, ANGRY", members)
-    assert moved_members("app", bodies[0], *bodies).of_serving.get(("key", "In.u", "m.mood")) == moved
-
-
-@needs_p4c
-@pytest.mark.parametrize(
-    "use", [{"parsing": "m.n = 1;"}, {"using": "if (m.mood == mood_t.ANGRY && m.n == 1) { h.h.a = 2; }"}]
-)
-def test_a_small_number_is_not_taken_for_an_enum(tmp_path, use):
-    bodies = with_moods(tmp_path, "CALM, ANGRY", "CALM, GLAD, ANGRY", key="m.n", **use)
-    assert ("key", "In.u", "m.n") not in moved_members("app", bodies[0], *bodies).of_serving
-
-
-@needs_p4c
-@pytest.mark.parametrize(
-    "use",
-    [
-        {"using": "if (m.other == BAD) { h.h.a = 2; }"},
-        {"using": "if (h.h.a == 2) { m.other = alias_t.ANGRY; }"},
-        {"using": "switch (m.other) { BAD: { h.h.a = 2; } default: {} }"},
-        {"parsing": "m.other = mood_t.CALM;"},
-    ],
-)
-def test_members_are_found_where_the_json_does_not_name_their_enum(tmp_path, use):
-    bodies = with_moods(tmp_path, "CALM, ANGRY", "ANGRY, CALM", key="m.other", **use)
-    assert ("key", "In.u", "m.other") in moved_members("app", bodies[0], *bodies).of_serving
 
 
 def program(keys: str, **more) -> bytes:

@@ -527,7 +527,8 @@ class _Merge:
         if items.sources_in(body):
             resolved = self._result.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):
-                raise CannotFollowError(resolved.message)
+                why = self._merged.lost_meanings.get(items.sources_in(body)[0].space.name)
+                raise MeaningLostError(why) if why else CannotFollowError(resolved.message)
             body = resolved
         return new_key, row if body is row.body else replace(row, body=body)
 

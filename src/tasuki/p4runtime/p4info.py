@@ -76,6 +76,14 @@ def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> di
     return _signs_in_the_program(program, p4.load_externs(source)) | described
 
 
+def fields_of_value_set(described: p4i.ValueSet, externs: p4.Externs) -> list[p4i.MatchField]:
+    """For a set of an enum with values, p4c lists a field for each of the enum's members. It has only one."""
+    declared, fields = externs.value_sets.get(described.preamble.name), list(described.match)
+    if declared and len(fields) > 1 and all(each.bitwidth == declared.compressed_bitwidth for each in fields):
+        return [p4i.MatchField(id=fields[0].id, bitwidth=fields[0].bitwidth)]
+    return fields
+
+
 def has_string_types(p4info: str | None) -> bool:
     types = read_p4info(p4info).type_info.new_types.values() if p4info is not None else ()
     return any(each.translated_type.HasField("sdn_string") for each in types)

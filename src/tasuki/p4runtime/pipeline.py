@@ -16,7 +16,7 @@ from tasuki.p4.faults import unknown
 from tasuki.p4.settings import Member
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.digests import Digest, names_of_unnamed
-from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, read_p4info
+from tasuki.p4runtime.p4info import PACKET_IN, PACKET_OUT, derive_p4info, fields_of_value_set, read_p4info
 from tasuki.p4runtime.packets import ControllerHeader
 from tasuki.p4runtime.strings import StringFields
 from tasuki.p4runtime.translated import has_string_ports, header_widths, string_fields
@@ -334,7 +334,7 @@ def _bind_value_set(
 ) -> ValueSet:
     name = info.preamble.name
     field_bits, key_bits = (
-        {each.id: each.bitwidth for each in info.match},
+        {each.id: each.bitwidth for each in fields_of_value_set(info, externs)},
         externs.key_widths(name, program),
     )
     if sum(field_bits.values()) != sum(key_bits) or min(field_bits.values(), default=0) < 0:

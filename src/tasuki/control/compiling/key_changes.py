@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 import msgspec
 
 from tasuki import p4
+from tasuki.control.compiling.orphans import meaning_lost
 from tasuki.control.compiling.request import Request, read_request
 from tasuki.entries import Schema, items
 from tasuki.entries.edits import Merged, Successors
@@ -101,6 +102,22 @@ def ended_rows(merged: Merged) -> Iterator[Reason]:
         if any(owners.get(array, new).keys != new.keys for array in _arrays_of(new, schema)):
             message = f"Table {name} has a new name and other keys, so its rows may lose counts and buckets."
             yield Reason("cells_lost", message, subjects=(name,))
+
+
+def doubted_counts(merged: Merged) -> Iterator[Reason]:
+    """Yield a reason for each table with a row whose successor, and so whose count, the types do not show."""
+    follower = Follower(merged.set_aside.schema, merged.catalog.schema)
+    counted = follower.origin.direct_counters.items() & follower.schema.direct_counters.items()
+    for name in sorted(
+        name for name, counter in counted if name in merged.successors and not p4.is_added(counter)
+    ):
+        old, new = follower.tables(name)
+        if any(key.recoding and (key.recoding.for_doubt or key.recoding.retyped) for key in new.keys):
+            try:
+                for key in (key for key, successor in merged.successors[name].items() if successor is None):
+                    spellings_of(items.unpack_row_key(key, old), old.keys, new.keys)
+            except CannotFollowError as error:
+                yield meaning_lost("The counts of table", name, str(error))
 
 
 def _arrays_of(table: p4.TableSignature, schema: Schema) -> list[str]:

@@ -26,7 +26,7 @@ from tasuki.p4.settings import Member
 from tasuki.p4.types.description import Types, value_set_holder
 from tasuki.p4.types.recoding import recoding_between
 from tasuki.p4runtime.declared_types import types_of
-from tasuki.p4runtime.p4info import read_p4info
+from tasuki.p4runtime.p4info import fields_of_value_set, read_p4info
 from tasuki.p4runtime.value_sets import redivided
 
 _TEMPORARY = re.compile(r"tmp(_\d+)*")
@@ -45,7 +45,7 @@ class Declared:
     def __init__(self, program: bytes, p4info: str | None) -> None:
         self._source, self._p4info, self._externs = program, p4info, p4.load_externs(program)
         described = read_p4info(p4info).value_sets if p4info is not None else ()
-        self._fields = {each.preamble.name: list(each.match) for each in described}
+        self._fields = {each.preamble.name: fields_of_value_set(each, self._externs) for each in described}
 
     def field_names(self, value_set: str) -> list[str]:
         names = [field.name for field in self._fields.get(value_set, ())]

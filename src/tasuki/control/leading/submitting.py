@@ -20,6 +20,7 @@ from typing import Any
 from tasuki.control.compiling.builds import catalog_of
 from tasuki.control.compiling.key_changes import (
     correct_key_changes,
+    doubted_counts,
     ended_rows,
     inherit_key_changes,
     tables_to_check,
@@ -169,6 +170,8 @@ class _Edit:
                 merging = None if is_plain else await self._merged(document, file, undone)
         except UnsupportedError as error:
             return Submitted(Refusal((Reason("unsupported", str(error)),)))
+        if merging and not self.submission.clears_arrays:
+            orphans += tuple(doubted_counts(merging[0]))
         if merging and not is_plain:
             merged, kept = merging
             if merged.misfits:

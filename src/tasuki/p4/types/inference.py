@@ -46,10 +46,11 @@ _COPIES = {"assign": (0, 1), "set": (0, 1), "register_read": (0, 1), "register_w
 _INDEXES = {"register_read": 2, "register_write": 1, "count": 1, "execute_meter": 1}
 _OF_ONE_TYPE = frozenset(("+", "-", "*", "&", "|", "^", "<", ">", "<=", ">="))
 _QUOTED_CONSTANT = re.compile(
-    r"(?:[\w.\[\]]+ *(?:=|==|!=) *|(?P<write>[\w.]+\.write\([\w. ]*, *))?(?P<name>\w+)(?:\.\w+)?(?(write)\))"
+    r"(?:[\w.\[\]]+ *(?:=|==|!=) *|(?P<write>[\w.]+\.write\([\w. ]*, *))?(?P<name>\w+(?:\.\w+)?)(?(write)\))"
 )
 """The whole of a statement or a condition with one constant. p4c may end its quote before a member's name."""
-_QUOTED_ENTRY = re.compile(r"(?P<name>\w+)(?:\.\w+)? *:(?!:)")
+_QUOTED_ENTRY = re.compile(r"(?P<name>\w+(?:\.\w+)?) *:(?!:)")
+_TARGET = re.compile(r"\b(\w+)\.[\w.\[\]]+ *=(?!=)")
 _LONGEST_QUOTE = 300
 _MADE_UP_NAME = re.compile(rb'"(?:tbl_|node_)[^"]*"')
 
@@ -155,6 +156,8 @@ def describe(program: bytes, declared: Declarations) -> Types:
     uses = _Uses(raw, by_holder, declared.digests)
     if len(raw.errors) <= len(CORE_ERRORS) and not uses.holds_parser_error():
         enums.pop(ERROR, None)
+    if not raw.declared_types.holders:
+        enums = {**uses.quoted_enums(), **enums}
     types = _Typing(enums)
     values = {
         holder: value
@@ -194,6 +197,8 @@ class _Uses:
         self._groups: dict[_Place, _Group] = {}
         self._parameters: list[str] = []
         self._constant_count = 0
+        self._quoted: dict[tuple[str, int], dict[str, str]] = {}
+        self._variables: set[str] = set()
         layouts = {each.name: {f.name: f for f in each.fields} for each in raw.header_types}
         self._headers = {each.name: (each, layouts.get(each.header_type, {})) for each in raw.headers}
         self.group(_PARSER_ERROR).names.add(ERROR)
@@ -236,6 +241,16 @@ class _Uses:
             if group.places[0] == place:
                 yield group, self.bits.get(place, 0)
 
+    def quoted_enums(self) -> dict[str, Enum]:
+        """Return the members that the quotes of the source show, which is all that shows an enum with values.
+
+        p4c also puts a constant in the place of a variable that has just been given one.
+        """
+        quoted = ((name, bits, members) for (name, bits), members in self._quoted.items())
+        return {
+            n: Enum(members, bits, has_values=True) for n, bits, members in quoted if n not in self._variables
+        }
+
     def holds_parser_error(self) -> bool:
         return any(isinstance(place, str) for place in self.group(_PARSER_ERROR).places)
 
@@ -269,6 +284,8 @@ class _Uses:
         for holder, parameter in zip(self._parameters, action.runtime_data, strict=True):
             self._add_holder(holder, parameter.bitwidth)
         for primitive in action.primitives:
+            quote = primitive.source_info.source_fragment if primitive.source_info else ""
+            self._variables.update(_TARGET.findall(quote[:_LONGEST_QUOTE]))
             self._read_statement(primitive, _quoted_name(_QUOTED_CONSTANT.fullmatch, primitive))
 
     def _read_table(self, table: _Table, actions: Mapping[int, _Action]) -> None:
@@ -277,6 +294,7 @@ class _Uses:
                 continue
             holder = key_holder(table.name, key.name or ".".join(key.target))
             self._add_holder_of_field(holder, key.target)
+            self._variables.add((key.name or "").partition(".")[0])
             for entry in table.entries:
                 name = _quoted_name(_QUOTED_ENTRY.match, entry) if len(table.key) == 1 else ""
                 for part in entry.match_key[position : position + 1]:
@@ -357,7 +375,14 @@ class _Uses:
         if name[:1].isdigit():
             group.meets_a_literal = True
         elif name:
-            group.names.add(name)
+            enum, _, member = name.partition(".")
+            group.names.add(enum)
+            if (
+                member
+                and (bits := self.bits.get(group.places[0]))
+                and (n := _number(_digits(constant))) is not None
+            ):
+                self._quoted.setdefault((enum, bits), {})[member] = f"{n % (1 << bits):x}"
 
     def _merge(self, one: _Place, other: _Place) -> None:
         larger, smaller = self.group(one), self.group(other)
@@ -455,7 +480,7 @@ def _code(raw: _Program, uses: _Uses, types: _Typing) -> str:
 def _quoted_name(
     read: Callable[[str], re.Match[str] | None], part: _Statement | _Conditional | _Entry
 ) -> str:
-    """Return the literal, or the first name, of the one constant in a part of the source."""
+    """Return how a part of the source spells its one constant."""
     quote = part.source_info.source_fragment if part.source_info else ""
     found = read(quote) if 0 < len(quote) <= _LONGEST_QUOTE else None
     return found["name"] if found else ""
