@@ -82,7 +82,10 @@ def test_an_accepted_loss_discards_what_would_change_its_meaning_and_an_undo_bri
 def test_a_member_that_is_lost_takes_the_rows_that_use_it(new_switch):
     lab = filled(new_switch, "member")
     keys = lab.stored.keys(edited("member_replaced"), SOURCE)
-    assert losses(lab.switch, **keys) == [("data_loss", "Lab.indirect"), ("data_loss", "Lab.indirect.action_profile")]
+    assert losses(lab.switch, **keys) == [
+        ("data_loss", "Lab.indirect"),
+        ("data_loss", "Lab.indirect.action_profile"),
+    ]
     assert submit(lab.switch, **keys, accept_loss=True).discarded_rows == 2
 
 
@@ -104,12 +107,20 @@ def test_no_rates_are_written_while_a_version_with_another_unit_serves(new_switc
     lab.switch.rig.client.pause("switch")
     submit(lab.switch, **lab.stored.keys(edited(edit), SOURCE))
     cell = p4r.MeterEntry(meter_id=lab.id("meters", "Lab.limit"), index={"index": 1}, config=RATES)
-    row = {"table_id": lab.id("tables", "Lab.by_delta"), "match": [{"field_id": 1, "exact": {"value": b"\xfc"}}]}
-    codes = [lab.controller.write((MODIFY, each)) for each in (cell, p4r.DirectMeterEntry(table_entry=row, config=RATES))]
+    row = {
+        "table_id": lab.id("tables", "Lab.by_delta"),
+        "match": [{"field_id": 1, "exact": {"value": b"\xfc"}}],
+    }
+    codes = [
+        lab.controller.write((MODIFY, each))
+        for each in (cell, p4r.DirectMeterEntry(table_entry=row, config=RATES))
+    ]
     assert codes == [["OK"], ["FAILED_PRECONDITION"]][:: 1 if edit == "direct_packets" else -1]
 
 
-@pytest.mark.parametrize(("edit", "kind"), [("member_replaced", "row"), ("packets", "rates"), ("pair_replaced", "pair_set")])
+@pytest.mark.parametrize(
+    ("edit", "kind"), [("member_replaced", "row"), ("packets", "rates"), ("pair_replaced", "pair_set")]
+)
 def test_a_loss_that_only_a_held_version_accepted_is_no_loss(new_switch, edit, kind):
     lab = filled(new_switch, kind)
     client, keys = lab.switch.rig.client, lab.stored.keys(edited(edit), SOURCE)
@@ -148,7 +159,10 @@ def test_a_held_files_rows_are_kept_by_their_members(new_switch):
 
 @pytest.mark.parametrize("form", [BARE, WITH_P4INFO])
 def test_the_source_settles_what_a_json_leaves_in_doubt(new_switch, form):
-    lab, other = filled(new_switch, "row", "verdict_key", first=VALUED, form=form), edited("other_values", VALUED)
+    lab, other = (
+        filled(new_switch, "row", "verdict_key", first=VALUED, form=form),
+        edited("other_values", VALUED),
+    )
     lab.check(VALUED)
     with pytest.raises(api.RefusedError, match=r"apply the present program from its \.p4 source"):
         submit(lab.switch, **lab.stored.keys(other, form))

@@ -7,7 +7,7 @@ header, and meets only its own members. What those rules leave open is described
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -289,10 +289,12 @@ class _Uses:
             self._read_statement(primitive, _quoted_name(_QUOTED_CONSTANT.fullmatch, primitive))
 
     def _read_table(self, table: _Table, actions: Mapping[int, _Action]) -> None:
+        repeats = Counter[str]()
         for position, key in enumerate(table.key):
             if isinstance(key.target, str):
                 continue
-            holder = key_holder(table.name, key.name or ".".join(key.target))
+            repeats[name := key.name or ".".join(key.target)] += 1
+            holder = key_holder(table.name, f"{name}#{repeats[name]}" if repeats[name] > 1 else name)
             self._add_holder_of_field(holder, key.target)
             self._variables.add((key.name or "").partition(".")[0])
             for entry in table.entries:
