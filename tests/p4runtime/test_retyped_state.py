@@ -1,4 +1,4 @@
-"""What becomes of retyped state around pauses, undos and `accept_loss`. `test_meanings.py` has plain edits."""
+"""Retyped state around pauses, undos and `accept_loss`. `test_meanings.py` has plain edits."""
 
 import re
 

@@ -2,9 +2,9 @@
 
 import json
 
-import pytest
-
 from tasuki import p4
+from tasuki.p4.bmv2.renaming import follow_crcs
+from tasuki.p4.settings import CrcEntry
 from tests.p4runtime.test_rekeyed_counters import LOW, counts, keyed_by, row, send
 
 
@@ -30,7 +30,6 @@ def test_two_tables_unnamed_direct_counters_count_apart(new_switch):
     assert counts(switch.primary()) == {1: 3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The first counter is renamed.")
 def test_an_unnamed_direct_counter_keeps_its_counts_when_a_second_is_added(new_switch):
     switch = new_switch(**with_unnamed_counters(has_twin=False))
     send(switch, 1, 1, 1)
@@ -38,7 +37,6 @@ def test_an_unnamed_direct_counter_keeps_its_counts_when_a_second_is_added(new_s
     assert counts(switch.primary()) == {1: 3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Members are kept under p4c's number.")
 def test_an_unnamed_action_profile_is_the_same_profile_when_p4c_renumbers_it():
     def profiles(name: str) -> tuple[p4.ActionProfile, ...]:
         table = {"name": "ingress.hosts", "type": "indirect", "action_profile": name}
@@ -46,3 +44,15 @@ def test_an_unnamed_action_profile_is_the_same_profile_when_p4c_renumbers_it():
         return p4.load_profiles(json.dumps({"pipelines": [pipeline]}).encode())
 
     assert profiles("action_profile_0") == profiles("action_profile_1")
+
+
+def test_an_unnamed_selectors_crc_stays_with_its_table():
+    def program(*tables: str) -> bytes:
+        names = [f"action_profile_{number}" for number in range(len(tables))]
+        using = [{"name": table, "action_profile": name} for table, name in zip(tables, names, strict=True)]
+        pipeline = {"tables": using, "action_profiles": [{"name": name} for name in names]}
+        return json.dumps({"pipelines": [pipeline]}).encode()
+
+    crcs = {"action_profile_0": CrcEntry("action_profile_0", 7)}
+    followed = follow_crcs(crcs, program("hosts"), program("early", "hosts"))
+    assert followed == {"action_profile_1": CrcEntry("action_profile_1", 7)}

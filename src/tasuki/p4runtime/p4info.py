@@ -6,7 +6,7 @@ A derived P4Info has the names and ids that p4c would have given, unless the sou
 import base64
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 from finsy.proto import p4i

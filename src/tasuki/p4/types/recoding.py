@@ -204,5 +204,5 @@ def _by_name(old: Enum, new: Enum, *, may_rename: bool, keeps_unknown: bool) -> 
             moved |= {(number, each, own) for each, own in found.items() if each != number}
         elif found or not ((may_rename and number in renamed) or (keeps_unknown and number not in taken)):
             lost[number] = name
-    lost |= dict.fromkeys({each for _, each, _ in moved} - set(before.values()), "")
+    lost |= dict.fromkeys({after[name] for name in before.keys() & after.keys()} - set(before.values()), "")
     return Recoding(tuple(sorted(moved)), tuple(sorted(lost.items())))

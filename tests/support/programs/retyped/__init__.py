@@ -172,7 +172,7 @@ class Probe(NamedTuple):
     by_delta: int = 0
     by_error: int = 0
     sets: int = 0
-    """1 if `kind` names a member of the set of verdicts, and 4 more if it has a member of the set of pairs."""
+    """1 if `kind` names a member of the set of verdicts, plus 4 if the set of pairs matches."""
 
     def frame(self) -> bytes:
         return _LAYOUT.pack(*self).ljust(60, b"\0")
