@@ -30,6 +30,7 @@ IDS = {("action_profiles", "action_profile_0"): 293013893, ("direct_counters", "
 def stored() -> Stored:
     counts = {("Lab.fixed", 1): 9, ("Lab.fixed", 2): 1, ("Lab.fixed", 3): 1}
     counts |= {("Lab.by_verdict", 2): 1, ("Lab.by_delta", -4): 2, ("Lab.indirect", 2): 1}
+    counts |= {("Lab.sides", "LEFT"): 7, ("Lab.sides", "RIGHT"): 4}
     return Stored({*KINDS} - {"verdict_set"}, set(), "BLOCK", -4, -4, "Odd", PLAIN, Counter(counts))
 
 

@@ -133,6 +133,7 @@ class Lab:
         counts["Lab.fixed", answer.kind if answer.kind in codes else min(codes)] += 1
         counts["Lab.by_verdict", CODES[self.stored.verdict]] += answer.by_verdict == MARK
         counts["Lab.by_delta", self.stored.delta] += answer.by_delta == MARK
+        counts["Lab.sides", "RIGHT" if answer.key else "LEFT"] += 1
         counts["Lab.indirect", MEMBER_KEY] += answer.key == MEMBER_KEY and "member" in self.stored.kinds
         return answer
 
@@ -209,6 +210,8 @@ class Lab:
             assert (row["meter_config"], variant.direct_unit) == (RATES, stored.first.direct_unit)
 
     def _check_counts(self, variant: Variant) -> None:
+        for cell in self.controller.read(p4r.CounterEntry(counter_id=self.id("counters", "Lab.sides"))):
+            assert cell.data.packet_count == self.stored.counts["Lab.sides", variant.sides[cell.index.index]]
         codes = {variant.number_of(each): CODES[each] for each in variant.verdicts}
         deltas = {bits_of(self.stored.delta, variant.delta): self.stored.delta}
         meanings = {

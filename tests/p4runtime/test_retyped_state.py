@@ -192,3 +192,22 @@ def test_a_cell_is_read_by_name_behind_a_held_version_that_lacks_its_member(new_
     submit(lab.switch, **keys, accept_loss=True)
     (cell,) = lab.controller.read(p4r.RegisterEntry(register_id=lab.id("registers", "Lab.moods")))
     assert cell.data.enum == "BLOCK"
+
+
+@pytest.mark.parametrize(
+    ("edit", "entries", "subject"),
+    [
+        ("swapped", {"table_entries": [judging(5, PLAIN.number_of("BLOCK"))]}, "Lab.rules"),
+        (
+            "swapped",
+            {"value_set_entries": [{"value_set": "Parse.verdicts", "members": [1]}]},
+            "Parse.verdicts",
+        ),
+        ("packets", {"meter_entries": [{"meter": "Lab.limit", "config": RATES}]}, "Lab.limit"),
+    ],
+)
+def test_a_file_is_not_left_as_it_was_under_other_types(new_switch, edit, entries, subject):
+    switch = new_switch(**PLAIN.keys(), entries=entries)
+    assert losses(switch, **edited(edit).keys(), entries=entries) == [("data_loss", subject)]
+    assert submit(switch, **edited("appended").keys(), entries=entries).version == 2
+    assert submit(switch, **edited(edit).keys(), entries=entries, accept_loss=True).version == 3

@@ -4,8 +4,8 @@
 
 **Cause.** Members and counts are kept by name. p4c numbers unnamed profiles and selectors in order. An unnamed direct counter is `counter` while alone, and `TABLE.counter` otherwise.
 
-**Fix.** None: it is open, and nothing was tried. Always naming both after their tables would do, but needs a conversion of what 0.5.0 has stored, and files name `action_profile_0`.
+**Fix.** Both are always named after their tables, and deployments that exist keep their names: see [the decision](../../decisions/state-follows-its-types.md#names).
 
-**Test.** `tests/p4runtime/test_unnamed_externs.py`, the two that are expected to fail. The profile's test shows only the renaming, and not the refusal.
+**Test.** `tests/p4runtime/test_unnamed_externs.py`, `test_meanings.py`, and `tests/cluster/test_meanings_of_schema_6.py`.
 
 **Found by.** A model that wrote none of the code.

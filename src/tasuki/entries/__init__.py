@@ -9,6 +9,7 @@ contents     the present entries, and what an update does to them
 partial      a modification that gives only some parts of its row
 timed        which rows with idle time-outs were written lately
 catalog      a version's schema with the entries that it starts from
+stale_rows   which rows a file has left as they were, under other types
 following    an item of one version, converted for another
 filling      which arguments `added_params` gave, and nobody wrote
 rows         entries as their writer thinks of them

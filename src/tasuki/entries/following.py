@@ -67,6 +67,12 @@ class Follower:
         is_alike = not self.is_rekeyed(space) and self.schema.allows_all_of(self.origin, space)
         return is_as_large and is_alike and self._renumbering(space) is None and self._keeps_meanings(space)
 
+    def is_retyped(self, space: Space) -> bool:
+        """Say whether some numbers in a space that both versions have would mean something else."""
+        has_keys = space.kind is Kind.ROW and not p4.is_added(space.name)
+        is_recoded = has_keys and any(key.recoding for key in self.tables(space.name)[1].keys)
+        return is_recoded or not self._keeps_meanings(space)
+
     def tables(self, name: str) -> tuple[TableSignature, TableSignature]:
         """Return a table as both versions have it, with the recodings between their keys."""
         if name not in self._tables:

@@ -9,6 +9,8 @@ from tasuki.memo import recall
 from tasuki.p4.faults import Place
 from tasuki.p4.types.description import (
     ERROR,
+    SIGNED,
+    UNSIGNED,
     Enum,
     Types,
     ValueType,
@@ -16,7 +18,7 @@ from tasuki.p4.types.description import (
     parameter_holder,
     register_holder,
 )
-from tasuki.p4.types.inference import SIGNED, UNSIGNED, Declarations, describe
+from tasuki.p4.types.inference import Declarations, describe
 from tasuki.p4runtime.data_types import DataType, DataTypes
 from tasuki.p4runtime.p4info import read_p4info
 

@@ -12,11 +12,14 @@ import msgspec
 from tasuki.control.compiling.orphans import meaning_lost
 from tasuki.control.compiling.pipeline_configs import load_config
 from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.compiling.value_sets import Declared, follow_value_sets, lost_value_sets
+from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import Reason
 from tasuki.fabric.refusal import DATA_LOSS
+from tasuki.p4 import read_settings
 from tasuki.p4.bmv2.unnamed import KeptNames
-from tasuki.p4.types.description import register_holder
-from tasuki.p4.types.recoding import Recoding, counters_of_other_tables, recoding_between
+from tasuki.p4.types.description import INDEX_PREFIX, register_holder
+from tasuki.p4.types.recoding import Recoding, counters_of_other_tables, may_differ, recoding_between
 from tasuki.p4runtime.declared_types import shown_register_holder
 from tasuki.p4runtime.strings import FieldTypes, Numbers, carried_over, fields_set_aside
 from tasuki.rollout.model.deployment_records import DisputedNumbers
@@ -28,24 +31,38 @@ class LostMeanings:
 
     reasons: tuple[Reason, ...] = ()
     disputed: DisputedNumbers = ()
+    may_retype_rows: bool = False
 
 
 def lost_meanings(name: str, serving: bytes, latest: bytes, body: bytes) -> LostMeanings:
-    """Compare a document's registers and direct counters with those of the version that serves.
+    """Compare a document's arrays and value sets with those of the version that serves.
 
     Cells may also have been written under the `latest` version's members, unless those were disputed.
     """
-    served, new = read_request(name, serving), read_request(name, body)
-    last = served if latest == serving else read_request(name, latest)
+    try:
+        served, new = read_request(name, serving), read_request(name, body)
+        last = served if latest == serving else read_request(name, latest)
+        return LostMeanings() if _are_alike(served, new) and last is served else _compared(served, last, new)
+    except (InputError, UnsupportedError):
+        # The compiler reports an invalid new document. An unreadable old one must not block its own repair.
+        return LostMeanings()
+
+
+def _compared(served: Request, last: Request, new: Request) -> LostMeanings:
     reasons = dict(_lost_cells(served, new, {}))
     if last is not served:
         reasons = dict(_lost_cells(last, new, _disputed(served, last), only_members=True)) | reasons
     for counter, table, new_table in _moved_counters(served, new):
         why = f"it would count for table {new_table}, and has the counts of {table}. Give it a new name"
         reasons[counter] = meaning_lost("The counts of direct counter", counter, why)
+    may_retype = may_differ(served.types(), new.types())
+    if may_retype:
+        reasons |= dict((*_moved_indexes(served, new), *_stale_value_sets(served, new)))
     disputed = sorted(_disputed(served, new).items())
     return LostMeanings(
-        tuple(reasons.values()), tuple((("register", each), tuple(sorted(n))) for each, n in disputed)
+        tuple(reasons.values()),
+        tuple((("register", each), tuple(sorted(n))) for each, n in disputed),
+        may_retype,
     )
 
 
@@ -92,6 +109,33 @@ def _recodings(
 def _moved_counters(old: Request, new: Request) -> Iterator[tuple[str, str, str]]:
     if not _are_alike(old, new) and old.has_direct_arrays and new.has_direct_arrays:
         yield from counters_of_other_tables(old.types(), new.types())
+
+
+def _moved_indexes(old: Request, new: Request) -> Iterator[tuple[str, Reason]]:
+    before, after = old.types(), new.types()
+    for holder in sorted(
+        each for each in before.values.keys() & after.values.keys() if each.startswith(INDEX_PREFIX)
+    ):
+        recoding = recoding_between(before, after, (holder, holder), (0, 0))
+        if recoding and (member := next(filter(None, recoding.changed_members.values()), None)):
+            array = holder.removeprefix(INDEX_PREFIX)
+            why = f"its index is an enum, whose member {member} is gone or gets another number"
+            yield array, meaning_lost("The cells of", array, why)
+
+
+def _stale_value_sets(old: Request, new: Request) -> Iterator[tuple[str, Reason]]:
+    """Find the sets that a document gives as the last one did, although their numbers must change."""
+    before, after = (read_settings(each.entries).value_sets for each in (old, new))
+    if unchanged := {name: members for name, members in before.items() if after.get(name) == members}:
+        declared = [Declared(each.program, each.p4info) for each in (old, new)]
+        followed, lost = follow_value_sets(unchanged, *declared), lost_value_sets(unchanged, *declared)
+        for name, members in unchanged.items():
+            if sorted(map(repr, followed.get(name, ()))) != sorted(map(repr, members)):
+                why = lost.get(name, "they have the numbers of the earlier types")
+                yield (
+                    name,
+                    meaning_lost("The members that the file leaves as they were in value set", name, why),
+                )
 
 
 def _are_alike(old: Request, new: Request) -> bool:

@@ -4,11 +4,17 @@ from dataclasses import dataclass
 from functools import partial
 
 from tasuki.control.compiling.builds import catalog_of
-from tasuki.control.leading.leader import Leader
+from tasuki.control.compiling.orphans import meaning_lost
+from tasuki.control.leading.leader import Document, Leader
+from tasuki.control.pacing import in_steps
 from tasuki.entries import Catalog
 from tasuki.entries.drift import Drift
+from tasuki.entries.stale_rows import stale_rows
 from tasuki.errors import InputError, NotFoundError, UnsupportedError
+from tasuki.fabric import Reason
+from tasuki.p4 import RATES_PREFIX
 from tasuki.rollout import Deployment, version_key
+from tasuki.rollout.model.deployment_records import Version
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +36,14 @@ class Files:
             return await self.given_by(*await self.leader.blobs.get_with_texts(document))
         except (NotFoundError, InputError, UnsupportedError):
             return await self.leader.entries.base(self.deployment, version)
+
+    async def stale_rows(self, version: Version, document: Document) -> tuple[Reason, ...]:
+        """Give a reason for each table whose rows a document leaves as a version's file had them, retyped."""
+        last_file = await self.stored(version.file, version.number)
+        file = await self.given_by(document.body, *document.request.row_texts.values())
+        found = await in_steps(stale_rows(last_file, file))
+        what = "What the file leaves as it was in"
+        return tuple(meaning_lost(what, name.removeprefix(RATES_PREFIX), why) for name, why in found.items())
 
     async def drift(self) -> Drift:
         """Say how the latest version's entries differ from the last file that was applied."""

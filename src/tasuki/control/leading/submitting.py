@@ -350,18 +350,22 @@ class _Edit:
         return document, discarded, tuple(dict.fromkeys(orphaned))
 
     async def _lost_meanings(self, document: Document) -> LostMeanings:
-        """Compare the types of cells, and the tables of direct counters, with those that serve."""
-        serving, request = self._serving_release, document.request
-        with contextlib.suppress(NotFoundError):  # A blob is damaged, and this very edit may repair it.
-            if request.register_bits or request.has_direct_arrays:
-                latest = await self._body_of(self.known.version)
-                served = await self._body_of(serving.version) if serving else latest
-                comparing = partial(lost_meanings, self.known.name, served, latest, document.body)
-                lost = await self.leader.workers.run(comparing, self._tenant, deployment=self.known.id)
-                has_state = bool(self.heritage.registers or request.has_direct_arrays)
-                is_at_stake = serving and has_state and not self.submission.clears_arrays
-                return lost if is_at_stake else replace(lost, reasons=())
-        return LostMeanings()
+        """Compare the types of cells, counts and the file's rows with those of the version that serves."""
+        if (serving := self._serving_release) is None:
+            return LostMeanings()
+        try:
+            served, latest = await self._body_of(serving.version), await self._body_of(self.known.version)
+        except NotFoundError:  # A blob is damaged, and this very edit may repair it.
+            return LostMeanings()
+        comparing = partial(lost_meanings, self.known.name, served, latest, document.body)
+        lost = await self.leader.workers.run(comparing, self._tenant, deployment=self.known.id)
+        if self.submission.clears_arrays or self.submission.accepts_loss or self._mode is Mode.UNDO:
+            return replace(lost, reasons=())
+        if lost.may_retype_rows and self._mode is not Mode.KEEP:
+            with contextlib.suppress(UnsupportedError):  # The compiler refuses it, with the reason.
+                stale = await self._files.stale_rows(self._version(serving.version), document)
+                return replace(lost, reasons=lost.reasons + stale)
+        return lost
 
     async def _with_names_kept(self, document: Document) -> Document:
         if document.request.kept_names == self.known.kept_names:

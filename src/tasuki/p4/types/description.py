@@ -6,6 +6,9 @@ from typing import Literal
 from tasuki.records import Record
 
 ERROR = "error"
+SIGNED, UNSIGNED = "int", "bit"
+"""How a declaration names a type that is no enum."""
+INDEX_PREFIX = "index of "
 ENUM_BITS = 32
 """The width that p4c gives to `error`, and to an enum without values."""
 
@@ -29,16 +32,18 @@ class Enum(Record, frozen=True):
 
 
 class ValueType(Record, frozen=True, omit_defaults=True):
-    """The type of a key, a parameter, a cell or a value set's field, apart from its width.
+    """The type of a key, a parameter, a cell, a value set's field or an array's index.
 
     It may be any of the `enums`, or a plain number. If it `is_proven`, it is the only one of the `enums`.
     `constants` is a digest of the constants that the program gives it or compares it with, if there are any.
+    Only a type that is signed, or may be, has its `bits`.
     """
 
     sign: Sign = "unsigned"
     enums: tuple[str, ...] = ()
     is_proven: bool = False
     constants: str = ""
+    bits: int = 0
 
 
 PLAIN_NUMBER = ValueType()
@@ -74,6 +79,11 @@ def parameter_holder(action: str, parameter: str) -> str:
 
 def register_holder(register: str) -> str:
     return f"register {register}"
+
+
+def index_holder(array: str) -> str:
+    """Name the index of a register, a counter or a meter. It is described only if it is surely an enum."""
+    return f"{INDEX_PREFIX}{array}"
 
 
 def value_set_holder(value_set: str, position: int) -> str:

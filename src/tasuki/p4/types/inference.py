@@ -1,57 +1,40 @@
 """Describes a program's types from p4c's JSON, and from whatever its source or its P4Info declares.
 
 The JSON gives no sign to a parameter or a register, calls every enum without values a `bit<32>`, and does not
-mention the other enums. P4's typing rules give some of that back. Places that are copied to or compared with
-each other, with no cast in between, have one type. An enum without values allows no arithmetic, is in no
-header, and meets only its own members. What those rules leave open is described as open.
+mention the other enums. P4's typing rules give some of that back. `uses.py` finds the places that have one
+type. An enum without values allows no arithmetic, is in no header, and meets only its own members. What those
+rules leave open is described as open.
 """
 
 import re
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
-from msgspec import Struct
+from msgspec.structs import replace
 
 from tasuki.digests import digest
 from tasuki.errors import InputError
 from tasuki.p4.bmv2 import schema
-from tasuki.p4.bmv2.schema import Operand
 from tasuki.p4.bmv2.unnamed import name_direct_counters
 from tasuki.p4.faults import Place, decode
-from tasuki.p4.program import CORE_ERRORS, STANDARD_METADATA
+from tasuki.p4.program import CORE_ERRORS
 from tasuki.p4.types.description import (
     ENUM_BITS,
     ERROR,
+    INDEX_PREFIX,
     PLAIN_NUMBER,
+    SIGNED,
+    UNSIGNED,
     Enum,
     Sign,
     Types,
     ValueType,
-    key_holder,
-    parameter_holder,
-    register_holder,
-    value_set_holder,
 )
+from tasuki.p4.types.shape import Conditional, Entry, Program, Statement
+from tasuki.p4.types.uses import Group, Uses, digits_of, number_in
 
-SIGNED, UNSIGNED = "int", "bit"
-
-_Place = str | tuple[str, str]
-"""A holder, or a header and its field."""
-
-_PARSER_ERROR = STANDARD_METADATA, "parser_error"
-_COPIES = {"assign": (0, 1), "set": (0, 1), "register_read": (0, 1), "register_write": (0, 2)}
-"""For each primitive that copies a value, the positions of its target and its source."""
-_INDEXES = {"register_read": 2, "register_write": 1, "count": 1, "execute_meter": 1}
-_OF_ONE_TYPE = frozenset(("+", "-", "*", "&", "|", "^", "<", ">", "<=", ">="))
-_QUOTED_CONSTANT = re.compile(
-    r"(?:[\w.\[\]]+ *(?:=|==|!=) *|(?P<write>[\w.]+\.write\([\w. ]*, *))?(?P<name>\w+(?:\.\w+)?)(?(write)\))"
-)
-"""The whole of a statement or a condition with one constant. p4c may end its quote before a member's name."""
-_QUOTED_ENTRY = re.compile(r"(?P<name>\w+(?:\.\w+)?) *:(?!:)")
-_TARGET = re.compile(r"\b(\w+)\.[\w.\[\]]+ *=(?!=)")
-_LONGEST_QUOTE = 300
 _MADE_UP_NAME = re.compile(rb'"(?:tbl_|node_)[^"]*"')
 
 
@@ -67,103 +50,25 @@ class Declarations:
     digests: Mapping[str, Sequence[str]] = field(default_factory=dict)
 
 
-class DeclaredTypes(Struct):
-    """What `source.py` adds to the JSON."""
-
-    enums: dict[schema.Name, Enum] = {}
-    holders: dict[str, schema.Name] = {}
-
-
-class _Quote(Struct, gc=False):
-    source_fragment: str = ""
-
-
-class _Statement(Operand, gc=False):
-    source_info: _Quote | None = None
-
-
-class _Action(Struct):
-    name: schema.Name
-    id: int
-    runtime_data: list[schema.Parameter] = []
-    primitives: list[_Statement] = []
-
-
-class _Entry(schema.Entry):
-    source_info: _Quote | None = None
-
-
-class _Table(Struct):
-    name: schema.Name
-    key: list[schema.Key] = []
-    action_ids: list[int] | None = None
-    next_tables: dict[str, str | None] = {}
-    base_default_next: str | None = None
-    default_entry: schema.Call | None = None
-    entries: list[_Entry] = []
-
-
-class _Conditional(schema.Conditional):
-    source_info: _Quote | None = None
-
-
-class _Pipeline(Struct):
-    init_table: str | None = None
-    tables: list[_Table] = []
-    conditionals: list[_Conditional] = []
-
-
-class _Enum(Struct):
-    name: schema.Name
-    entries: list[tuple[schema.Name, schema.Size]] = []
-
-
-class _Program(Struct):
-    header_types: list[schema.HeaderType] = []
-    headers: list[schema.Header] = []
-    parsers: list[schema.Parser] = []
-    actions: list[_Action] = []
-    pipelines: list[_Pipeline] = []
-    register_arrays: list[schema.Array] = []
-    counter_arrays: list[schema.Array] = []
-    meter_arrays: list[schema.Array] = []
-    learn_lists: list[schema.LearnList] = []
-    enums: list[_Enum] = []
-    errors: list[tuple[schema.Name, schema.Size]] = []
-    declared_types: DeclaredTypes = msgspec.field(default_factory=DeclaredTypes)
-
-
-@dataclass(slots=True, eq=False)
-class _Group:
-    """Places of one type, and what is known of that type. Their `constants` are in the program's order."""
-
-    places: list[_Place]
-    constants: list[tuple[int, Operand | schema.Match | schema.Transition]] = field(default_factory=list)
-    signs: set[Sign] = field(default_factory=set)
-    names: set[str] = field(default_factory=set)
-    """The names by which a declaration or a quote of the source calls the type."""
-    is_a_number: bool = False
-    """Whether it is used as no enum without values could be."""
-    meets_a_literal: bool = False
-
-
 def describe(program: bytes, declared: Declarations) -> Types:
     """Raises `InputError` only for JSON of another shape. What makes no sense in it is passed over."""
     with Place("program"):
-        raw = decode(program, _Program)
+        raw = decode(program, Program)
         enums = _enums(raw, declared)
     by_holder = {**declared.holders, **raw.declared_types.holders}
-    uses = _Uses(raw, by_holder, declared.digests)
+    uses = Uses(raw, by_holder, declared.digests)
     if len(raw.errors) <= len(CORE_ERRORS) and not uses.holds_parser_error():
         enums.pop(ERROR, None)
     if not raw.declared_types.holders:
         enums = {**uses.quoted_enums(), **enums}
     types = _Typing(enums)
-    values = {
-        holder: value
-        for holder in uses.holders
-        if (value := types.of(uses.group(holder), uses.bits[holder], by_holder.get(holder))) != PLAIN_NUMBER
-    }
+    values = {}
+    for holder in uses.holders:
+        value = types.of(uses.group(holder), uses.bits[holder], by_holder.get(holder))
+        if value.is_proven if holder.startswith(INDEX_PREFIX) else value != PLAIN_NUMBER:
+            values[holder] = (
+                replace(value, bits=uses.bits[holder]) if value.sign in ("signed", "cast") else value
+            )
     name_direct_counters(raw.counter_arrays)
     counted = {each.name: each.binding for each in raw.counter_arrays if each.is_direct and each.binding}
     return Types(
@@ -177,238 +82,13 @@ def describe(program: bytes, declared: Declarations) -> Types:
     )
 
 
-def _enums(raw: _Program, declared: Declarations) -> dict[str, Enum]:
+def _enums(raw: Program, declared: Declarations) -> dict[str, Enum]:
     listed = {each.name: each.entries for each in raw.enums} | {ERROR: raw.errors}
     enums = {name: Enum({member: f"{n:x}" for member, n in entries}) for name, entries in listed.items()}
     enums |= {**declared.enums, **raw.declared_types.enums}
     if not all(re.fullmatch("[0-9a-f]+", n) for each in enums.values() for n in each.members.values()):
         raise InputError("the number of an enum's member is not hexadecimal")
     return enums
-
-
-class _Uses:
-    """Sorts a program's places into groups of one type."""
-
-    def __init__(
-        self, raw: _Program, by_holder: Mapping[str, str], digests: Mapping[str, Sequence[str]]
-    ) -> None:
-        self.bits: dict[_Place, int] = {}
-        self.holders: list[str] = []
-        self._groups: dict[_Place, _Group] = {}
-        self._parameters: list[str] = []
-        self._constant_count = 0
-        self._quoted: dict[tuple[str, int], dict[str, str]] = {}
-        self._variables: set[str] = set()
-        layouts = {each.name: {f.name: f for f in each.fields} for each in raw.header_types}
-        self._headers = {each.name: (each, layouts.get(each.header_type, {})) for each in raw.headers}
-        self.group(_PARSER_ERROR).names.add(ERROR)
-        for register in raw.register_arrays:
-            group = self._add_holder(register_holder(register.name), register.bitwidth)
-            if register.is_signed is not None:
-                group.signs.add("signed" if register.is_signed else "unsigned")
-        for state in (state for parser in raw.parsers for state in parser.parse_states):
-            self._read_state(state)
-        for action in raw.actions:
-            self._read_action(action)
-        self._parameters, actions = [], {action.id: action for action in raw.actions}
-        for pipeline in raw.pipelines:
-            for table in pipeline.tables:
-                self._read_table(table, actions)
-            for test in pipeline.conditionals:
-                self._read_expression(test.expression, _quoted_name(_QUOTED_CONSTANT.fullmatch, test))
-        for each in raw.learn_lists:
-            if len(names := digests.get(each.name, ())) == len(each.elements):
-                for element, name in zip(each.elements, names, strict=True):
-                    self._join([element], name)
-        for holder, name in by_holder.items():
-            if holder in self.bits:
-                self.group(holder).names.add(name)
-
-    def group(self, place: _Place) -> _Group:
-        if (group := self._groups.get(place)) is None:
-            group = self._groups[place] = _Group([place])
-            header, fields = self._headers.get(place[0], (None, {}))
-            if header and not isinstance(place, str) and (declared := fields.get(place[1])):
-                self.bits[place] = 0 if declared.bits == "*" else declared.bits
-                group.signs.add("signed" if declared.signed else "unsigned")
-                is_standard = header.name == STANDARD_METADATA and place != _PARSER_ERROR
-                group.is_a_number = bool(declared.signed) or is_standard or not header.metadata
-        return group
-
-    def groups(self) -> Iterator[tuple[_Group, int]]:
-        """Yield each group once, with its width."""
-        for place, group in self._groups.items():
-            if group.places[0] == place:
-                yield group, self.bits.get(place, 0)
-
-    def quoted_enums(self) -> dict[str, Enum]:
-        """Return the members that the quotes of the source show, which is all that shows an enum with values.
-
-        p4c also puts a constant in the place of a variable that has just been given one.
-        """
-        quoted = ((name, bits, members) for (name, bits), members in self._quoted.items())
-        return {
-            n: Enum(members, bits, has_values=True) for n, bits, members in quoted if n not in self._variables
-        }
-
-    def holds_parser_error(self) -> bool:
-        return any(isinstance(place, str) for place in self.group(_PARSER_ERROR).places)
-
-    def _add_holder(self, holder: str, bits: int) -> _Group:
-        if holder not in self.bits:
-            self.holders.append(holder)
-            self.bits[holder] = bits
-        return self.group(holder)
-
-    def _add_holder_of_field(self, holder: str, target: _Place | None) -> None:
-        if target is not None:
-            self.group(target)
-            self._add_holder(holder, self.bits.get(target, 0))
-            self._merge(holder, target)
-
-    def _read_state(self, state: schema.State) -> None:
-        for operation in state.parser_ops:
-            is_wrapped = operation.op == "primitive" and operation.parameters
-            if isinstance(inner := operation.parameters[0] if is_wrapped else operation, Operand):
-                self._read_statement(inner, "")
-        keys = [self._place(each) for each in state.transition_key]
-        for transition in state.transitions:
-            if transition.type == "parse_vset":
-                for position, key in enumerate(keys):
-                    self._add_holder_of_field(value_set_holder(transition.value or "", position), key)
-            elif transition.type == "hexstr" and len(keys) == 1 and keys[0] and transition.mask is None:
-                self._meet(self.group(keys[0]), transition)
-
-    def _read_action(self, action: _Action) -> None:
-        self._parameters = [parameter_holder(action.name, each.name) for each in action.runtime_data]
-        for holder, parameter in zip(self._parameters, action.runtime_data, strict=True):
-            self._add_holder(holder, parameter.bitwidth)
-        for primitive in action.primitives:
-            quote = primitive.source_info.source_fragment if primitive.source_info else ""
-            self._variables.update(_TARGET.findall(quote[:_LONGEST_QUOTE]))
-            self._read_statement(primitive, _quoted_name(_QUOTED_CONSTANT.fullmatch, primitive))
-
-    def _read_table(self, table: _Table, actions: Mapping[int, _Action]) -> None:
-        repeats = Counter[str]()
-        for position, key in enumerate(table.key):
-            if isinstance(key.target, str):
-                continue
-            repeats[name := key.name or ".".join(key.target)] += 1
-            holder = key_holder(table.name, f"{name}#{repeats[name]}" if repeats[name] > 1 else name)
-            self._add_holder_of_field(holder, key.target)
-            self._variables.add((key.name or "").partition(".")[0])
-            for entry in table.entries:
-                name = _quoted_name(_QUOTED_ENTRY.match, entry) if len(table.key) == 1 else ""
-                for part in entry.match_key[position : position + 1]:
-                    if part.match_type == "exact":
-                        self._meet(self.group(holder), part, name)
-        for call in filter(None, (table.default_entry, *(each.action_entry for each in table.entries))):
-            if action := actions.get(call.action_id):
-                for parameter, digits in zip(action.runtime_data, call.action_data, strict=False):
-                    group = self.group(parameter_holder(action.name, parameter.name))
-                    self._meet(group, Operand("hexstr", digits))
-
-    def _read_statement(self, statement: Operand, quoted_name: str) -> None:
-        operands = [each for each in statement.parameters if isinstance(each, Operand)]
-        copied = [operands[at] for at in _COPIES.get(statement.op, ()) if at < len(operands)]
-        self._join(copied, quoted_name, is_quoted=True)
-        if (at := _INDEXES.get(statement.op, len(operands))) < len(operands):
-            self._note_numbers([operands[at]])
-        for operand in operands:
-            self._read_expression(operand, "")
-
-    def _read_expression(self, expression: Operand, quoted_name: str) -> None:
-        """The `quoted_name` is of the outermost comparison alone."""
-        waiting = [expression]
-        while waiting:
-            operation = _unwrapped(waiting.pop())
-            if not operation.op:
-                continue
-            sides = [each for each in (operation.left, operation.right) if isinstance(each, Operand)]
-            waiting += [*sides, operation.cond] if operation.cond else sides
-            if operation.op in ("==", "!="):
-                self._join(sides, quoted_name, is_quoted=True)
-            elif operation.op != "?":
-                self._note_numbers(sides)
-                self._note_signs(operation.op, sides)
-            quoted_name = ""
-
-    def _note_numbers(self, operands: Iterable[Operand]) -> None:
-        for place in filter(None, map(self._place, _alternatives(operands))):
-            self.group(place).is_a_number = True
-
-    def _note_signs(self, operator: str, sides: Sequence[Operand]) -> None:
-        """p4c writes a cast to `int<W>` as `two_comp_mod`, and one from `int<W>` to `bit<W>` as a mask."""
-        if len(sides) < 2 or (left := self._place(sides[0])) is None:
-            return
-        if operator in _OF_ONE_TYPE and (right := self._place(sides[1])):
-            self._merge(left, right)
-        elif isinstance(left, str):
-            is_whole_mask = operator == "&" and _number(sides[1].value) == (1 << self.bits[left]) - 1
-            if is_whole_mask or operator in ("two_comp_mod", "sat_cast"):
-                self.group(left).signs.add("cast")
-
-    def _join(self, operands: Iterable[Operand], name: str, *, is_quoted: bool = False) -> None:
-        """Note that some operands have one type. A `name` that `is_quoted` is that of a constant's type."""
-        values = _alternatives(operands)
-        places = [place for place in map(self._place, values) if place]
-        if not places:
-            return
-        for place in places[1:]:
-            self._merge(places[0], place)
-        group = self.group(places[0])
-        for value in values:
-            if value.type == "hexstr":
-                self._meet(group, value, name if len(values) == 2 else "")
-            elif value.op or value.type == "lookahead":
-                group.is_a_number = True
-                if value.op in ("two_comp_mod", "sat_cast"):
-                    group.signs.add("signed")
-        if name and not is_quoted:
-            group.names.add(name)
-
-    def _meet(
-        self, group: _Group, constant: Operand | schema.Match | schema.Transition, name: str = ""
-    ) -> None:
-        self._constant_count += 1
-        group.constants.append((self._constant_count, constant))
-        if str(_digits(constant)).startswith("-"):
-            group.signs.add("signed")
-        if name[:1].isdigit():
-            group.meets_a_literal = True
-        elif name:
-            enum, _, member = name.partition(".")
-            group.names.add(enum)
-            if (
-                member
-                and (bits := self.bits.get(group.places[0]))
-                and (n := _number(_digits(constant))) is not None
-            ):
-                self._quoted.setdefault((enum, bits), {})[member] = f"{n % (1 << bits):x}"
-
-    def _merge(self, one: _Place, other: _Place) -> None:
-        larger, smaller = self.group(one), self.group(other)
-        if larger is smaller or self.bits.get(one) != self.bits.get(other):
-            return
-        if len(larger.places) < len(smaller.places):
-            larger, smaller = smaller, larger
-        larger.places += smaller.places
-        larger.constants += smaller.constants
-        larger.signs |= smaller.signs
-        larger.names |= smaller.names
-        larger.is_a_number |= smaller.is_a_number
-        larger.meets_a_literal |= smaller.meets_a_literal
-        self._groups.update(dict.fromkeys(smaller.places, larger))
-
-    def _place(self, operand: Operand) -> _Place | None:
-        kind, value = operand.type, operand.value
-        if kind == "field" and isinstance(value, list) and len(value) == 2:
-            return str(value[0]), str(value[1])
-        if kind in ("runtime_data", "local") and isinstance(value, int):
-            return self._parameters[value] if 0 <= value < len(self._parameters) else None
-        if kind == "register_array" and (holder := register_holder(str(value))) in self.bits:
-            return holder
-        return None
 
 
 class _Typing:
@@ -420,9 +100,9 @@ class _Typing:
         self._by_width = defaultdict[int, list[str]](list)
         for name in sorted(enums):
             self._by_width[enums[name].bits].append(name)
-        self._found: dict[_Group, ValueType] = {}
+        self._found: dict[Group, ValueType] = {}
 
-    def of(self, group: _Group, bits: int, declared: str | None = None) -> ValueType:
+    def of(self, group: Group, bits: int, declared: str | None = None) -> ValueType:
         if (found := self._found.get(group)) is None:
             found = self._found[group] = self._inferred(group, bits)
         if declared in (SIGNED, UNSIGNED):
@@ -433,35 +113,40 @@ class _Typing:
             return ValueType(sign, (declared,), is_proven=True, constants=found.constants)
         return found
 
-    def _inferred(self, group: _Group, bits: int) -> ValueType:
+    def _inferred(self, group: Group, bits: int) -> ValueType:
         sign, names = _sign(group), self._by_width.get(bits)
         if not names:
             return ValueType(sign)
-        numbers = [_number(_digits(each)) for _, each in sorted(group.constants, key=lambda each: each[0])]
+        numbers = [
+            number_in(digits_of(each)) for _, each in sorted(group.constants, key=lambda each: each[0])
+        ]
         constants = digest(repr(numbers).encode())[:16] if numbers else ""
         plain = [] if group.is_a_number or not group.names.isdisjoint((SIGNED, UNSIGNED)) else names
         plain = [n for n in plain if not self._enums[n].has_values and self._numbers[n].issuperset(numbers)]
         if len(named := group.names.intersection(plain)) == 1:
             return ValueType(enums=tuple(named), is_proven=True, constants=constants)
-        possible = (*plain, *(name for name in names if self._enums[name].has_values))
+        possible = (
+            *plain * (not group.is_an_index),
+            *(name for name in names if self._enums[name].has_values),
+        )
         return ValueType(sign, () if group.meets_a_literal else possible, constants=constants)
 
 
-def _sign(group: _Group) -> Sign:
+def _sign(group: Group) -> Sign:
     signs = group.signs | {"signed" if n == SIGNED else "unsigned" for n in group.names & {SIGNED, UNSIGNED}}
     if {"signed", "unsigned"} <= signs:  # p4c writes no such program.
         return "cast"
     return next((each for each in ("signed", "unsigned", "cast") if each in signs), "unseen")
 
 
-def _code(raw: _Program, uses: _Uses, types: _Typing) -> str:
+def _code(raw: Program, uses: Uses, types: _Typing) -> str:
     """Digest a program, which this spoils, without its quotes and the names that p4c made of line numbers."""
     for group, bits in uses.groups():
         for _, constant in group.constants if group.constants and types.of(group, bits).enums else ():
             setattr(constant, "key" if isinstance(constant, schema.Match) else "value", None)
     tables = [table for pipeline in raw.pipelines for table in pipeline.tables]
     tests = [test for pipeline in raw.pipelines for test in pipeline.conditionals]
-    quoting: list[_Conditional | _Entry | _Statement] = [*tests]
+    quoting: list[Conditional | Entry | Statement] = [*tests]
     quoting += (entry for table in tables for entry in table.entries)
     quoting += (primitive for action in raw.actions for primitive in action.primitives)
     for each in quoting:
@@ -477,40 +162,3 @@ def _code(raw: _Program, uses: _Uses, types: _Typing) -> str:
     return digest(_MADE_UP_NAME.sub(lambda name: numbers.setdefault(name[0], b"%d" % len(numbers)), text))[
         :16
     ]
-
-
-def _quoted_name(
-    read: Callable[[str], re.Match[str] | None], part: _Statement | _Conditional | _Entry
-) -> str:
-    """Return how a part of the source spells its one constant."""
-    quote = part.source_info.source_fragment if part.source_info else ""
-    found = read(quote) if 0 < len(quote) <= _LONGEST_QUOTE else None
-    return found["name"] if found else ""
-
-
-def _unwrapped(operand: Operand) -> Operand:
-    while isinstance(operand.value, Operand):
-        operand = operand.value
-    return operand
-
-
-def _alternatives(operands: Iterable[Operand]) -> list[Operand]:
-    """List what some operands may equal: each itself, or both sides of its `?`."""
-    found, waiting = [], list(operands)[::-1]
-    while waiting:
-        if (operand := _unwrapped(waiting.pop())).op == "?":
-            waiting += (each for each in (operand.right, operand.left) if isinstance(each, Operand))
-        else:
-            found.append(operand)
-    return found
-
-
-def _digits(constant: Operand | schema.Match | schema.Transition) -> object:
-    return constant.key if isinstance(constant, schema.Match) else constant.value
-
-
-def _number(digits: object) -> int | None:
-    try:
-        return int(digits, 16) if isinstance(digits, str) else None
-    except ValueError:
-        return None

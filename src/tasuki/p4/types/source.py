@@ -1,4 +1,4 @@
-"""Notes in p4c's JSON the types that the source declares for keys, parameters, registers and value sets.
+"""Notes in p4c's JSON the types that the source declares for keys, parameters, value sets and arrays.
 
 They are read from the program as p4c prints it after its front end: with constants folded, controls inlined,
 whole names in `@name`, and one declaration on a line. What cannot be read there is left to `inference.py`.
@@ -11,13 +11,17 @@ import msgspec
 
 from tasuki.p4.types.description import (
     ERROR,
+    INDEX_PREFIX,
+    SIGNED,
+    UNSIGNED,
     Enum,
+    index_holder,
     key_holder,
     parameter_holder,
     register_holder,
     value_set_holder,
 )
-from tasuki.p4.types.inference import SIGNED, UNSIGNED, DeclaredTypes
+from tasuki.p4.types.shape import DeclaredTypes
 
 LAST_TYPED_PASS = "FrontEndLast"
 """p4c's later passes replace enums by numbers."""
@@ -34,7 +38,9 @@ _TABLE = re.compile(r"table (\w+) \{")
 _KEY = re.compile(r"(.+?) *: \w+ *;")
 _PATH = re.compile(r"\w+(\.\w+|\[\d+\])*")
 _CAST = re.compile(r"\(([\w<>]+)\)[\w.\[\]]+")
-_INSTANCE = re.compile(r"(register|value_set)<(.+?)>\(.*\) (\w+);")
+_INSTANCE = re.compile(r"(register|counter|meter|value_set)(?:<(.+?)>)?\(.*\) (\w+);")
+_USE_OF_AN_ARRAY = re.compile(r"(\w+)\.(read|write|count|execute_meter)(?:<.*>)?\((.*)\);")
+_CASTS = re.compile(r"^(\([\w<>]+\))+")
 
 
 def with_declared_types(program: bytes, printed: str) -> bytes:
@@ -53,13 +59,15 @@ class _Reader:
         self._plain_enums = {ERROR}
         self._records: dict[str, dict[str, str]] = {}
         self._variables: dict[str, str] = {}
+        self._arrays: dict[str, str] = {}
         self._table = ""
 
     def read(self, printed: str) -> DeclaredTypes:
         lines, holders = iter(printed.splitlines()), {}
         for line in lines:
             for holder, written in self._holders_in(line.strip(), lines):
-                if kind := self._kind(written):
+                kind = self._kind(written)
+                if kind and not (holder.startswith(INDEX_PREFIX) and kind in (SIGNED, UNSIGNED)):
                     holders[holder] = kind
         used = set(holders.values())
         return DeclaredTypes({name: each for name, each in self._enums.items() if name in used}, holders)
@@ -74,7 +82,8 @@ class _Reader:
         elif found := _RECORD.fullmatch(bare):
             self._records[found[1]] = _variables(_without_annotations(each)[:-1] for each in _body(lines))
         elif (found := _BLOCK.fullmatch(bare)) and found[1] == "action":
-            yield from _parameters(line, found[2], _variables(_split(found[3])))
+            self._variables |= (parameters := _variables(_split(found[3])))
+            yield from _parameters(line, found[2], parameters)
         elif found:
             self._variables = _variables(_split(found[3]))
         elif found := _TABLE.fullmatch(bare):
@@ -83,13 +92,20 @@ class _Reader:
             for each in _body(lines):
                 if key := _KEY.fullmatch(_without_annotations(each)):
                     yield key_holder(self._table, _name_in(each, key[1])), self._type_of(key[1])
-        elif (found := _INSTANCE.fullmatch(bare)) and found[1] == "register":
-            yield register_holder(_name_in(line, found[3])), _split(found[2])[0]
-        elif found:
-            for position, each in enumerate(self._fields_of(found[2])):
-                yield value_set_holder(_name_in(line, found[3]), position), each
+        elif found := _INSTANCE.fullmatch(bare):
+            self._arrays[found[3]] = name = _name_in(line, found[3])
+            yield from self._holders_of_instance(found[1], name, found[2] or "")
+        elif (found := _USE_OF_AN_ARRAY.fullmatch(bare)) and found[1] in self._arrays:
+            index = _split(found[3])[-(found[2] == "read")]
+            yield index_holder(self._arrays[found[1]]), self._type_of(_CASTS.sub("", index))
         elif bare.endswith(";") and not bare.startswith("return "):
             self._variables |= _variables([bare[:-1]])
+
+    def _holders_of_instance(self, kind: str, name: str, types: str) -> Iterator[tuple[str, str]]:
+        if kind == "register":
+            yield register_holder(name), _split(types)[0]
+        for position, each in enumerate(self._fields_of(types) if kind == "value_set" else ()):
+            yield value_set_holder(name, position), each
 
     def _read_enum(self, name: str, underlying: str | None, lines: list[str]) -> None:
         width = re.fullmatch(r"(?:bit|int)<(\d+)>", self._resolved(underlying or ""))

@@ -35,6 +35,7 @@ class Variant:
     values: tuple[int, ...] = ()
     enum: str = "verdict_t"
     moods: tuple[str, ...] = ("PASS", "BLOCK")
+    sides: tuple[str, ...] = ("LEFT", "RIGHT")
     errors: tuple[str, ...] = ("Odd", "Odder")
     delta: str = "int<8>"
     cell: str = "int<8>"
@@ -78,6 +79,7 @@ class Variant:
             const_rows=cases("{enum}.{name}: NoAction();", self.verdicts),
             moods=", ".join(self.moods),
             mood_codes=cases("if (mood == mood_t.{name}) {{ hdr.probe.mood = {code}; }}", self.moods),
+            sides=", ".join(self.sides),
             errors=", ".join(self.errors),
             delta=self.delta,
             cell=self.cell,
@@ -140,6 +142,7 @@ EDITS = {
         "given_its_values": {"values": (0, 1, 2)},
         "given_other_values": {"values": (1, 2, 3)},
         "mood_appended": {"moods": ("PASS", "BLOCK", "LOG")},
+        "sides_exchanged": {"sides": ("RIGHT", "LEFT")},
         "packets": {"unit": "packets"},
         "direct_packets": {"direct_unit": "packets"},
         "counters_exchanged": {"counted": ("by_delta", "by_verdict")},

@@ -1,10 +1,12 @@
 // __init__.py fills in each name that begins with a dollar sign.
+#define V1MODEL_VERSION 20200408
 #include <core.p4>
 #include <v1model.p4>
 
 error { $errors }
 $verdicts
 enum mood_t { $moods }
+enum side_t { $sides }
 typedef $delta delta_t;
 struct pair_t { $pair_fields }
 
@@ -41,9 +43,10 @@ parser Parse(packet_in packet, out headers_t hdr, inout metadata_t meta, inout s
 }
 
 control Lab(inout headers_t hdr, inout metadata_t meta, inout standard_metadata_t standard) {
-    register<mood_t>(1) moods;
-    register<$cell>(1) cells;
-    meter(2, MeterType.$unit) limit;
+    register<mood_t, bit<32>>(1) moods;
+    register<$cell, bit<32>>(1) cells;
+    counter<side_t>(2, CounterType.packets) sides;
+    meter<bit<32>>(2, MeterType.$unit) limit;
     direct_meter<bit<2>>(MeterType.$direct_unit) row_limit;
     direct_counter(CounterType.packets) one;
     direct_counter(CounterType.packets) two;
@@ -86,6 +89,9 @@ control Lab(inout headers_t hdr, inout metadata_t meta, inout standard_metadata_
         by_delta.apply();
         by_error.apply();
         fixed.apply();
+        side_t side = side_t.LEFT;
+        if (hdr.probe.key != 0) { side = side_t.RIGHT; }
+        sides.count(side);
         limit.execute_meter(0, meta.colour);
         switch (meta.verdict) {
             $verdict_codes
