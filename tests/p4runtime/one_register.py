@@ -99,7 +99,12 @@ class Model:
     set_to: dict[int, int] = field(default_factory=dict)
 
     def would_lose(self, form: Form) -> bool:
-        return form.width_bits < self.serving.form.width_bits or form.size < self.serving.form.size
+        """Say whether some cell, or some value that a cell can have, has no place in a form."""
+        had = self.serving.form
+        holds_every_value = form.is_signed == had.is_signed or (
+            form.is_signed and form.width_bits > had.width_bits
+        )
+        return form.width_bits < had.width_bits or form.size < had.size or not holds_every_value
 
     def acknowledge(self, form: Form, presets: dict[int, int] | None, *, clears: bool = False) -> None:
         if presets is None:

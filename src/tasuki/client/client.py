@@ -333,12 +333,12 @@ class Client:
         path = _path("deployments", name, "entries")
         return self._ask(api.Entries, Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
 
-    def stream_entries(self, name: str, *, table: str | None = None) -> tuple[api.Entries, Iterator[api.Row]]:
-        """Return `entries` with no rows yet, and the rows as they come."""
-        path = _path("deployments", name, "entries")
-        lines = chain.from_iterable(
-            self._transport.lines(Request("GET", path, SOLVE_TIMEOUT_S, query={"table": table}))
-        )
+    def stream_entries(
+        self, name: str, *, table: str | None = None, const: bool = False
+    ) -> tuple[api.Entries, Iterator[api.Row]]:
+        """Return `entries` with no rows yet, and the rows as they come. `const` adds const entries."""
+        path, query = _path("deployments", name, "entries"), {"table": table, "const": const or None}
+        lines = chain.from_iterable(self._transport.lines(Request("GET", path, SOLVE_TIMEOUT_S, query=query)))
         head = api.Entries.model_validate_json(next(lines) + b"]}")
         return head, (msgspec.json.decode(line.removesuffix(b",")) for line in lines if line != b"]}")
 
@@ -473,6 +473,12 @@ class Client:
 
     def caller(self) -> api.Caller:
         return self._get(api.Caller, "caller")
+
+    def page_link(self) -> str:
+        """Return an address that signs one browser tab in to the web page, within ten minutes."""
+        asked = Request("POST", _path("caller", "sign-in-code"), READ_TIMEOUT_S)
+        code = self._ask(api.SignInCode, asked).code
+        return f"{self._transport.leader}/#code={code}"
 
     def events(
         self, *, deployment: str | None = None, after: int = 0, limit: int = 200, audited: bool = False

@@ -1,4 +1,4 @@
-"""Submits a version together with the entries that it starts from, which `entries/merging.py` works out.
+"""Submits a version together with the entries that it starts from, which `entries/merging/` works out.
 
 The entries are chosen while the edit holds its deployment's turn, so no other version can come in between.
 Writes can arrive meanwhile, and no write is lost:
@@ -39,7 +39,7 @@ from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
 from tasuki.entries.merging import writes_in
-from tasuki.entries.reviving import still_revived
+from tasuki.entries.merging.reviving import still_revived
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import Compiled, Deployment, Release, Submission, owner_of, reconciler, version_key
@@ -417,7 +417,8 @@ class _Edit:
         )
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
-        passed_over = self._set_aside_after(self._origin + 1, through=self.known.version)
+        following = history.number_after(self.known, self._version(self._origin))
+        passed_over = self._set_aside_after(following, through=self.known.version)
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
         edit = Edit(self._mode, given, next_file, files[latest.file], set_aside, saved, await self._serving())

@@ -4,9 +4,19 @@
 // draw. So an answer that comes after the reader has moved on is simply never shown.
 
 import { addressOf, chosen } from "./lib/address.js";
-import { ApiError, Status, addressAt, adoptToken, carryTokenTo, get, token } from "./lib/api.js";
+import {
+  ApiError,
+  Status,
+  addressAt,
+  carryTokenTo,
+  get,
+  signInFromAddress,
+  takesTokens,
+  token,
+} from "./lib/api.js";
 import { h, patch } from "./lib/dom.js";
 import { clock } from "./lib/format.js";
+import { LATE_MS, patiently } from "./lib/patience.js";
 import { DropsView } from "./views/drops.js";
 import { EntriesView } from "./views/entries.js";
 import { FabricView } from "./views/fabric.js";
@@ -20,8 +30,7 @@ const POLL_MS = 1000;
 const LONGEST_POLL_MS = 5000;
 // A leader that answers slowly is busy, and is then left alone for this many times as long as it took.
 const REST_PER_WAIT = 4;
-// What is shown is marked as old once a poll takes this long, or once it has this age.
-const LATE_MS = 3000;
+// What is shown is marked as old once a poll is late, or once it has this age.
 const OLD_MS = LONGEST_POLL_MS + LATE_MS;
 
 const VIEWS = [
@@ -62,7 +71,8 @@ class Session {
     const warn = () => this.#fail(new ApiError(Status.NO_ANSWER, "The orchestrator does not answer yet."));
     this.#timer = setTimeout(warn, lateInMs);
     try {
-      const answers = await this.#load();
+      const isWorthWaiting = () => round === this.#round && !document.body.classList.contains("stale");
+      const answers = await patiently(() => this.#load(), isWorthWaiting);
       if (round === this.#round) this.#show(answers);
     } catch (error) {
       if (round === this.#round) this.#fail(error);
@@ -113,7 +123,7 @@ class Session {
   }
 
   #fail(error) {
-    if (error.status === Status.UNKNOWN_TOKEN) return signOut("The orchestrator does not know that token.");
+    if (error.status === Status.UNKNOWN_TOKEN) return signOut("That sign-in is unknown, or has ended.");
     if (error.status === Status.OTHER_LEADER) return followLeader();
     if (!(error instanceof ApiError)) console.error(error);
     const isCutOff = [Status.NO_ANSWER, Status.UNAVAILABLE].includes(error.status);
@@ -188,6 +198,16 @@ function signOut(why) {
   start();
 }
 
+/** A link that was used before changes nothing for a tab that is signed in. */
+async function followAddress() {
+  const isNew = await signInFromAddress().catch((error) => {
+    element("sign-in-error").textContent = error.message;
+  });
+  if (isNew || !session) start();
+  else refresh();
+}
+
+element("typed").hidden = element("typed").disabled = !takesTokens;
 element("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   token.set(element("token").value.trim());
@@ -200,7 +220,7 @@ element("notices").addEventListener("click", (event) => {
   event.preventDefault();
   location.assign(carryTokenTo(event.target.host));
 });
-window.addEventListener("hashchange", () => (adoptToken() ? start() : refresh()));
+window.addEventListener("hashchange", followAddress);
 document.addEventListener("visibilitychange", () => document.hidden || session?.poll());
 document.addEventListener("keydown", (event) => {
   if (event.ctrlKey || event.metaKey || event.altKey || event.target.matches("input, select")) return;
@@ -211,5 +231,4 @@ document.addEventListener("keydown", (event) => {
   }
 });
 
-adoptToken();
-start();
+followAddress();
