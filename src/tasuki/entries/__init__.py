@@ -12,6 +12,7 @@ catalog      a version's schema with the entries that it starts from
 stale_rows   which rows a file has left as they were, under other types
 following    an item of one version, converted for another
 filling      which arguments `added_params` gave, and nobody wrote
+written_arguments  which arguments a write gave that an older version lacks
 rows         entries as their writer thinks of them
 comparing    what the present rows differ by from a file's
 drift        how many rows of each table differ from a file's
