@@ -77,6 +77,7 @@ One that is *superseded in part* says at its top by what.
 - [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)
 - [A row's count is named by its oldest key](decisions/counts-follow-their-rows.md)
 - [A source row is known by its match](decisions/a-source-row-is-known-by-its-match.md)
+- [State follows an edit by its types](decisions/state-follows-its-types.md)
 
 ### Registers
 
@@ -253,7 +254,6 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
-- [An edit can rename another table's unnamed counter or action profile](bugs/entries-and-cells/unnamed-externs-are-renamed-by-edits.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)

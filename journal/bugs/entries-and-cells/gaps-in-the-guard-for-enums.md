@@ -1,5 +1,7 @@
 # Gaps in the guard for enums
 
+This guard was [replaced by a comparison of types](../../decisions/state-follows-its-types.md).
+
 Found by a model that wrote none of the code, as it tested [that guard](an-enum-key-was-renumbered-in-silence.md).
 
 | seen | cause | fix |

@@ -1,4 +1,4 @@
-# An edit can rename another table's unnamed counter or action profile
+# An edit could rename another table's unnamed counter or action profile
 
 **How it showed.** An edit that added a table with an unnamed `action_profile(8)` before another was refused. An edit that adds a second unnamed direct counter restarts the first one's counts.
 

@@ -201,6 +201,7 @@ def compile_version(
         was_misread=_was_misread(program, result.sharding),
         sharding=result.sharding,
         has_row_state=request.has_row_state,
+        types_outline=request.types().outline(),
         given_presets=digest(given_presets) if given_presets else "",
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)

@@ -19,7 +19,7 @@ from tasuki.fabric.refusal import DATA_LOSS
 from tasuki.p4 import read_settings
 from tasuki.p4.bmv2.unnamed import KeptNames
 from tasuki.p4.types.description import INDEX_PREFIX, register_holder
-from tasuki.p4.types.recoding import Recoding, counters_of_other_tables, may_differ, recoding_between
+from tasuki.p4.types.recoding import Recoding, counters_of_other_tables, recoding_between
 from tasuki.p4runtime.declared_types import shown_register_holder
 from tasuki.p4runtime.strings import FieldTypes, Numbers, carried_over, fields_set_aside
 from tasuki.rollout.model.deployment_records import DisputedNumbers
@@ -55,7 +55,7 @@ def _compared(served: Request, last: Request, new: Request) -> LostMeanings:
     for counter, table, new_table in _moved_counters(served, new):
         why = f"it would count for table {new_table}, and has the counts of {table}. Give it a new name"
         reasons[counter] = meaning_lost("The counts of direct counter", counter, why)
-    may_retype = may_differ(served.types(), new.types())
+    may_retype = served.types().outline() != new.types().outline()
     if may_retype:
         reasons |= dict((*_moved_indexes(served, new), *_stale_value_sets(served, new)))
     disputed = sorted(_disputed(served, new).items())

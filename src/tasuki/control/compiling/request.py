@@ -4,6 +4,7 @@ Parsing JSON holds the interpreter's lock, and can take twenty times the documen
 never calls `read_request` itself: a worker does, under its memory limit, and sends back a bounded result.
 """
 
+import contextlib
 import ipaddress
 import re
 from collections.abc import Container, Mapping, Sequence
@@ -87,6 +88,8 @@ class Request:
     register_bits: Mapping[str, int] = field(default_factory=dict)
     kept_names: KeptNames = field(default_factory=dict)
     has_strings: bool = False
+    types_outline: str | None = None
+    """It is worked out only for a document that a user has just sent."""
     accepts_loss: bool = False
     """Whether it was sent with `accept_loss`. No stored document has that key."""
 
@@ -201,6 +204,8 @@ def read_sent_request(
     plain, accepts_loss = take_accept_loss_out(plain)
     request = replace(read_request(name, plain), accepts_loss=accepts_loss)
     require_some_content(request.p4info)
+    with contextlib.suppress(InputError):  # The compiler says what is wrong with the document.
+        request = replace(request, types_outline=request.types().outline())
     if texts and not (earlier and texts is earlier.texts):
         request = request.with_row_texts(texts)
     return request, None if plain is sent else plain

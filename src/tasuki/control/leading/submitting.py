@@ -362,6 +362,9 @@ class _Edit:
         """Compare the types of cells, counts and the file's rows with those of the version that serves."""
         if (serving := self._serving_release) is None:
             return LostMeanings()
+        releases = self.leader.state.releases_of(self.leader.state.deployments.get(self.known.id, self.known))
+        if {each.build.types_outline for each in releases} == {self.document.request.types_outline}:
+            return LostMeanings()
         try:
             served, latest = await self._body_of(serving.version), await self._body_of(self.known.version)
         except NotFoundError:  # A blob is damaged, and this very edit may repair it.

@@ -3,6 +3,9 @@
 from collections.abc import Mapping
 from typing import Literal
 
+import msgspec
+
+from tasuki.digests import digest
 from tasuki.records import Record
 
 ERROR = "error"
@@ -67,6 +70,15 @@ class Types(Record, frozen=True, omit_defaults=True):
 
     def of(self, holder: str) -> ValueType:
         return self.values.get(holder, PLAIN_NUMBER)
+
+    def outline(self) -> str:
+        """Return a digest. Between two versions that have the same, all state keeps its meaning."""
+        typed = {
+            h: (v.sign, v.enums, v.is_proven, v.bits) for h, v in self.values.items() if v.enums or v.bits
+        }
+        return digest(
+            msgspec.json.encode((typed, self.enums, self.units, self.counted_tables), order="sorted")
+        )[:16]
 
 
 def key_holder(table: str, key: str) -> str:

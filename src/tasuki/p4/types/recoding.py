@@ -118,18 +118,6 @@ def recoding_between(
     return Recoding(members.moved, members.lost, members.for_doubt, members.retyped, bits, signs)
 
 
-def may_differ(old: Types, new: Types) -> bool:
-    """Say quickly whether any number or rate could mean something else."""
-
-    def outline(types: Types) -> object:
-        typed = {
-            h: (v.sign, v.enums, v.is_proven, v.bits) for h, v in types.values.items() if v.enums or v.bits
-        }
-        return typed, types.enums, types.units
-
-    return outline(old) != outline(new)
-
-
 def why_rates_are_lost(old: Types, new: Types, meter: str, new_meter: str) -> str | None:
     before, after = old.units.get(meter), new.units.get(new_meter)
     if before is None or after is None or before == after:

@@ -193,6 +193,8 @@ class Build:
 
     It is None if that was not recorded.
     """
+    types_outline: str = ""
+    """An edit whose types have this outline needs no comparing with them: see `Types.outline`."""
 
     @property
     def registers(self) -> list[Register]:

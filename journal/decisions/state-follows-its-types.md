@@ -1,0 +1,64 @@
+# State follows an edit by its types
+
+**The problem.** Rows, rates and cells were carried over an edit unless a guard guessed that their meaning had changed. The guard for enums compared the constants in two of p4c's JSON files, and had
+[needed seven corrections](../bugs/entries-and-cells/gaps-in-the-guard-for-enums.md). A model that wrote none of the code then showed ten more cases on a real cluster, each with no fault and no warning:
+an enum that got values, a `switch` that was sorted with its enum, an argument that went only into a digest, a value set's enum and its replaced field, a meter's unit, a widened `int<8>`,
+two unnamed externs, and a sound edit that was refused.
+
+**The choice.** Each version has a description of its types (`p4/types/description.py`), which is stored in its catalog. One function, `recoding_between`, compares two descriptions of one holder.
+Its answer says which numbers move, and which are lost. `Follower` applies it to rows and members, `rekeying.py` to the ids of direct counts, and `compiling/` to value sets and cells.
+Undos, held versions and writes during a rollout already went through `Follower`, so they needed no rule of their own, and the list of numbers that no row could be written with is gone.
+
+## Where the types come from
+
+| option | outcome |
+|---|---|
+| The P4Info alone | Too little. It has no sign for a key or a parameter, does not say which has which enum, and p4c writes none for a program with a plain enum as a key. It is used for registers, digests and `type`s. |
+| p4c's IR, by `--toJSON` | Not built. The BMv2 back end is taken to write it after enums have become numbers. |
+| The program as p4c prints it after its front end | **Used** for a .p4 file. It has one declaration on a line, and every table's whole name. It needs no second run of p4c. |
+| P4's typing rules, applied to the JSON | **Used** for the rest, since controllers and earlier releases have only JSON. The answer is a set of possible types, and a number follows only if it does under each. |
+| Refuse any change of an enum but an append | Not built. It refuses the edit of an enum that no row holds, and tells nothing about signs. |
+
+With JSON alone, a key that the parser sets to 0 or 1 cannot be told from an enum of two members. Such an edit passes if the two programs have the same code, and that key meets the same constants.
+Comparing the constants alone was the old guard's mistake: a sorted `switch` has the same constants, which lead elsewhere.
+
+Three things are assumed of bare JSON, and a .p4 file settles each: a holder whose type nothing shows is of the same named type in both versions; an array's index is a number unless a quote shows an enum;
+and an enum with values exists only if the P4Info or a quote shows it.
+
+## What a loss does
+
+`accept_loss` used to keep a row's number, under its new meaning. Now the row is discarded and set aside, as are the rows of a removed table, so that an undo can bring it back as it was.
+Cells are not converted between members. That needs a map in the switches' hand-over of pages, and was not built. The edit is refused, as before.
+
+A file is read in its own version's types. At first that was the whole rule, and a file that nobody touched changed its meaning in silence. A row that the file leaves as it was, and that should have changed, now refuses the edit.
+
+## Names
+
+| option | outcome |
+|---|---|
+| Rename what is stored | Not built. The name is in segments, counts on switches, logs and set-aside rows, and P4Runtime's ids are hashes of it, so those would have needed a stored list anyway. |
+| Keep the old names of deployments that exist | **Used.** The migration writes `kept_names` into each stored document and into the deployment's record, and every later document gets them. |
+
+## Cost
+
+Measured with one deployment's memo, on a shared machine.
+
+| program | JSON | describing it | loading it |
+|---|---|---|---|
+| the example firewall | 41 KB | 1.2 ms | 2.0 ms |
+| up4 | 98 KB | 7 ms | 13 ms |
+| onos-fabric-full | 377 KB | 15 ms | 45 ms |
+| switch.p4 | 757 KB | 44 ms | 136 ms |
+
+A description takes 6 KB at most among 16 public programs. The first design compared the types in a job of its own for every edit. That took 2 ms of CPU for the firewall, but on an overloaded machine
+its medians to the acknowledgement were 68, 108 and 107 ms, against 70, 76 and 70 before. A build now has a digest of its types, and an edit with the same digest needs no such job.
+PERF
+
+## Wrong guesses
+
+- That an array's index is always a number. With v1model of 2020 it can be an enum, and a renumbering then gives a cell's count to another member. Such an edit is now refused.
+- That p4c's P4Info gives a value set of an enum with values one field. It gives one for each member, and Tasuki had rejected it. The property test found that.
+- That a row which uses a lost member would be reported with it. It was a misfit, which `accept_loss` could not pass.
+
+**Tests.** `tests/p4runtime/test_meanings.py` draws pairs of programs that differ in one declaration. `test_retyped_state.py` has pauses, undos and accepted losses, `tests/p4/test_types.py` the comparison itself,
+and `tests/cluster/test_meanings_of_schema_6.py` a store of 0.6.0. No recoding arose in 25 versions of each of 20 tenants of four families, 3 tenants of `chains`, or 480 deletions of statements from the 16 public programs.
