@@ -39,7 +39,6 @@ from tasuki.forwarding.node import (
     NOT_DROPS,
     TICK_S,
     Binding,
-    BufferNote,
     LoadedSegment,
     NodeConfig,
     NodeReport,
@@ -50,6 +49,7 @@ from tasuki.forwarding.node import (
     SenderRule,
 )
 from tasuki.forwarding.pages import Page, Shape, cell_words, cells_in_a_page
+from tasuki.forwarding.snapshots import Snapshot
 
 __all__ = [
     "NOT_DROPS",
@@ -61,7 +61,6 @@ __all__ = [
     "Arbiter",
     "Batch",
     "Binding",
-    "BufferNote",
     "Changed",
     "Deliver",
     "Delivery",
@@ -95,6 +94,7 @@ __all__ = [
     "Run",
     "SenderRule",
     "Shape",
+    "Snapshot",
     "TooBig",
     "cell_words",
     "cells_in_a_page",

@@ -65,6 +65,7 @@ from tasuki.rollout import (
     SteadyClock,
     reconciler,
 )
+from tasuki.rollout.counts import packet_outs
 from tasuki.rollout.focus import changing
 from tasuki.rollout.view.route_jobs import Routings
 from tasuki.split import tables_left_out
@@ -355,11 +356,11 @@ class Leader:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
+                self._tasks.create_task(self._count_held(packet_outs.held_packet_outs(self.state)))
                 self._tasks.create_task(self.stored_queues.take_over())
                 self._tasks.create_task(self._refresh_mirrors())
                 self._tasks.create_task(self.checkpoints.keep_up())
                 self._tasks.create_task(self.checkpoints.stand_in_for_standbys())
-                self._tasks.create_task(self.checkpoints.retry_left_cells())
                 self._tasks.create_task(self.checkpoints.follow_returns())
                 self._tasks.create_task(self.entries.run(on_caught_up=self._woken.set))
                 while True:
@@ -493,10 +494,9 @@ class Leader:
                 routings = await self.workers.route(order.job) or {}
                 left_out = tuple(job for job in order.job.jobs if job.deployment not in routings)
                 return routings | await self._route_here(order.ticket, replace(order.job, jobs=left_out))
-            case ReadCellsJob(holders, are_left):
-                found = await read_cells(self.fleet, holders, are_left=are_left)
-                admit = self._cell_room.admit_left if are_left else self._cell_room.admit_for_a_stop
-                return admit(self.state, found)
+            case ReadCellsJob(holders):
+                found = await read_cells(self.fleet, holders)
+                return self._cell_room.admit_for_a_stop(self.state, found)
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
@@ -577,6 +577,11 @@ class Leader:
         while True:
             await asyncio.sleep(REFRESH_EVERY_S)
             self.workers.refresh_a_mirror(self.situation())
+
+    async def _count_held(self, packets: Mapping[str, Mapping[str, int]]) -> None:
+        if packets:
+            with contextlib.suppress(UnavailableError):  # The next leader finds them again.
+                await self.change(partial(packet_outs.without_held, held=packets))
 
     async def _sweep(self) -> None:
         while True:

@@ -38,7 +38,7 @@ class Machine:
         variable_count: int,
         bank: mmap,
         shapes: tuple[tuple[int, int, int], ...],
-        regions: tuple[mmap, ...],
+        regions: tuple[mmap | memoryview, ...],
         escapes: tuple[Callable[[bytes], int], ...],
         seed: int,
         machine_code: MachineCode,
@@ -63,7 +63,7 @@ class Machine:
         """See `tasuki.forwarding.packets.Runner`."""
 
     def set_revisions(self, floor: int, through: int, stamp: int, /) -> None: ...
-    def replace_region(self, old: mmap, new: mmap, /) -> None:
+    def replace_region(self, old: memoryview, new: memoryview, /) -> None:
         """Count in another buffer from now on. `old` must not be the region of the copies or the queues."""
 
     def use_rows(self, table: int, rows: Rows, /) -> None:
@@ -116,6 +116,7 @@ class Loop:
         self, tag: int, tables: bytes, earlier_passes: int, group: int, copy_bits: int, sees_flows: bool, /
     ) -> None: ...
     def set_lanes(self, key: int, first: int, numbers: memoryview, /) -> None: ...
+    def keep_counts(self, key: int, row: memoryview, /) -> None: ...
     def marks(self, table: int, /) -> bytes: ...
     def merge_marks(self, table: int, snapshot: bytes, /) -> None: ...
     def forget_marks(self, table: int, /) -> None: ...
@@ -172,6 +173,7 @@ class Datapath:
         origins: bytes,
         bytes_per_s: float,
         pacing: tuple[float, float, float, float, float, int],
+        log_ring: mmap | None,
         /,
     ) -> None: ...
     def reclaim_holder(
@@ -193,6 +195,18 @@ def collect_cells(values: mmap, marks: memoryview, value_bytes: int, mark: int, 
 
 def apply_cells(values: mmap, marks: memoryview, value_bytes: int, records: bytes, replace: bool, /) -> bool:
     """Returns False, and changes nothing, if the records do not fit."""
+
+def append_to_ring(ring: mmap, record: bytes, /) -> bool:
+    """Appends the record's length and the record, or returns False if there is no room."""
+
+def read_ring(ring: mmap | bytes, /) -> tuple[int, bytes]:
+    """Returns the position of the bytes that have not been taken, and those bytes."""
+
+def take_from_ring(ring: mmap, position: int, /) -> None:
+    """Frees the bytes before a position. Only the thread that appends may name one beyond the last byte."""
+
+def touch_ring(ring: mmap, length: int, /) -> None:
+    """Takes the page faults of the next bytes to be appended, and changes none."""
 
 def fingerprint(frame: bytes, /) -> int: ...
 def divide_batch(records: bytes, origins: bytes, most_bytes: int, /) -> list[tuple[bytes, bytes]]:
