@@ -52,7 +52,6 @@ Measured with one deployment's memo, on a shared machine.
 
 A description takes 6 KB at most among 16 public programs. The first design compared the types in a job of its own for every edit. That took 2 ms of CPU for the firewall, but on an overloaded machine
 its medians to the acknowledgement were 68, 108 and 107 ms, against 70, 76 and 70 before. A build now has a digest of its types, and an edit with the same digest needs no such job.
-PERF
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # Open: four gaps in the guards of enums and held undos
 
-A model that wrote none of the code found them, the first three on a real cluster. The causes come from reading. No fix was tried, and none has a test.
+A model that wrote none of the code found them, the first three on a real cluster. The causes come from reading. The first three are [fixed](../../decisions/state-follows-its-types.md), and tested in `tests/p4runtime/test_meanings.py` and `test_retyped_state.py`.
 
 | seen | cause |
 |---|---|
