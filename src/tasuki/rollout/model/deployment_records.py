@@ -27,7 +27,7 @@ from tasuki.split.result import COMPILER_VERSION
 KeptFiles = Mapping[str, tuple[Space, ...]]
 """By an earlier file's digest, the spaces in which a version with `keep_entries` has that file's rows."""
 DisputedNumbers = tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
-"""Each register, key or parameter with an enum, and the numbers that two versions give to other members."""
+"""Each register with an enum, and the numbers that two versions give to other members."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,7 +77,7 @@ class Version:
     kept_files: KeptFiles = field(default_factory=dict)
     """Where the rows that it has kept came from. It is emptied once those rows count as written."""
     disputed: DisputedNumbers = ()
-    """Between it and the version that served. No write may have such a number while both run."""
+    """Between it and the version that served. No cell may be given such a number until it serves."""
     is_rejected: bool = False
     """Whether a guard has undone it."""
     forgotten_through: int = 0
@@ -193,6 +193,8 @@ class Build:
 
     It is None if that was not recorded.
     """
+    types_outline: str = ""
+    """An edit whose types have this outline needs no comparing with them: see `Types.outline`."""
 
     @property
     def registers(self) -> list[Register]:
@@ -351,6 +353,9 @@ class Deployment:
     @property
     def highest_version(self) -> int:
         return max(self.version, self.reverted_version)
+
+    kept_names: Mapping[str, str] = field(default_factory=dict, hash=False)
+    """What each of its documents gets as `kept_names`: see `p4/bmv2/unnamed.py`."""
 
     @property
     def is_interrupted(self) -> bool:
