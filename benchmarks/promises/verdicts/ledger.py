@@ -212,7 +212,7 @@ class Model:
         if is_done and step["action"] == "undo":
             ranking = _ranked_as(self.beginnings[step["to"]], ranking, expected.inserted)
         if expected.rows != read or _ranking(read) != ranking:
-            flaws.append(f"left {read}, and not {expected.rows}")
+            flaws.append(f"left {read}, and not {expected.rows}, ranked as {ranking}")
         self.present = replace(expected, rows=read)
         if is_done:
             flaws += self._take_change(step)
@@ -330,8 +330,11 @@ class Model:
         serving, last = self.copies[served], dict[Cell, int | None]()
         for held in (self.beginnings[number] for number in range(served + 1, self.version + 1)):
             last |= {cell: value for cell, (value, _) in held.set_aside.items()}
+            last = {cell: value for cell, value in last.items() if cell not in held.withdrawn}
             last |= {cell: serving.rows.get(cell) for cell in held.returned}
-        last |= {cell: value for cell, (value, _) in self.present.as_held().writes().items()}
+        latest = _withdrawn(self.present.as_held(), serving, ())
+        last = {cell: value for cell, value in last.items() if cell not in latest.withdrawn}
+        last |= {cell: value for cell, (value, _) in latest.writes().items()}
         return {
             cell: (value, serving.inserted.get(cell))
             for cell, value in _of(last, TABLES[self.programs[served]]).items()

@@ -185,7 +185,8 @@ class SpaceMerge:
         if self._mode is Mode.REPLACE and not conversion.file:
             return followed
         taken: dict[bytes, Row | None] = {}
-        were_filled, are_filled = self._own.filled.pop(space, {}), Filled()
+        were_filled, are_filled = self._edit.filled.get(space, {}), Filled()
+        self._own.filled.pop(space, None)
         parameters = parameters_of(job.schema, space)
         added = parameters - parameters_of(job.origin, space) if layer else set()
         for key, row in layer.items():
