@@ -255,6 +255,7 @@ One that is *superseded in part* says at its top by what.
 [docs/known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
 - [An edit can rename another table's unnamed counter or action profile](bugs/entries-and-cells/unnamed-externs-are-renamed-by-edits.md)
+- [A held version that was undone forgets the order of its rows](bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)

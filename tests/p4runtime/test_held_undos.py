@@ -107,3 +107,16 @@ def test_a_held_version_with_priorities_makes_no_row_a_written_one(new_switch, k
     ranked = route(1, 11) | {"match": {"a": 1}, "priority": 1}
     submit(switch, **Shape(has_second_key=True).keys(ranked, keep_entries=keeps))
     assert submit(switch, **PLAIN.keys()).discarded_rows == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the next version records a version's order."
+)
+def test_an_undo_to_a_version_that_an_undo_has_passed_over_ranks_its_rows_as_it_did(new_switch):
+    first, second = rule(1, 11), rule(1, 22, mask=1)
+    switch = new_switch(**PLAIN.keys(second, first))
+    switch.deploy(**PLAIN.keys(first, second, keep_entries=True))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **PLAIN.keys(first, second, keep_entries=False))
+    undo(switch, 2)
+    assert undo(switch, 3) == [first, second]

@@ -208,7 +208,8 @@ class Model:
         expected, read = self._outcome(step) if is_done else self.present, _rows(step["read"]["rows"])
         ranking = _ranking(expected.rows)
         if is_done and step["action"] != "write" and not step.get("keeps"):
-            ranking = _ranked_anew(self._origin(step), expected.as_held(), read)
+            origin = self._origin(step) if step["action"] == "edit" else Outcome({}, {})
+            ranking = _ranked_anew(origin, expected.as_held(), read)
         if is_done and step["action"] == "undo":
             ranking = _ranked_as(self.beginnings[step["to"]], ranking, expected.inserted)
         if expected.rows != read or _ranking(read) != ranking:
