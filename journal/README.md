@@ -82,6 +82,7 @@ One that is *superseded in part* says at its top by what.
 - [A recovery asks the holders of abandoned routes](decisions/learners-in-a-recovery.md), *superseded*
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
+- [Order at a port after a failure](decisions/order-after-a-failure.md)
 - [Order at a port that moves, or whose rack restarts](decisions/order-at-a-port.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
 - [Order by flow, and where order and no loss cannot both hold](decisions/order-by-flow.md)

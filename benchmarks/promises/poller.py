@@ -20,7 +20,7 @@ from .traffic import beside
 STATUSES_EVERY_S, COPIES_EVERY_S = 0.3, 0.08
 STATUS_KEYS = ("version", "live_version", "metadata_bytes", "drops", "register_losses", "waiting_for")
 STATUS_KEYS += ("entered", "replicated", "entered_or_replicated", "delivered", "stale_counts_s")
-STATUS_KEYS += ("waiting", "unknown_fate")
+STATUS_KEYS += ("waiting", "unknown_fate", "late")
 STATUS_KEYS += ("reachable_version", "unreachable_ports", "counts_age_s", "count_gaps")
 AHEAD_BY = 15
 

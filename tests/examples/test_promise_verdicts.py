@@ -156,6 +156,16 @@ def test_a_flow_may_reach_its_port_out_of_order_after_a_failure():
     assert order.flows_keep_order(Evidence(record)).breaches == []
 
 
+@pytest.mark.parametrize(("late", "holds"), [(0, False), (1000, True)])
+def test_a_packet_that_a_failure_held_up_may_be_passed_only_if_it_is_counted_as_late(late, holds):
+    record = faultless_record()
+    overtake("switch", "kill", -0.5, 40)(record)
+    for reading in record.notes["statuses"]:
+        for row in reading["rows"].values():
+            row["late"] = late
+    assert (order.flips_keep_order(Evidence(record)).breaches == []) == holds
+
+
 def test_a_backup_that_reorders_a_flow_as_a_switch_fails_is_not_blamed_on_a_flip():
     record = faultless_record()
     overtake("switch", "kill", -0.5, 40)(record)

@@ -15,6 +15,7 @@ class Entry(NamedTuple):
 
     index: int
     waited_s = 0.0
+    is_passed = False
     generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a"))
 
 

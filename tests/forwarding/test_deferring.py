@@ -6,7 +6,7 @@ import math
 from tasuki.forwarding import Batch, NodeMachine
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.traffic.holds import MOST_DEFERRED_S, MOST_HELD_BYTES
-from tasuki.forwarding.messages import Bind, Close
+from tasuki.forwarding.messages import Bind, Close, Flush
 from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, MOST_RUN_S, record, split_records
 from tests.support.graphs import square, stateless
 from tests.support.network import DictCells
@@ -41,7 +41,7 @@ class Switch:
         for item in self.machine.take("b", math.inf):
             if isinstance(item, Batch):
                 self.sent += [(tag, int.from_bytes(frame)) for tag, frame in split_records(item.records)]
-            elif isinstance(item, Close):
+            elif isinstance(item, Close | Flush):
                 self.sent.append(item)
 
     def finish(self):
@@ -155,3 +155,14 @@ def test_one_deployments_holds_leave_room_for_other_deployments():
         switch.receive(FAST, range(100), size_bytes=60_000)
     assert switch.machine.deferred_bytes()["fast"] > 20_000_000
     assert "hold_overflow" not in switch.machine.counts()["fast"]
+
+
+def test_a_flush_stays_behind_the_packets_that_a_slow_segment_has_yet_to_run_and_no_others():
+    """A port waits only 2 s after a flush, and the rack that has sent it may never stop sending."""
+    switch = Switch()
+    switch.receive(SLOW, range(1000))
+    switch.machine.receive("west", flush := Flush(1, 0, 0, missed=3))
+    switch.send()
+    switch.receive(SLOW, range(1000, 3000))
+    switch.finish()
+    assert switch.sent.index((SLOW, 999)) < switch.sent.index(flush) < switch.sent.index((SLOW, 1500))

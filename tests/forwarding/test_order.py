@@ -12,7 +12,6 @@ from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import retry
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateless
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import Network, Step, datagram, frame
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
@@ -81,6 +80,14 @@ def test_buffered_packets_go_first_though_a_packet_comes_in_the_turn_of_the_comm
     assert [packet.number for _, packet in scene.delivered] == list(range(scene.sent))
 
 
+def resume_along(graph: Graph, resume: Resume, switches: str, *, turn=(1,), is_passed: bool = False) -> None:
+    """Lays the entries that the placer gives to packets which have only their port ahead."""
+    hop = graph.add("east", Deliver(2), turn=turn)
+    for switch in switches[:0:-1]:
+        hop = graph.add(switch, Forward(), {0: (hop,)}, turn=turn)
+    graph.add(switches[0], resume, {0: (hop,)}, turn=turn, is_passed=is_passed)
+
+
 def arrivals_after_a_switch_resumes(seed: int) -> list[int]:
     """a has lost its ways on. Its packets go round by c, where the endpoint's later ones go too."""
     scene, graph = Scene(stateless(1), seed), Graph(2)
@@ -93,7 +100,7 @@ def arrivals_after_a_switch_resumes(seed: int) -> list[int]:
         scene.run()
     out = graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)})
     graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("c", Run(0, 1), {2: (out,)}),)})
-    graph.add("a", Resume(1, 0, 2), {0: (graph.add("c", Forward(), {0: (out,)}),)})
+    resume_along(graph, Resume(1, 0, 2), "acb")
     routes = graph.routes()
     scene.prepare(routes)
     scene.flip(routes)
@@ -104,13 +111,8 @@ def arrivals_after_a_switch_resumes(seed: int) -> list[int]:
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_packets_that_a_switch_resumes_all_reach_their_port(seed):
-    assert sorted(arrivals_after_a_switch_resumes(seed)) == list(range(8))
-
-
-@known_issue("A port does not wait for the packets that a repair resumes.")
-def test_a_port_waits_for_the_packets_that_a_switch_resumes():
-    expect_once_mended(all(arrivals_after_a_switch_resumes(seed) == list(range(8)) for seed in range(20)))
+def test_a_port_waits_for_the_packets_that_a_switch_resumes(seed):
+    assert arrivals_after_a_switch_resumes(seed) == list(range(8))
 
 
 @pytest.mark.parametrize("asker", ["west", "a"])
@@ -212,7 +214,9 @@ def ticks(scene, count):
         scene.tick_all()
 
 
-def arrivals_after_a_fence_in_a_flip(*, is_fenced_from_behind_first: bool) -> list[int]:
+@pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
+def test_a_packet_that_a_fence_in_a_flip_leaves_behind_is_delivered_and_late(is_fenced_from_behind_first):
+    """The second routes were laid before b fell silent, and its silence hides the packet from their port."""
     scene, second = Scene(without_backups(1, "a", "b").routes()), without_backups(2, "c", "d").routes()
     scene.prepare(second)
     scene.paused.add("b")
@@ -227,28 +231,14 @@ def arrivals_after_a_fence_in_a_flip(*, is_fenced_from_behind_first: bool) -> li
         scene.run()
     ticks(scene, 30)
     third = without_backups(3, "c", "d")
-    run = third.add("d", Run(0, 1), {2: (third.add("east", Deliver(2)),)})
-    third.add("a", Resume(1, 0, 0), {0: (run,)})
+    run = third.add("d", Run(0, 1), {2: (third.add("east", Deliver(2), turn=(1,)),)}, turn=(1,))
+    third.add("a", Resume(1, 0, 0), {0: (run,)}, turn=(1,), is_passed=True)
     routes = third.routes()
     scene.prepare(routes)
     scene.flip(routes)
     ticks(scene, 4)
-    return [packet.number for _, packet in scene.delivered]
-
-
-@pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
-def test_a_host_that_is_fenced_in_a_flip_loses_no_packet(is_fenced_from_behind_first):
-    assert sorted(
-        arrivals_after_a_fence_in_a_flip(is_fenced_from_behind_first=is_fenced_from_behind_first)
-    ) == [0, 1]
-
-
-@known_issue("A port does not wait for the packets that a repair resumes.")
-@pytest.mark.parametrize("is_fenced_from_behind_first", [False, True])
-def test_a_host_that_is_fenced_in_a_flip_reorders_no_flow(is_fenced_from_behind_first):
-    expect_once_mended(
-        arrivals_after_a_fence_in_a_flip(is_fenced_from_behind_first=is_fenced_from_behind_first) == [0, 1]
-    )
+    assert [packet.number for _, packet in scene.delivered] == [1, 0]
+    assert scene.counts("tenant") == {"entered": 2, "delivered": 2, "late": 1}
 
 
 def test_a_racks_only_uplink_that_is_fenced_in_a_flip_reorders_no_flow():
@@ -306,39 +296,28 @@ def test_resumed_packets_are_not_overtaken_on_a_faster_route():
     assert scene.counts_are_exact()
 
 
-def arrivals_after_a_racks_crash() -> list[int]:
+def test_a_rack_that_has_restarted_waits_for_what_its_switch_had_buffered_for_it():
     scene = Scene(without_backups(1, "a", "b").routes())
     scene.kill("east")
     scene.nodes["b"].receive_packets("a", record(100, frame(0, 0)))
     scene.pump("b")
     scene.bring_up("east")
-    second = without_backups(2, "c", "b").routes()
-    scene.prepare(second)
-    scene.flip(second)
-    scene.run()
+    second = without_backups(2, "c", "d")
+    resume_along(second, Resume(1, 0, 2), "b")
+    scene.prepare(second.routes())
+    scene.paused.add("b")
+    scene.commit("west", "tenant", (1, 2))
     scene.send("west", VNI, frame(0, 1))
+    ticks(scene, 90)
+    scene.resume("b")
     ticks(scene, 4)
-    third = without_backups(3, "c", "b")
-    third.add("b", Resume(1, 0, 2), {0: (third.add("east", Deliver(2)),)})
-    scene.prepare(third.routes())
-    scene.flip(third.routes())
-    ticks(scene, 4)
-    return [packet.number for _, packet in scene.delivered]
-
-
-def test_a_rack_that_has_restarted_gets_what_its_switch_had_buffered_for_it():
-    assert sorted(arrivals_after_a_racks_crash()) == [0, 1]
-
-
-@known_issue("A port does not wait for the packets that a repair resumes.")
-def test_a_rack_that_has_restarted_waits_for_what_its_switch_had_buffered_for_it():
-    expect_once_mended(arrivals_after_a_racks_crash() == [0, 1])
+    assert [packet.number for _, packet in scene.delivered] == [0, 1]
 
 
 def arrivals_after_a_slow_flip_with_a_resume() -> list[int]:
     """The old routes stay open for long, since their switch is short of a core."""
     scene, graph = Scene(stateless(1)), without_backups(2, "c", "d")
-    graph.add("d", Resume(1, 0, 0), {0: (graph.add("east", Deliver(2)),)})
+    resume_along(graph, Resume(1, 0, 0), "d")
     scene.cut("d", "east")
     scene.nodes["d"].receive_packets("a", record(100, frame(0, 0)))
     scene.pump("d")
@@ -353,13 +332,8 @@ def arrivals_after_a_slow_flip_with_a_resume() -> list[int]:
     return [packet.number for _, packet in scene.delivered]
 
 
-def test_a_flip_with_a_resume_delivers_all_once_the_old_routes_close():
-    assert sorted(arrivals_after_a_slow_flip_with_a_resume()) == [0, 1]
-
-
-@known_issue("A port does not wait for the packets that a repair resumes.")
 def test_deliveries_whose_waits_end_together_keep_their_order():
-    expect_once_mended(arrivals_after_a_slow_flip_with_a_resume() == [0, 1])
+    assert arrivals_after_a_slow_flip_with_a_resume() == [0, 1]
 
 
 def test_packets_that_a_flip_leaves_on_a_switch_are_counted_as_overtaken():

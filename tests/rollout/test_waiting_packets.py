@@ -336,9 +336,14 @@ def test_a_port_waits_for_no_leader_if_a_switch_falls_silent_as_its_packets_are_
     cluster, _ = with_packets_waiting()
     leaf, before = min(holding_packets(cluster)), cluster.leader.state.current("a").number
     ask_for(cluster, leaf)
-    while cluster.leader.state.current("a").number == before:
+
+    def pause_before_it_hears_of_the_commit() -> None:
+        cluster.wiring.processes[leaf].paused = cluster.stored.current("a").number != before
+
+    cluster.wiring.after_reading = pause_before_it_hears_of_the_commit
+    while not cluster.wiring.processes[leaf].paused:
         cluster.tick(lambda: None)
-    cluster.wiring.processes[leaf].paused = True
+    cluster.wiring.after_reading = None
     idle(cluster, 0.3)
     with cluster.stalled():
         heal(cluster)

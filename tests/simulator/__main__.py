@@ -14,6 +14,7 @@ from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
 from tests.simulator.moves import MovingWorld
+from tests.simulator.order import OrderWorld
 from tests.simulator.paths import ReturningWorld
 from tests.simulator.ports import PortMovingWorld
 from tests.simulator.promises import LOSS, ORDER, PROGRESS, BrokenPromiseError
@@ -32,6 +33,7 @@ WORLDS = {
     "crowded": (CrowdedWorld, "few switches are idle, and segments are carved"),
     "backbone": (BackboneWorld, "108 switches, where edits are loaded as soon as hosts are chosen"),
     "paths": (ReturningWorld, "each packet that has a path must arrive"),
+    "order": (OrderWorld, "after failures, a flow is passed at its port only by what is counted as late"),
     "lasting": (LastingWorld, "faults do not heal, and racks may be idle"),
     "silence": (SilentWorld, "a machine falls silent, may be given up, and returns"),
     "refits": (RefittingWorld, "the fabric changes, and machines are upgraded"),

@@ -54,10 +54,10 @@ class Graph:
         self._entries = defaultdict(list)
         self._sources = defaultdict(list)
 
-    def add(self, node, action, groups=None, *, watched=False):
+    def add(self, node, action, groups=None, *, watched=False, turn=(), is_passed=False):
         for hop in dict.fromkeys(hop for group in (groups or {}).values() for hop in group):
             self._sources[hop].append(node)
-        self._entries[node].append((action, groups or {}, watched))
+        self._entries[node].append((action, groups or {}, watched, turn, is_passed))
         return Hop(node, len(self._entries[node]) - 1)
 
     def stream(self, path, purpose, *, arbiter=None):
@@ -73,8 +73,8 @@ class Graph:
 
     def _entries_of(self, node):
         return tuple(
-            Entry(action, groups, tuple(self._sources[Hop(node, i)]), watched)
-            for i, (action, groups, watched) in enumerate(self._entries[node])
+            Entry(action, groups, tuple(self._sources[Hop(node, i)]), *flags)
+            for i, (action, groups, *flags) in enumerate(self._entries[node])
         )
 
     def _routes_of(self, node):
@@ -102,7 +102,7 @@ class Graph:
     def _segment_hosts(self):
         hosts = defaultdict(dict)
         for node, entries in self._entries.items():
-            for action, _, _ in entries:
+            for action, *_ in entries:
                 if isinstance(action, Run):
                     hosts[action.segment][node] = None
         return tuple(tuple(hosts[segment]) for segment in sorted(hosts))

@@ -9,6 +9,8 @@ from .excuses import CRASH_S
 
 _FLIPS = ("flipped", "detoured", "stranded")
 _HEARD_WITHIN_S = 0.1  # From a flip's event until the rack takes the new routes.
+_IN_FLIGHT_S = 0.5  # A packet that took no longer has not waited for a failure to be noticed.
+_NO_FAILURE = "with none of their nodes failed"
 
 
 def _overtaken(seen: Evidence, index: int) -> np.ndarray:
@@ -65,7 +67,7 @@ def _cause_beside_flips(seen: Evidence, name: str, serial: int, flips: np.ndarra
     sent, arrived = seen.record.sent["at"][serial], seen.fates.arrived[serial]
     failures = [f for f in seen.excuses.failures_around(sent, arrived) if seen.excuses.hits(name, f)]
     if not failures:
-        return "with none of their nodes failed"
+        return _NO_FAILURE
     if ((sent < flips) & (flips + _HEARD_WITHIN_S < _first_overtaker_sent(seen, serial))).any():
         return "across a flip, in a failure"
     turns = [at for failure in failures for at in (failure["at"], failure["until"])]
@@ -74,18 +76,32 @@ def _cause_beside_flips(seen: Evidence, name: str, serial: int, flips: np.ndarra
     return ""
 
 
-def flips_keep_order(seen: Evidence) -> Finding:
-    """No flip reorders a flow, not even one that repairs a failure.
+def _counted_as_late(seen: Evidence, index: int) -> int | None:
+    """None if the record is of a release that has no such count."""
+    lives = (life for life in seen.lives if life.stream == index)
+    counts = [[row["late"] for row in life.readings if row.get("late") is not None] for life in lives]
+    return sum(max(each, default=0) for each in counts) if any(counts) else None
 
-    Only a node on the deployment's own routes may, as it fails or returns.
+
+def flips_keep_order(seen: Evidence) -> Finding:
+    """No flip reorders a flow, not even one that repairs a failure, unless the packet is counted as `late`.
+
+    Uncounted, a packet may be passed only in flight, as a node on its own routes fails or returns.
     """
     by_cause = defaultdict(list)
     for index, name in enumerate(stream["name"] for stream in seen.streams):
         events = (event for event in seen.record.notes["event"] if event["deployment"] == name)
         flips = np.array([event["at_s"] for event in events if event["what"] in _FLIPS])
+        late, held_up = _counted_as_late(seen, index), []
         for serial in _overtaken(seen, index):
-            by_cause[_cause_beside_flips(seen, name, serial, flips)].append(serial)
-    remark = f"{len(by_cause.pop('', ()))} were overtaken as a node failed or returned"
+            cause = _cause_beside_flips(seen, name, serial, flips)
+            has_waited = seen.fates.arrived[serial] - seen.record.sent["at"][serial] > _IN_FLIGHT_S
+            must_be_counted = late is not None and cause != _NO_FAILURE and (cause or has_waited)
+            (held_up if must_be_counted else by_cause[cause]).append(serial)
+        by_cause["" if len(held_up) <= (late or 0) else f"and only {late} of {len(held_up)} are late"] += (
+            held_up
+        )
+    remark = f"{len(by_cause.pop('', ()))} were overtaken as a node failed or returned, or counted as late"
     breaches = [
         line for why, some in by_cause.items() for line in seen.bunches(some, f"were overtaken {why}")
     ]

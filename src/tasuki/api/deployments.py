@@ -132,6 +132,8 @@ class Deployment(Document):
     """How many of the drops under `switch_failure` may not have been lost. All other drops are certain."""
     waiting: int = 0
     """The packets that have entered, and that nodes now hold until they have a route or their turn."""
+    late: int = 0
+    """The packets that a failure held up, and that went on although later ones may have passed them."""
     lost_digests: dict[str, int] = Field(default_factory=dict)
     """By reason, the digests that some role's primary did not get. Lost packet-ins are among the `drops`."""
     queued_packet_ins: int = 0

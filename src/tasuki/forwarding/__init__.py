@@ -16,6 +16,7 @@ from tasuki.forwarding.entries import (
     Register,
     Resume,
     Run,
+    Turn,
 )
 from tasuki.forwarding.machine import (
     NO_DEPLOYMENT,
@@ -36,6 +37,7 @@ from tasuki.forwarding.machine import (
 )
 from tasuki.forwarding.messages import Message
 from tasuki.forwarding.node import (
+    LATE,
     NOT_DROPS,
     TICK_S,
     Binding,
@@ -52,6 +54,7 @@ from tasuki.forwarding.node import (
 from tasuki.forwarding.pages import Page, Shape, cell_words, cells_in_a_page
 
 __all__ = [
+    "LATE",
     "NOT_DROPS",
     "NO_DEPLOYMENT",
     "TICK_S",
@@ -96,6 +99,7 @@ __all__ = [
     "SenderRule",
     "Shape",
     "TooBig",
+    "Turn",
     "cell_words",
     "cells_in_a_page",
     "check_routes",

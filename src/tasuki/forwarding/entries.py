@@ -15,6 +15,9 @@ TO_STANDBY = 0xFFFF
 UNRUN = 0xFFFE
 """The group at which a `Run` buffers its packets if it lacks its cells, and an `Ingress` its backlog."""
 
+Turn = tuple[int, ...]
+"""The rank of some resumed packets at their port. A lower one goes first: see `rollout/routing/turns.py`."""
+
 
 @dataclass(frozen=True, slots=True)
 class Register:
@@ -81,8 +84,8 @@ class Run(_Action, frozen=True):
 class Deliver(_Action, frozen=True):
     """On an endpoint: hands the packet to a port's host.
 
-    An entry that `resumes` an older generation is for the packets that the endpoint's switches have buffered
-    there, which go ahead of the port's other packets.
+    An entry that `resumes` an older generation is for packets that wait on the endpoint's own switches, or
+    are relocated to wait there.
     """
 
     port: int
@@ -145,12 +148,17 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     endpoint that has yet to join, or if it has no hops and is not among `NodeRoutes.waits`. A port with no
     group drops them as `no_such_port`. `sources` names each neighbour once for each of its entries that can
     send here. `watched` marks the entries of streams, whose links are probed even when idle.
+
+    An entry with a `turn` carries only resumed packets, which go ahead of their port's other packets. A
+    `Resume` `is_passed` if later packets of its flows may reach their port first all the same.
     """
 
     action: Action
     groups: Mapping[int, tuple[Hop, ...]]
     sources: tuple[str, ...]
     watched: bool = False
+    turn: Turn = ()
+    is_passed: bool = False
 
 
 def blocks_beside_the_pipeline(entries: Iterable[Entry]) -> dict[str, int]:

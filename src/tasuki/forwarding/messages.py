@@ -103,7 +103,10 @@ class Close(_Message, frozen=True):
 
 
 class Flush(_Message, frozen=True):
-    """All that follows on one edge has entered at racks which lack the committed generation `missed`."""
+    """All that follows on one edge has entered at racks which lack the committed generation `missed`.
+
+    On the way of resumed packets it may name their own generation. A failure then holds up all that follows.
+    """
 
     generation: int
     entry: int
@@ -117,6 +120,26 @@ class Waited(_Message, frozen=True):
     generation: int
     entry: int
     age_s: float
+
+
+class Barrier(_Message, frozen=True):
+    """Asks for a `BarrierReply` once all the packets ahead of it on one edge have reached their ports."""
+
+    generation: int
+    entry: int
+    serial: int
+
+
+class BarrierReply(_Message, frozen=True):
+    generation: int
+    serial: int
+
+
+class Passed(_Message, frozen=True):
+    """Later packets have taken another way, and may pass those that are ahead of this on one edge."""
+
+    generation: int
+    entry: int
 
 
 class Ending(enum.IntEnum):
@@ -264,7 +287,9 @@ class Goodbye(_Message, frozen=True):
 
 
 StreamMessage = Writes | Receipt | Status | Grant | Broken
+InBand = Close | Flush | Waited | Barrier | Passed
+"""These follow the packets on one edge."""
 EdgeMessage = (
-    Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Close | Flush | Waited | Confirm
+    Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Confirm | BarrierReply | InBand
 )
 Message = EdgeMessage | StreamMessage | Commit | LastDelivery | Ping | Pong

@@ -35,6 +35,8 @@ UNKNOWN_FATE = "unknown_fate"
 """The packets counted as `switch_failure` that are not known to be lost. No other drop is ever taken back."""
 WAITING = "waiting"
 """The packets that nodes hold at present. The leader shows them with the counts, which are totals."""
+LATE = "late"
+"""The packets that waited beside a failure, and went on although later ones may have passed them."""
 NOT_DROPS = (
     "entered",
     "replicated",
@@ -42,6 +44,7 @@ NOT_DROPS = (
     "delivered",
     UNKNOWN_FATE,
     WAITING,
+    LATE,
     *NEVER_ENTERED,
     *LOST_DIGESTS,
 )

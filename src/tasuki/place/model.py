@@ -18,7 +18,7 @@ from tasuki.fabric import (
     stage_use,
     sum_stage_use,
 )
-from tasuki.forwarding import Deliver, Entry, Import, Purpose, Register, Resume, Run
+from tasuki.forwarding import Deliver, Entry, Import, Purpose, Register, Resume, Run, Turn
 from tasuki.forwarding.packets import TAGS
 from tasuki.p4 import FAN_OUT_TABLES, is_added
 from tasuki.shards import Forks
@@ -393,6 +393,9 @@ class PickUp:
     goal: Run | Deliver | None
     awaits_a_rack: bool = False
     """Their goal is a port of a silent rack, so they will wait on their last switch."""
+    turn: Turn = ()
+    is_passed: bool = False
+    """Routes that did not resume them have served since they were buffered."""
 
 
 @dataclass(frozen=True, slots=True, weakref_slot=True)

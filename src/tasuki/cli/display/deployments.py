@@ -176,6 +176,7 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
             f"{shown.unknown_fate:,} of those under switch_failure" if shown.unknown_fate else None,
         ),
         ("waiting", counted(shown.waiting, "packet") if shown.waiting else None),
+        ("late", f"{shown.late:,} may have arrived out of order" if shown.late else None),
         ("digests lost", ", ".join(f"{count:,} {reason}" for reason, count in shown.lost_digests.items())),
         (
             "queued",

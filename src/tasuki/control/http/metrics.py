@@ -61,6 +61,10 @@ _DEPLOYMENT_COUNTERS: dict[str, tuple[str, Callable[[api.Deployment], float]]] =
         lambda d: d.entered_or_replicated,
     ),
     "packets_delivered": ("Packets that left by a port.", lambda d: d.delivered),
+    "packets_late": (
+        "Packets that a failure held up, and that later ones may have passed.",
+        lambda d: d.late,
+    ),
     "count_gaps": (
         "Crashes and restores that may have left an unknown number of packets or digests uncounted.",
         lambda d: d.count_gaps,

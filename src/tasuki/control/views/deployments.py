@@ -141,6 +141,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         drops=_dropped(packets),
         unknown_fate=packets["unknown_fate"],
         waiting=packets["waiting"],
+        late=packets["late"],
         lost_digests={reason: packets[reason] for reason in LOST_DIGESTS if packets[reason]},
         queued_packet_ins=queued_packet_ins,
         queued_digests=queued_digests,

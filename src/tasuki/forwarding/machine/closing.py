@@ -4,12 +4,13 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from tasuki.forwarding.entries import TO_STANDBY, Deliver, Forward, Hop, Ingress, Resume, Run
+from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.deliveries import Deliveries
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
 from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
-from tasuki.forwarding.messages import Close, Confirm, Flush
+from tasuki.forwarding.messages import Barrier, Close, Confirm, Flush, InBand, Passed, Waited
 
 # How many ticks an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
 FIRM_REFUSAL_TICKS = 40
@@ -29,7 +30,8 @@ class Closing:
         self.releasing: dict[Vertex, None] = {}
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.waits = Waits()
-        self.deliveries = Deliveries(traffic)
+        self.deliveries = Deliveries(traffic, custody.account)
+        self.barriers = Barriers(traffic, custody.account, self.examine)
         self.account = custody.account
         self._traffic = traffic
         self._custody = custody
@@ -61,7 +63,8 @@ class Closing:
     @property
     def settled(self) -> bool:
         traffic = self._traffic
-        has_news = traffic.buffer.news or traffic.newly_holding or self.deliveries.has_news
+        has_news = traffic.buffer.news or traffic.newly_holding or traffic.holds.is_filling
+        has_news = has_news or self.deliveries.has_news
         return self._custody.settled and not (self.to_examine or has_news)
 
     def settle(self) -> None:
@@ -70,7 +73,8 @@ class Closing:
             if traffic.buffer.news:
                 traffic.buffer.news, self.changed = False, True
                 self.examine([*self._resuming, *self.behind_packets])
-            if self.deliveries.has_news:
+            if self.deliveries.has_news or traffic.holds.is_filling:
+                traffic.holds.is_filling = False
                 self.examine(self.deliveries.settle())
             while traffic.newly_holding:
                 custody.review(traffic.newly_holding.pop().generation)
@@ -84,7 +88,9 @@ class Closing:
     def tick(self) -> None:
         self.examine(self.waits.tick())
         self.deliveries.tick()
-        for vertex in self.waits.leave_backups():
+        self.barriers.tick()
+        for vertex, backups in self.waits.leave_backups().items():
+            self.barriers.send_passed(vertex, backups)
             self._traffic.open(vertex)
             self.examine([vertex])
         for vertex, left in self.firm_refusal_ticks.items():
@@ -114,20 +120,29 @@ class Closing:
             if vertex.generation.routes.deployment != deferring[0].generation.routes.deployment
         }
 
-    def receive_close(self, neighbour: str, vertex: Vertex) -> None:
-        generation = vertex.generation
-        vertex.sources.remove(neighbour)
-        generation.inbound[neighbour] -= 1
-        if not generation.inbound[neighbour]:
-            self._traffic.send(neighbour, Confirm(generation.number))
-        self.to_examine[vertex] = None
-
-    def receive_flush(self, neighbour: str, vertex: Vertex, flush: Flush) -> None:
-        vertex.flushes = {**vertex.flushes, Hop(neighbour, flush.senders_entry): flush.missed}
-        self.to_examine[vertex] = None
+    def receive(self, neighbour: str, generation: Generation, word: InBand) -> None:
+        vertex = generation.vertices[word.entry] if 0 <= word.entry < len(generation.vertices) else None
+        if not (vertex and vertex.is_open and neighbour in vertex.sources):
+            return
+        match word:
+            case Close():
+                vertex.sources.remove(neighbour)
+                generation.inbound[neighbour] -= 1
+                if not generation.inbound[neighbour]:
+                    self._traffic.send(neighbour, Confirm(generation.number))
+                self.examine([vertex])
+            case Flush():
+                vertex.flushes = {**vertex.flushes, Hop(neighbour, word.senders_entry): word.missed}
+                self.examine([vertex])
+            case Waited():
+                self._traffic.groups.announce_age(vertex, word.age_s)
+            case Barrier():
+                self.barriers.hear(neighbour, vertex, word)
+            case Passed():
+                self.barriers.note_passed(vertex)
 
     def flush(self, vertex: Vertex, missed: int) -> None:
-        """Says that only racks which lack the generation `missed` keep an entry open."""
+        """Says that only racks which lack the generation `missed`, or a failure, keep an entry open."""
         if missed > vertex.flushed_for:
             vertex.flushed_for, self.deliveries.has_news = missed, True
             self._traffic.sort_output()
@@ -148,11 +163,12 @@ class Closing:
     def retire(self, vertex: Vertex) -> None:
         """Marks an entry closed, and wakes the entries that waited for it."""
         vertex.closed = True
-        self._traffic.holds.deferring.pop(vertex, None)
+        self._traffic.holds.retire(vertex)
         self.behind_packets.pop(vertex, None)
         self.firm_refusal_ticks.pop(vertex, None)
         self._resuming.pop(vertex, None)
         self.deliveries.retire(vertex)
+        self.barriers.retire(vertex)
         self.examine([*self._resuming, *self.waits.retire(vertex)])
         if vertex.registers:
             self._custody.review(vertex.generation)
@@ -173,6 +189,8 @@ class Closing:
             self._traffic.holds.hold_again(vertex)
         may_go = vertex.holding and not self._must_wait(vertex)
         if may_go and vertex not in self.releasing:
+            if isinstance(vertex.entry.action, Deliver):
+                self.deliveries.pass_earlier(vertex)
             self._traffic.holds.release(vertex)
             self.examine(self.waits.behind(vertex))
             self.deliveries.has_news |= isinstance(vertex.entry.action, Deliver)
@@ -180,12 +198,8 @@ class Closing:
                 self.releasing[vertex] = None
         self._refuse_while_stuck(vertex)
         self.waits.review_backups(vertex)
-        if vertex.is_relocating and vertex.sources and vertex.generation.dead.issuperset(vertex.sources):
-            self.flush(vertex, vertex.generation.number)  # Or its port would wait until there is a leader.
-        if vertex.flushes:
-            self.flush(vertex, _flushed_by_all_sources(vertex))
-        elif end := self._resuming.get(vertex):
-            self.flush(vertex, 0 if end in self._traffic.buffer else end.vertex.flushed_for)
+        self._review_flush(vertex)
+        self.barriers.move_on(vertex)
         if self._is_behind_a_backlog(vertex):
             return
         if vertex.generation.buffered:
@@ -198,6 +212,21 @@ class Closing:
             self.behind_packets[vertex] = None
         else:
             self._close(vertex)
+
+    def _review_flush(self, vertex: Vertex) -> None:
+        """Sends `Flush` once nothing more is sure to come to an entry, behind what it has yet to run."""
+        missed = 0
+        if (end := self._resuming.get(vertex)) and not (end in self._traffic.buffer and vertex.next_hop(0)):
+            missed = 0 if end in self._traffic.buffer else end.vertex.flushed_for
+            if not (vertex.is_relocating or self._is_beside_its_rack(vertex)):
+                missed = max(missed, vertex.generation.number if vertex.entry.turn else 0)
+        elif not end and (vertex.flushes or vertex.entry.turn):
+            missed = _flushed_by_all_sources(vertex)
+        if missed > vertex.flushed_for and self._traffic.holds.has_caught_up(vertex):
+            self.flush(vertex, missed)
+
+    def _is_beside_its_rack(self, resume: Vertex) -> bool:
+        return all(hop.node in self._traffic.links.endpoints for hop in resume.hops())
 
     def review_refusals(self, generation: Generation) -> None:
         """Updates a generation's refusals at once, and not only when its entries are next examined."""
@@ -287,10 +316,11 @@ class Closing:
                 self._traffic.groups.send_buffered(place)
                 if place in self._traffic.buffer:
                     self.releasing[vertex] = None
+        self.barriers.move_on(vertex)
 
     def _may_yet_send(self, vertex: Vertex) -> bool:
         """Whether it has packets that wait for a link, or for a hop to return. Its edges must stay open."""
-        if vertex in self.releasing:
+        if vertex in self.releasing or vertex.leaving:
             return True
         for place in self._traffic.buffer.places_of(vertex):
             hops = vertex.entry.groups.get(place.group, ())
@@ -322,12 +352,16 @@ class Closing:
 
 
 def _flushed_by_all_sources(vertex: Vertex) -> int:
-    """Returns the newest generation for which a `Flush` has come on each of an entry's open edges, or 0."""
-    missed = []
-    for source, open_edges in Counter(vertex.sources).items():
+    """Returns the newest generation for which a `Flush` has come on each of an entry's open edges, or 0.
+
+    An entry for resumed packets awaits no edge that is down, or its port would wait until there is a leader.
+    """
+    generation, is_resumed, missed = vertex.generation, bool(vertex.entry.turn), []
+    awaited = (each for each in vertex.sources if not (is_resumed and each in generation.dead))
+    for source, open_edges in Counter(awaited).items():
         heard = sorted((each for edge, each in vertex.flushes.items() if edge.node == source), reverse=True)
         missed.append(heard[open_edges - 1] if len(heard) >= open_edges else 0)
-    return min(missed, default=0)
+    return min(missed, default=generation.number if is_resumed else 0)
 
 
 def _resumed_group(generation: Generation, resume: Resume, held: Mapping[int, Generation]) -> NoRoute | None:

@@ -30,14 +30,14 @@ from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig, Traffic
 from tasuki.forwarding.messages import (
+    BarrierReply,
     Bind,
-    Close,
     Commit,
     Confirm,
     DeadEnd,
     Doubt,
     EdgeMessage,
-    Flush,
+    InBand,
     Invite,
     LastDelivery,
     Message,
@@ -48,7 +48,6 @@ from tasuki.forwarding.messages import (
     Refuse,
     StreamMessage,
     Unbind,
-    Waited,
 )
 from tasuki.forwarding.node import RETRY_S, Binding, NodeRoutes, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
@@ -377,8 +376,10 @@ class NodeMachine(Inspection):
     def _receive_from_live(self, neighbour: str, generation: Generation, message: EdgeMessage) -> None:
         if isinstance(message, DeadEnd):
             self._dead_ends.hear(neighbour, generation, message)
-        elif isinstance(message, Close | Flush | Waited):
-            self._receive_on_edge(neighbour, generation, message)
+        elif isinstance(message, InBand):
+            self._closing.receive(neighbour, generation, message)
+        elif isinstance(message, BarrierReply):
+            self._closing.barriers.hear_reply(message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
             self._receive_about(neighbour, generation, message)
 
@@ -540,6 +541,7 @@ class NodeMachine(Inspection):
         return bool(
             self._closing.waits.needs_tick
             or self._closing.deliveries.needs_tick
+            or self._closing.barriers.needs_tick
             or self._custody.gates.needs_tick
             or self._dead_ends.needs_tick
             or self._doubts.needs_tick
@@ -700,17 +702,6 @@ class NodeMachine(Inspection):
             self._traffic.send(neighbour, Bind(generation.number))
             for message in waiting:
                 self._traffic.send(neighbour, message)
-
-    def _receive_on_edge(self, neighbour: str, generation: Generation, word: Close | Flush | Waited) -> None:
-        vertex = generation.vertices[word.entry] if 0 <= word.entry < len(generation.vertices) else None
-        if not (vertex and vertex.is_open and neighbour in vertex.sources):
-            return
-        if isinstance(word, Flush):
-            self._closing.receive_flush(neighbour, vertex, word)
-        elif isinstance(word, Waited):
-            self._traffic.groups.announce_age(vertex, word.age_s)
-        else:
-            self._closing.receive_close(neighbour, vertex)
 
     def _hang_up(self, neighbour: str) -> None:
         self.end_session(neighbour)

@@ -11,13 +11,17 @@ have ended, since the old routes and the new may have no node in common.
 No clock decides the order while nothing fails. A wait gets a time limit only on evidence that it may never
 end: a failure has hit the old routes on their way to another rack, or a rack that lacks the new routes keeps
 the old ones open. Such a rack sends `Flush` instead of `Close`, behind the other racks' last packets.
+
+Resumed packets have a `Deliver` for each turn. An entry on their way that loses its source, or that cannot
+close, sends `Flush` too. The port then waits only while resumed packets keep coming. It also goes on when its
+holds are nearly full. What comes after that is late.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import cast
 
-from tasuki.forwarding.entries import Deliver
+from tasuki.forwarding.entries import Deliver, Turn
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
@@ -27,9 +31,10 @@ from tasuki.forwarding.messages import Ending, LastDelivery
 class Deliveries:
     """`has_news` is set whenever some entry's wait may have ended."""
 
-    def __init__(self, traffic: Traffic) -> None:
+    def __init__(self, traffic: Traffic, account: Callable[[], None]) -> None:
         self.has_news = False
-        self._traffic = traffic
+        self._traffic, self._account = traffic, account
+        self._arrivals: dict[Vertex, int] = {}  # For each that waits, those of the resumed entries ahead.
         self._ticks_left: dict[Vertex, int] = {}  # For each open `Deliver`.
         self._is_leaving = False
         self._committed: dict[str, tuple[int, ...]] = {}
@@ -45,10 +50,17 @@ class Deliveries:
 
     def retire(self, vertex: Vertex) -> None:
         self.has_news |= self._ticks_left.pop(vertex, None) is not None
+        self._arrivals.pop(vertex, None)
 
     def must_wait(self, delivery: Vertex) -> bool:
         ending = Ending.OVER if self._is_leaving else self._ending_before(delivery)
         return ending is Ending.AWAITED or (ending is Ending.IN_DOUBT and self._ticks_left[delivery] > 0)
+
+    def pass_earlier(self, delivery: Vertex) -> None:
+        """Takes in that an entry waits no longer. Resumed packets that are still to come will be late."""
+        for other in self._resumed_before(delivery):
+            self._account()
+            other.is_passed = True
 
     def settle(self) -> list[Vertex]:
         """Answers what this node can, and returns the entries whose wait may have ended."""
@@ -67,6 +79,10 @@ class Deliveries:
 
     def tick(self) -> None:
         for vertex in list(self._timed()):
+            self._account()
+            arrivals = sum(each.arrivals for each in self._resumed_before(vertex))
+            if arrivals != self._arrivals.get(vertex, 0):
+                self._arrivals[vertex], self._ticks_left[vertex] = arrivals, PATIENCE_TICKS
             self._ticks_left[vertex] -= 1
             self.has_news |= not self._ticks_left[vertex]
 
@@ -78,7 +94,7 @@ class Deliveries:
     def awaited(self) -> Iterator[str]:
         """Yields the neighbours whose silence would keep a port waiting."""
         for vertex in self._ticks_left:
-            if _action(vertex).resumes:
+            if vertex.entry.turn:
                 yield from _live_sources(vertex)
         for deployment, endings in self._endings.items():
             if racks := {rack for (rack, _), ending in endings.items() if ending is Ending.AWAITED}:
@@ -154,16 +170,22 @@ class Deliveries:
         """Says how far the slowest of the entries that a `Deliver` follows has come."""
         known = self._endings.get(delivery.generation.routes.deployment, {})
         elsewhere = (known.get(key, Ending.OVER) for key in _earlier_ports(delivery))
+        has_room = delivery.generation.routes.deployment not in self._traffic.holds.nearly_full()
         here = (
             _ending_of(other, delivery.generation.number)
             for other in self._ticks_left
-            if _delivers_before(other, delivery)
+            if _delivers_before(other, delivery) and (has_room or not other.entry.turn)
         )
         return min((*elsewhere, *here), default=Ending.OVER)
 
+    def _resumed_before(self, delivery: Vertex) -> list[Vertex]:
+        return [each for each in self._ticks_left if each.entry.turn and _delivers_before(each, delivery)]
+
     def _timed(self) -> Iterator[Vertex]:
+        """A rack that is cut off gets no packets, and keeps its patience for resumed ones meanwhile."""
         for vertex, left in self._ticks_left.items():
-            if left and vertex.holding and self._ending_before(vertex) is Ending.IN_DOUBT:
+            is_in_doubt = left and vertex.holding and self._ending_before(vertex) is Ending.IN_DOUBT
+            if is_in_doubt and (vertex.held or _live_sources(vertex) or not self._resumed_before(vertex)):
                 yield vertex
 
 
@@ -178,8 +200,8 @@ def _earlier_ports(delivery: Vertex) -> tuple[tuple[str, int], ...]:
 def _ending_of(open_delivery: Vertex, later_generation: int) -> Ending:
     if open_delivery.held:
         return Ending.AWAITED
-    if _action(open_delivery).resumes and not _live_sources(open_delivery):
-        return Ending.OVER  # Its edges are only down, and may stay open until there is a leader.
+    if open_delivery.entry.turn and not _live_sources(open_delivery):
+        return Ending.IN_DOUBT  # Its edges are only down, and may stay open until there is a leader.
     return Ending.IN_DOUBT if open_delivery.flushed_for >= later_generation else Ending.AWAITED
 
 
@@ -187,8 +209,8 @@ def _live_sources(delivery: Vertex) -> set[str]:
     return set(delivery.sources) - delivery.generation.dead
 
 
-def _turn(delivery: Vertex) -> tuple[int, int]:
-    return delivery.generation.number, _action(delivery).resumes or delivery.generation.number
+def _turn(delivery: Vertex) -> tuple[int, bool, Turn]:
+    return delivery.generation.number, not delivery.entry.turn, delivery.entry.turn
 
 
 def _delivers_before(first: Vertex, second: Vertex) -> bool:

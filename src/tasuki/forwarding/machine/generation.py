@@ -105,14 +105,16 @@ class Vertex:
     time. `deferred_from_s` is then what its generation's `run_s` was at its first turn since.
 
     `sent_to` and `received_from` have the neighbours with which it has exchanged packets, and `hops_in_use`
-    the hop that each ordered group has last chosen. An `Ingress` at a dead end `is_held_back`.
-    A `Run` that `is_handed_on` leaves its packets to a later generation. See `waits.py`.
+    the hop that each group has last chosen. The groups in `leaving` await a barrier, and an entry `is_passed`
+    from when later packets may pass its own until it gets more. See `barriers.py`. An `Ingress` at a dead end
+    `is_held_back`. A `Run` that `is_handed_on` leaves its packets to a later generation. See `waits.py`.
 
     `flushes` has the last `Flush.missed` of each edge that leads here, and `flushed_for` the last that has
     come by all of them. `waited_s` is the age of the last packets of an entry that `is_relocating`.
     """
 
     __slots__ = (
+        "arrivals",
         "closed",
         "deferred_from_s",
         "duty",
@@ -133,8 +135,10 @@ class Vertex:
         "is_a_dead_end",
         "is_handed_on",
         "is_held_back",
+        "is_passed",
         "is_unsorted",
         "lanes",
+        "leaving",
         "received_from",
         "registers",
         "runner",
@@ -164,6 +168,9 @@ class Vertex:
         self.held: deque[Batch] = deque()
         self.has_backlog = False
         self.hops_in_use: dict[int, Hop] = {}
+        self.leaving: frozenset[int] = _NONE
+        self.is_passed = entry.is_passed
+        self.arrivals = 0
         self.is_a_dead_end = self.is_held_back = self.is_handed_on = False
         self.sent_to: frozenset[str] = _NONE
         self.received_from: frozenset[str] = _NONE
@@ -245,7 +252,11 @@ class Vertex:
 
     def _takes_packets(self, group: int) -> bool:
         """Whether a group sends packets on, drops them, or is where they are to await an endpoint."""
-        return bool(self.next_hop(group)) or self.drops(group) or self.lacks_an_invited_endpoint(group)
+        return self.has_a_hop(group) or self.drops(group) or self.lacks_an_invited_endpoint(group)
+
+    def has_a_hop(self, group: int) -> bool:
+        """Whether a group sends packets on, or will as soon as its barrier has ended."""
+        return group in self.leaving or bool(self.next_hop(group))
 
     def next_hop(self, group: int) -> Hop | None:
         """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake.
@@ -257,7 +268,7 @@ class Vertex:
         With a register ahead, a backup is kept while it lives. A better hop that has returned may be faster,
         and the packets on the backup would be lost as overtaken. See `waits.py` for a backup that refuses.
         """
-        if self.is_held_back:
+        if self.is_held_back or group in self.leaving:
             return None
         live, refused = list(filter(self.is_live, self.entry.groups.get(group, ()))), self.generation.refused
         if (kept := self.kept_backup(group)) is not None:
@@ -273,7 +284,7 @@ class Vertex:
 
     def kept_backup(self, group: int) -> Hop | None:
         """The backup that an ordered group has sent packets to, if it lives and so does a better hop."""
-        kept = self.hops_in_use.get(group)
+        kept = self.hops_in_use.get(group) if group in self.ordered_groups else None
         if kept is None or kept.node not in self.sent_to or not self.is_live(kept):
             return None
         return kept if kept != next(filter(self.is_live, self.entry.groups[group])) else None
@@ -320,7 +331,7 @@ def _stuck_at(vertex: Vertex, group: int) -> tuple[int, int] | None:
     """Names a place of buffered packets for the leader, unless they have a hop and only wait their turn."""
     if group == UNRUN and isinstance(vertex.entry.action, Ingress):
         return (vertex.index, 0) if vertex.buffers_all else None
-    return None if vertex.is_open and vertex.next_hop(group) else (vertex.index, group)
+    return None if vertex.is_open and vertex.has_a_hop(group) else (vertex.index, group)
 
 
 class Generation:
@@ -361,6 +372,7 @@ class Generation:
         self.buffered: set[tuple[int, int]] = set()
         streams = (vertex for vertex in self.vertices if vertex.entry.watched)
         self._stream_neighbours = frozenset(each for vertex in streams for each in vertex.neighbours())
+        self._has_turns = any(entry.turn for entry in routes.entries)
         self._faultless = Progress(Phase.INSTALLED)
 
     @property
@@ -467,7 +479,7 @@ class Generation:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
         is_wholly_open = self.awake and not self.superseded and 0 < self.open_vertices == len(self.vertices)
         is_unsettled = self.unbound or self.recovering or self.refused or self.is_doubted
-        if is_wholly_open and not (is_unsettled or self.routes.relocating):
+        if is_wholly_open and not (is_unsettled or self._has_turns):
             # This is the case for all but a few of the hundreds of generations on a spine.
             return self._stream_neighbours
         return self._awaited_amid_changes()
@@ -486,5 +498,5 @@ class Generation:
             # A stream's messages outlast its edges, and a holder may still be waiting for one.
             if vertex.entry.watched and (self.superseded or not vertex.closed):
                 yield from (each for each in vertex.neighbours() if each not in self.recovering)
-            elif vertex.is_relocating:  # A port may be waiting for it to close.
+            elif vertex.entry.turn:  # A port may be waiting for it to close.
                 yield from set(vertex.sources) - self.dead

@@ -57,6 +57,7 @@ class Rebinding:
             may_return = True
         elif neighbour in generation.live_neighbours() and neighbour not in generation.loading:
             may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
+            self._closing.barriers.lose_source(generation, neighbour)
         else:
             return
         if generation.superseded or not may_return:
@@ -149,9 +150,10 @@ class Rebinding:
 
     def _refresh(self, generation: Generation) -> None:
         """Brings the packet loop's rules up to date, and has every entry examined."""
-        self._closing.account()  # An ordered group's hop depends on where it has sent packets.
+        self._closing.account()  # A group's hop depends on where it has sent packets.
         for vertex in generation.vertices:
             if vertex.is_open:
+                self._closing.barriers.review_hops(vertex)
                 self._traffic.open(vertex)
         self._closing.examine(generation.vertices)
         self._closing.deliveries.review()

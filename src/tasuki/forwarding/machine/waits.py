@@ -18,7 +18,7 @@ time-out decides only how many packets are lost: `marks.py` keeps late packets f
 
 from typing import cast
 
-from tasuki.forwarding.entries import UNRUN, Run
+from tasuki.forwarding.entries import UNRUN, Hop, Run
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import NoRoute
 
@@ -92,15 +92,16 @@ class Waits:
         else:
             self._backup_ticks_left.pop(vertex, None)
 
-    def leave_backups(self) -> list[Vertex]:
-        """To be called at each tick. Returns the entries that have given a backup up, and need new rules."""
+    def leave_backups(self) -> dict[Vertex, list[Hop]]:
+        """To be called at each tick. Returns the backups that entries have given up. They need new rules."""
         self._backup_ticks_left = {vertex: left - 1 for vertex, left in self._backup_ticks_left.items()}
         impatient = [vertex for vertex, left in self._backup_ticks_left.items() if not left]
         for vertex in impatient:
             del self._backup_ticks_left[vertex]
-            for group in _groups_on_refusing_backups(vertex):
-                del vertex.hops_in_use[group]
-        return impatient
+        return {
+            vertex: [vertex.hops_in_use.pop(group) for group in _groups_on_refusing_backups(vertex)]
+            for vertex in impatient
+        }
 
     def _is_patient(self, vertex: Vertex) -> bool:
         return self._ticks_left.get(vertex) != 0

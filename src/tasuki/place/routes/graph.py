@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from tasuki.forwarding import TO_STANDBY, Action, Entry, Forward, Hop, Ingress, Run
+from tasuki.forwarding import TO_STANDBY, Action, Entry, Forward, Hop, Ingress, Run, Turn
 from tasuki.p4 import PASS_PORT
 from tasuki.place.routes.paths import Path
 
@@ -31,6 +31,8 @@ class Vertex(NamedTuple):
     groups: NextHopGroups
     watched: bool = False
     lane: int | None = None
+    turn: Turn = ()
+    is_passed: bool = False
 
 
 class Graph:
@@ -41,9 +43,18 @@ class Graph:
         self.counts: dict[str, int] = defaultdict(int)
         self._numbers: dict[Vertex, int] = {}
 
-    def add(self, node: str, action: Action, groups: NextHopGroups = (), *, lane: int | None = None) -> int:
+    def add(
+        self,
+        node: str,
+        action: Action,
+        groups: NextHopGroups = (),
+        *,
+        lane: int | None = None,
+        turn: Turn = (),
+        is_passed: bool = False,
+    ) -> int:
         """Returns the number of this vertex, which is added unless the graph has it already."""
-        vertex = Vertex(node, action, groups, lane=lane)
+        vertex = Vertex(node, action, groups, False, lane, turn, is_passed)
         number = self._numbers.setdefault(vertex, len(self.vertices))
         if number == len(self.vertices):
             self.vertices.append(vertex)
@@ -57,7 +68,7 @@ class Graph:
     def follow(self, path: Path, end: int) -> int:
         """Adds vertices with no backups that lead along a path to `end`. Returns the one on `path[1]`."""
         for node in path[-2:0:-1]:
-            end = self.forward(node, (end,))
+            end = self.add(node, _FORWARD, ((0, (end,)),), turn=self.vertices[end].turn)
         return end
 
     def stream(self, path: Path, actions: Sequence[Action]) -> None:
@@ -142,7 +153,10 @@ class Graph:
             groups = {
                 port: tuple([hops[number] for number in next_hops]) for port, next_hops in vertex.groups
             }
-            entries[vertex.node].append(Entry(vertex.action, groups, tuple(senders), vertex.watched))
+            entry = Entry(
+                vertex.action, groups, tuple(senders), vertex.watched, vertex.turn, vertex.is_passed
+            )
+            entries[vertex.node].append(entry)
         return {node: tuple(rows) for node, rows in entries.items()}
 
 

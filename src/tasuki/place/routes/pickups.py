@@ -1,22 +1,22 @@
 """Routes for the packets that are buffered where an earlier generation has no route.
 
-Buffered packets are older than other packets of their flow that may be in flight, and would be dropped at a
-register that the newer packets had reached first. So they get entries of their own as far as their last
-register. Those entries close behind them, and the register's other entries wait for that.
+Buffered packets are older than other packets of their flow that may be in flight. So they get entries of
+their own as far as their port, one set for each *turn*. Those entries close behind them, and the port takes
+the turns in order, and then its other packets.
 
-Packets that a rack's own switch has kept for it get a `Deliver` of their own, for which its port waits. They
-keep their turn there however often they are picked up.
+All that have a register ahead share one turn, the last. The register's entry for them sorts them by their
+marks, and its other entries wait for that.
 
 Packets that must go on waiting are *relocated* off draining switches, which could not empty otherwise.
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Run, Turn
 from tasuki.place.model import PickUp
 from tasuki.place.routes.graph import Graph, NextHops
 from tasuki.place.routes.paths import Path, Pathfinder
@@ -27,35 +27,48 @@ def pick_up(
     finder: Pathfinder,
     draining: frozenset[str],
     endpoints: Mapping[int, str],
-    pickups: Iterable[PickUp],
+    pickups: Sequence[PickUp],
     stateful_segments: Container[int],
 ) -> None:
     """Adds a route for each pick-up, to an ECMP path or a port.
 
     As far as that it has no backups: if it breaks, packets are buffered again.
     """
-    carrying, copier = graph.carrying_vertices(), _Copier(graph, finder, stateful_segments)
+    carrying, copier = graph.carrying_vertices(), _Copier(graph, finder, stateful_segments, pickups)
     for number, pickup in enumerate(pickups, start=1):
         if pickup.goal is None:
             graph.add(pickup.node, pickup.resume)
             continue
-        relocator = _Relocator(graph, finder, draining, pickup.node, lane=-number)
+        relocator = _Relocator(graph, finder, draining, pickup.node, -number, pickup.turn)
         next_hops: NextHops | None = None
-        goals: list[int] = []
-        if isinstance(pickup.goal, Run):
-            goals = [each for each in carrying if graph.vertices[each].action == pickup.goal]
-        elif (rack := endpoints[pickup.goal.port]) not in finder.view.absent:
-            in_turn = Deliver(pickup.goal.port, pickup.goal.resumes or pickup.resume.generation)
+        goal = Deliver(pickup.goal.port) if isinstance(pickup.goal, Deliver) else pickup.goal
+        goals = [each for each in carrying if graph.vertices[each].action == goal]
+        may_be_passed, keeps_its_turn = bool(goals), False
+        if isinstance(pickup.goal, Deliver) and (rack := endpoints[pickup.goal.port]) in finder.view.absent:
+            goals = []
+        elif isinstance(pickup.goal, Deliver):
+            awaited = Deliver(pickup.goal.port, pickup.goal.resumes or pickup.resume.generation)
             if pickup.awaits_a_rack:
-                next_hops = relocator.to_await(rack, in_turn)
-            if next_hops is None:
-                is_beside = pickup.node in finder.view.beside(rack)
-                goals = [graph.add(rack, in_turn if is_beside else Deliver(in_turn.port))]
-        for goal in sorted(goals, key=lambda goal: finder.view.hops(pickup.node, graph.vertices[goal].node)):
-            if path := finder.find_round(pickup.node, graph.vertices[goal].node, draining):
-                next_hops = (graph.follow(path, copier.copy(goal)),)
+                next_hops = relocator.to_await(rack, awaited)
+                keeps_its_turn = bool(next_hops)
+            if next_hops is not None:
+                goals = []
+            elif pickup.node in finder.view.beside(rack):
+                goals = [graph.add(rack, awaited, turn=pickup.turn)]
+            else:
+                goals = [graph.add(rack, goal)]
+        for end in sorted(goals, key=lambda end: finder.view.hops(pickup.node, graph.vertices[end].node)):
+            if path := finder.find_round(pickup.node, graph.vertices[end].node, draining):
+                next_hops = (graph.follow(path, own := copier.copy(end, pickup)),)
+                keeps_its_turn = bool(graph.vertices[own].turn)
                 break
-        graph.add(pickup.node, pickup.resume, ((0, next_hops or relocator.to_await_a_route() or ()),))
+        graph.add(
+            pickup.node,
+            pickup.resume,
+            ((0, next_hops or relocator.to_await_a_route() or ()),),
+            turn=pickup.turn,
+            is_passed=pickup.is_passed or (may_be_passed and not keeps_its_turn),
+        )
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +83,7 @@ class _Relocator:
     draining: frozenset[str]
     start: str
     lane: int
+    turn: Turn
 
     def to_await(self, rack: str, delivery: Deliver) -> NextHops | None:
         """Prefers a switch of the rack, which needs no leader to deliver the packets."""
@@ -79,7 +93,7 @@ class _Relocator:
         for leaf in self._by_preference(leaves):
             path = self.finder.find_round(self.start, leaf, self.draining)
             if path and _has_room(self.graph, self.finder, path[1:]):
-                return self._along(path, (self.graph.add(rack, delivery),))
+                return self._along(path, (self.graph.add(rack, delivery, turn=self.turn),))
         return None if leaves - self.draining else self.to_await_a_route()
 
     def to_await_a_route(self) -> NextHops | None:
@@ -95,7 +109,7 @@ class _Relocator:
 
     def _along(self, path: Path, next_hops: NextHops) -> NextHops:
         for node in path[:0:-1]:
-            next_hops = (self.graph.add(node, Forward(), ((0, next_hops),), lane=self.lane),)
+            next_hops = (self.graph.add(node, Forward(), ((0, next_hops),), lane=self.lane, turn=self.turn),)
         return next_hops
 
 
@@ -106,41 +120,58 @@ def _has_room(graph: Graph, finder: Pathfinder, nodes: Iterable[str]) -> bool:
 
 
 class _Copier:
-    """Copies the way from a vertex to its last register. Its backups are shared with all other packets.
+    """Copies the ways from a vertex to the ports, for one turn. Backups are shared with all other packets.
 
     All copies of a stateful `Run` with one action are one entry, which can put their packets in order.
     """
 
-    def __init__(self, graph: Graph, finder: Pathfinder, stateful_segments: Container[int]) -> None:
+    def __init__(
+        self, graph: Graph, finder: Pathfinder, stateful_segments: Container[int], pickups: Iterable[PickUp]
+    ) -> None:
         self._graph, self._finder, self._stateful_segments = graph, finder, stateful_segments
-        self._copies: dict[int | Run, int] = {}
+        self._last_turn = (*max((each.turn for each in pickups), default=()), 1)
+        self._copies: dict[tuple[int | Run, Turn], int] = {}
 
-    def copy(self, start: int) -> int:
-        """Returns the copy of a vertex. It is the vertex itself if none is needed, or there is no room."""
-        originals = self._uncopied(start)
-        nodes = (self._graph.vertices[number].node for number in originals)
-        for number in originals if _has_room(self._graph, self._finder, nodes) else ():
-            node, action, groups, *_ = self._graph.vertices[number]
-            copied = tuple((group, self._with_copy(group, hops)) for group, hops in groups)
-            if run := self._stateful_run(number):
-                if run not in self._copies:
-                    self._copies[run] = self._graph.add(node, replace(run, is_resumed=True), copied)
-            else:
-                self._copies[number] = self._graph.add(node, action, copied)
-        return self._copy_of(start)
+    def copy(self, start: int, pickup: PickUp) -> int:
+        """Returns the copy of a vertex. It is the vertex itself if none is needed, or there is no room.
 
-    def _with_copy(self, group: int, hops: NextHops) -> NextHops:
-        return (self._copy_of(hops[0]), *hops[1:]) if hops and group != TO_STANDBY else hops
+        If there is room only as far as the last register, the copy ends there.
+        """
+        if self._graph.vertices[start].turn:
+            return start
+        ways = self._ways_from(start)
+        to_registers = self._leading_to_registers(ways)
+        turn = self._last_turn if to_registers else pickup.turn
+        # The next `Ingress` takes over what a rack has buffered, so no port need wait for that.
+        is_at_a_rack = pickup.node in self._finder.view.network.fabric.endpoints
+        for originals in [to_registers] if is_at_a_rack and not to_registers else [ways, to_registers]:
+            lacking = [number for number in sorted(originals) if self._copy_of(number, turn) == number]
+            if _has_room(self._graph, self._finder, (self._graph.vertices[each].node for each in lacking)):
+                for number in lacking:
+                    self._add_copy(number, turn)
+                break
+        return self._copy_of(start, turn)
 
-    def _copy_of(self, number: int) -> int:
-        return self._copies.get(self._stateful_run(number) or number, number)
+    def _add_copy(self, number: int, turn: Turn) -> None:
+        node, action, groups, *_ = self._graph.vertices[number]
+        if run := self._stateful_run(number):
+            action = replace(run, is_resumed=True)
+        if (key := (run or number, turn)) not in self._copies:
+            copied = tuple(
+                (group, (self._copy_of(hops[0], turn), *hops[1:]) if hops and group != TO_STANDBY else hops)
+                for group, hops in groups
+            )
+            self._copies[key] = self._graph.add(node, action, copied, turn=turn)
+
+    def _copy_of(self, number: int, turn: Turn) -> int:
+        return self._copies.get((self._stateful_run(number) or number, turn), number)
 
     def _stateful_run(self, number: int) -> Run | None:
         action = self._graph.vertices[number].action
         return action if isinstance(action, Run) and action.segment in self._stateful_segments else None
 
-    def _uncopied(self, start: int) -> list[int]:
-        """Lists the vertices that lead to a register and have no copy, in postorder."""
+    def _ways_from(self, start: int) -> dict[int, list[int]]:
+        """Finds the vertices that packets reach from one while nothing fails, each with those after it."""
         onward: dict[int, list[int]] = {}
         ahead = [start]
         while ahead:
@@ -148,8 +179,11 @@ class _Copier:
                 groups = self._graph.vertices[number].groups
                 onward[number] = [hops[0] for group, hops in groups if hops and group != TO_STANDBY]
                 ahead += onward[number]
-        ordered: set[int] = set()
-        for number in sorted(onward):
-            if self._stateful_run(number) or not ordered.isdisjoint(onward[number]):
-                ordered.add(number)
-        return [number for number in sorted(ordered) if self._copy_of(number) == number]
+        return onward
+
+    def _leading_to_registers(self, ways: Mapping[int, list[int]]) -> set[int]:
+        found: set[int] = set()
+        for number in sorted(ways):
+            if self._stateful_run(number) or not found.isdisjoint(ways[number]):
+                found.add(number)
+        return found

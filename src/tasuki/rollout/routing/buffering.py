@@ -32,6 +32,7 @@ from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import custody
 from tasuki.rollout.routing.relocations import relocations
+from tasuki.rollout.routing.turns import turns
 from tasuki.rollout.view.giving_up import in_service_on_return, is_gone
 from tasuki.rollout.view.situation import Situation
 
@@ -63,17 +64,16 @@ def needs_pickup(situation: Situation, deployment: str) -> bool:
 
 
 def would_overtake(situation: Situation, pending: Generation) -> bool:
-    """Say whether switches buffer packets for a register, and a generation was laid before that was known.
+    """Say whether switches buffer packets, and a generation was laid before that was known.
 
-    Its packets would meet the register first, and the buffered ones would be dropped as `overtaken`.
+    Its packets would pass them. They would be dropped as `overtaken` at a register, or reach their port late.
     """
     for generation in situation.state.generations_of(pending.deployment):
         release = situation.state.release(generation.release)
         for group in _not_resumed(situation, generation, buffering_groups(situation, generation)):
             if release is None or group.node not in situation.fabric.switches:
                 continue
-            goal = _goal(generation, group)
-            if goal and has_register_ahead(release, goal) and not _resumes(pending, generation, group):
+            if _goal(generation, group) and not _resumes(pending, generation, group):
                 return True
     return False
 
@@ -265,19 +265,23 @@ def pickups(situation: Situation, deployment: str, release: Release) -> tuple[Pi
         groups = list(buffering_groups(situation, generation))
         if generation is state.current(deployment):
             groups += _groups_without_route(situation, generation)
-            if release.chain.stateful_segments:  # A later generation would resume their packets too late.
-                groups += _groups_without_route(situation, generation, situation.observed.down)
+            # A later generation would resume the packets for silent hops too late.
+            silent = situation.observed.down.keys() - generation.gone_endpoints
+            groups += _groups_without_route(situation, generation, silent)
             groups += _still_filling(situation, generation)
             groups += _before_unjoined_racks(situation, generation)
         begun = state.release(generation.release)
         if is_troubled and begun and begun.build == release.build:
             groups += _owners_without_cells(situation, generation, begun)
-        for group in _not_resumed(situation, generation, dict.fromkeys(groups)):
+        groups = _not_resumed(situation, generation, dict.fromkeys(groups))
+        ranked, is_passed = turns(generation, groups), generation is not state.current(deployment)
+        for group in groups:
             goal = _goal(generation, group)
             can_finish = begun is not None and goal is not None and _can_finish(release, begun, goal)
             resume = Resume(generation.number, group.entry, group.number)
             awaits_a_rack = isinstance(goal, Deliver) and goal.port in silent_ports
-            found.append(PickUp(group.node, resume, goal if can_finish else None, awaits_a_rack))
+            goal = goal if can_finish else None
+            found.append(PickUp(group.node, resume, goal, awaits_a_rack, ranked[group], is_passed))
     return tuple(found)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Container, Mapping
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
 from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.node import LATE
 from tasuki.forwarding.packets import Event, Loop
 
 # About what it takes to move a packet.
@@ -42,6 +43,8 @@ class Books:
                 self._vertices[tag].generation.recent_work_s += count / 1e6
             elif event - Event.DEPARTED in deliveries:
                 self.count_out(tag, "delivered", count)
+                if (delivery := self._vertices.get(tag)) and delivery.is_passed:
+                    self.count_late(delivery, count)
             elif event >= Event.DEPARTED:
                 if neighbour := self._links.neighbours.get(event - Event.DEPARTED):
                     self._count_departures(self._vertices[tag], neighbour, count)
@@ -66,6 +69,9 @@ class Books:
         else:
             self.book(vertex, -packets)
             self.counts[vertex.generation.routes.deployment][reason] += packets
+
+    def count_late(self, vertex: Vertex, packets: int) -> None:
+        self.count_outside(vertex.generation.routes.deployment, LATE, packets)
 
     def count_outside(self, deployment: str, reason: str, lost: int) -> None:
         """Counts lost digests, and drops before a packet has entered a generation or after it has left."""
@@ -107,6 +113,8 @@ class Books:
         generation = vertex.generation
         self.cross(vertex.tag, neighbour, -packets)
         generation.received[neighbour] += packets
+        vertex.arrivals += packets
+        vertex.is_passed &= not vertex.entry.groups  # All that comes to a `Deliver` is as old as the rest.
         if neighbour not in vertex.received_from:
             vertex.received_from |= {neighbour}
         generation.recent_work_s += packets * _PACKET_S

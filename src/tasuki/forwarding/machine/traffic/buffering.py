@@ -8,6 +8,7 @@ import heapq
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.generation import Vertex
@@ -36,10 +37,20 @@ class NoRoute(NamedTuple):
     group: int
 
 
-class _Lot(NamedTuple):
+@dataclass(slots=True)
+class _Lot:
     number: int
     batch: Batch
     since_s: float
+    is_late: bool
+
+
+class Taken(NamedTuple):
+    """Some packets that leave a buffer. They are late if later ones may have passed them meanwhile."""
+
+    batch: Batch
+    age_s: float
+    is_late: bool
 
 
 class PacketBuffer:
@@ -75,7 +86,8 @@ class PacketBuffer:
         if not self._make_room(end, batch):
             return False
         self._newest_lot += 1
-        self._open(end).append(_Lot(self._newest_lot, batch, self._clock_s - end.vertex.waited_s))
+        since_s = self._clock_s - end.vertex.waited_s
+        self._open(end).append(_Lot(self._newest_lot, batch, since_s, end.vertex.is_passed))
         return True
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
@@ -83,7 +95,7 @@ class PacketBuffer:
         if not self.put(end, batch):
             return False
         lots = self._lots[end]
-        lots.appendleft(lots[0]._replace(batch=lots.pop().batch))
+        lots.appendleft(replace(lots[0], batch=lots.pop().batch))
         return True
 
     def move(self, end: NoRoute, to: NoRoute) -> int:
@@ -100,16 +112,17 @@ class PacketBuffer:
         self._open(to).extendleft(reversed(lots))
         return sum(lot.batch.packets for lot in lots)
 
-    def take_one_turn(self, end: NoRoute) -> list[Batch]:
-        return [piece for _, piece in self.take_one_turn_with_ages(end)]
+    def mark_late(self, end: NoRoute) -> None:
+        for lot in self._lots.get(end, ()):
+            lot.is_late = True
 
-    def take_one_turn_with_ages(self, end: NoRoute) -> list[tuple[float, Batch]]:
-        pieces, turn_bytes = [], 0
+    def take_one_turn(self, end: NoRoute) -> list[Taken]:
+        taken, turn_bytes = [], 0
         while end in self._lots and turn_bytes < TURN_BYTES:
-            age_s = self._clock_s - self._lots[end][0].since_s
-            pieces.append((age_s, piece := self.take(end)))
-            turn_bytes += piece.frame_bytes
-        return pieces
+            lot = self._lots[end][0]
+            taken.append(Taken(self.take(end), self._clock_s - lot.since_s, lot.is_late))
+            turn_bytes += lot.batch.frame_bytes
+        return taken
 
     def take(self, end: NoRoute) -> Batch:
         """Some of the packets that have waited longest."""

@@ -3,8 +3,9 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import chain, groupby
-from operator import itemgetter
+from operator import attrgetter
 
+from tasuki.forwarding.entries import TO_STANDBY, UNRUN
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.traffic.books import Books
@@ -70,6 +71,8 @@ class Groups:
 
     def resume(self, vertex: Vertex, end: NoRoute) -> None:
         """Moves one turn's worth of buffered packets out of their generation's books, and into this entry."""
+        if vertex.entry.is_passed:
+            self._buffer.mark_late(end)
         while not vertex.entry.groups and end in self._buffer:
             self._books.count_out(end.vertex.tag, "switch_failure", self._buffer.take(end).packets)
         if vertex.waits(0) or (vertex.lacks_an_invited_endpoint(0) and not vertex.drops(0)):
@@ -91,12 +94,16 @@ class Groups:
 
     def _take_one_turn(self, end: NoRoute, sender: Vertex) -> Iterator[list[Batch]]:
         """Yields buffered packets for an entry to send at once. Relocated packets go behind their age."""
+        taken = self._buffer.take_one_turn(end)
+        has_register_ahead = end.group in (*end.vertex.ordered_groups, UNRUN, TO_STANDBY)  # Marks decide.
+        if not has_register_ahead and (late := sum(each.batch.packets for each in taken if each.is_late)):
+            self._books.count_late(sender, late)
         if not sender.is_relocating:
-            yield self._buffer.take_one_turn(end)
+            yield [each.batch for each in taken]
             return
-        for age_s, of_one_age in groupby(self._buffer.take_one_turn_with_ages(end), itemgetter(0)):
+        for age_s, of_one_age in groupby(taken, attrgetter("age_s")):
             self.announce_age(sender, age_s)
-            yield [piece for _, piece in of_one_age]
+            yield [each.batch for each in of_one_age]
 
     def _send_on(self, place: NoRoute, pieces: list[Batch]) -> None:
         """The group must have a live hop."""

@@ -32,7 +32,10 @@ class Holds:
         self, loop: Loop, books: Books, rules: Rules, buffer: PacketBuffer, sort_output: Callable[[], None]
     ) -> None:
         self.size_bytes: Counter[str] = Counter()
+        self.is_filling = False
+        """Set when some deployment's packets come to a hold that is nearly full."""
         self.deferring: dict[Vertex, float] = {}
+        self._ahead: dict[Vertex, int] = {}  # See `has_caught_up`.
         self._loop, self._books, self._rules, self._buffer = loop, books, rules, buffer
         self._sort_output = sort_output
 
@@ -41,6 +44,7 @@ class Holds:
         if has_room(size_bytes, deployment, self.size_bytes, MOST_HELD_BYTES):
             self.note(vertex, size_bytes)
             vertex.held += batch.pieces(self._loop, LARGEST_PIECE_BYTES)
+            self.is_filling |= deployment in self.nearly_full()
         else:
             self._books.count_out(vertex.tag, "hold_overflow", batch.packets)
 
@@ -48,6 +52,19 @@ class Holds:
         """Returns the deployments that have no room to hold a third more."""
         sizes = self.size_bytes
         return [name for name, size in sizes.items() if not has_room(size // 3, name, sizes, MOST_HELD_BYTES)]
+
+    def has_caught_up(self, vertex: Vertex) -> bool:
+        """Says whether an entry has run the packets that it had deferred when this was first asked."""
+        if vertex in self.deferring and vertex not in self._ahead:
+            self._ahead[vertex] = sum(batch.packets for batch in vertex.held)
+        if vertex in self.deferring and self._ahead[vertex] > 0:
+            return False
+        self._ahead.pop(vertex, None)
+        return True
+
+    def retire(self, vertex: Vertex) -> None:
+        self.deferring.pop(vertex, None)
+        self._ahead.pop(vertex, None)
 
     def release(self, vertex: Vertex) -> None:
         """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
@@ -58,6 +75,7 @@ class Holds:
         self._rules.open(vertex)
         while held and turn_bytes < TURN_BYTES and not self._loop.has_deferred():
             turn_bytes += len(held[0].records)
+            self._count_ahead(vertex, -held[0].packets)
             held.popleft().put_back(self._loop)
             self._books.uncounted = self._books.unstamped = True
         self.note(vertex, -turn_bytes)
@@ -88,6 +106,7 @@ class Holds:
         for piece in reversed(batch.pieces(self._loop, LARGEST_PIECE_BYTES)):
             vertex = vertices[piece.place[0]]
             vertex.held.appendleft(piece)
+            self._count_ahead(vertex, piece.packets)
             self.note(vertex, len(piece.records))
             deferring[vertex] = None
         for vertex in deferring:
@@ -106,6 +125,10 @@ class Holds:
         self.size_bytes[deployment := vertex.generation.routes.deployment] += size_bytes
         if not self.size_bytes[deployment]:
             del self.size_bytes[deployment]
+
+    def _count_ahead(self, vertex: Vertex, packets: int) -> None:
+        if vertex in self._ahead:
+            self._ahead[vertex] += packets
 
     def _sort(self, vertex: Vertex) -> None:
         """Puts resumed packets, which have come from several places, in the order in which they entered."""

@@ -90,7 +90,7 @@ class Ports:
         if backlog in self._buffer and entrance.has_input and entrance.buffers_all:
             return False
         self._rules.open_to_its_backlog(entrance)
-        for batch in self._buffer.take_one_turn(backlog):
+        for batch, *_ in self._buffer.take_one_turn(backlog):
             self._books.count_in(entrance, "entered", -batch.packets)
             self._enter(entrance, batch.records)
         self._sort_output()

@@ -88,7 +88,7 @@ class Rules:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
         exit_, hops = None, vertex.entry.groups.get(group, ())
         first = hops.index(chosen) if (chosen := vertex.next_hop(group)) else 0
-        if chosen and group in vertex.ordered_groups:
+        if chosen:
             vertex.hops_in_use[group] = chosen
         for hop in filter(vertex.is_live, reversed(hops[first:])):
             tag = vertex.generation.routes.first_tags[hop.node] + hop.entry

@@ -1,0 +1,36 @@
+# Order at a port after a failure
+
+## The problem
+
+With both leaves of a rack paused for 6 s, about 630 of 5,208 packets arrived behind ones that were sent up to 4.7 s later. A failure leaves a flow's packets in several buffers, and a repair let them all go at once.
+A new world of the simulator, `--order`, was written first. It failed in 49 of its first 120 seeds, and showed a second cause: a hop that returned was used at once, while its backup still had earlier packets.
+
+The invariant: later packets wait for earlier ones that are in sight. Whoever lets later packets go on without them marks the earlier ones, which count as `late`.
+
+## Options
+
+Only those in bold were built. The others were judged on paper.
+
+| for resumed packets | verdict |
+|---|---|
+| Carry marks to the port, and sort there | Lanes could then share no entry, and every stateless packet would pay for marks. |
+| Flood word of stuck packets, for which ports wait | [0.4.0 did that](../bugs/packet-order/stuck-packets-can-meet-a-register-late.md). Old words stopped ports, and resumed packets still raced. |
+| Let the buffers go one after another, and the rack's last | It needs a round trip for each buffer, and one slow port would hold up all of a rack's flows. |
+| **Entries of their own as far as the port, one set for each turn** | A port already orders its `Deliver` entries, and `close` already ends them. It costs route entries, in a repair's routes only. |
+
+| for a hop that returns | verdict |
+|---|---|
+| Keep the backup, as before a register | A backup has no backups. With no leader, a healed fault would leave the flow unprotected. |
+| Wait only while the backup refuses | A last segment with another port never refuses, and the backup's queue would still be passed. |
+| **Leave the backup behind a barrier** | One round trip for each return. It moves a group off any hop that lives, so a planned outage can use it too. |
+
+## What failed
+
+- Turns were first ranked among the buffers known at the time. A buffer that was found a generation later then got a turn that was too early, in 2 of 120 seeds. The longest way to a port does not depend on the others.
+- A port first gave resumed packets 2 s by the clock. On slow links they queued behind the rack's backlog for longer, in 2 of 148 seeds. Resuming them a moment sooner mended one. Now the clock starts only on a `flush`, which says that their way has broken.
+- A port took a turn for ended if its switches were down. A rack that returns joins its switches one by one, so the first one's new packets passed the others' old ones.
+
+## What it leaves
+
+Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
+A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.

@@ -1,0 +1,156 @@
+"""After a failure, later packets wait for earlier ones that are in sight. The others are counted as late."""
+
+import pytest
+
+from tasuki.forwarding import Deliver, Forward, Ingress, Phase, Resume, Run
+from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS, PATIENCE_TICKS
+from tests.forwarding.test_machine import Scene
+from tests.forwarding.test_order import resume_along, ticks, without_backups
+from tests.support.graphs import VNI, Graph
+from tests.support.network import frame
+
+
+def send(scene: Scene, packets: int = 1) -> None:
+    for _ in range(packets):
+        scene.send("west", VNI, frame(0, scene.sent))
+        scene.sent += 1
+
+
+def arrivals(scene: Scene) -> list[int]:
+    return [packet.number for _, packet in scene.delivered]
+
+
+def on_a_long_backup(seed: int = 0) -> Scene:
+    """The way from a to b is cut, and packets go by c and d."""
+    graph = Graph(1)
+    deliver = graph.add("east", Deliver(2))
+    backup = graph.add("c", Forward(), {0: (graph.add("d", Forward(), {0: (deliver,)}),)})
+    run = graph.add("a", Run(0, 1), {2: (graph.add("b", Forward(), {0: (deliver,)}), backup)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (run,)})
+    scene = Scene(graph.routes(), seed)
+    scene.cut("a", "b")
+    return scene
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_hop_that_returns_passes_no_packet_on_its_backup(seed):
+    scene = on_a_long_backup(seed)
+    scene.traffic(10)
+    scene.retry("a")
+    scene.traffic(30)
+    scene.run(scene.rng)
+    assert all(
+        [each.number for each in flow] == sorted(each.number for each in flow) for flow in scene.flows()
+    )
+    scene.paused.add("c")
+    send(scene)
+    scene.run()
+    assert scene.counts("tenant") == {"entered": 41, "delivered": 41}
+
+
+def stuck_on_the_backup_when_the_hop_returns() -> Scene:
+    scene = on_a_long_backup()
+    scene.cut("d", "east")
+    send(scene, 2)
+    scene.run()
+    scene.retry("a")
+    scene.run()
+    send(scene, 2)
+    ticks(scene, BACKUP_PATIENCE_TICKS // 2)
+    assert not scene.delivered
+    return scene
+
+
+def test_a_hop_that_returns_waits_for_packets_that_are_buffered_on_its_backup():
+    scene = stuck_on_the_backup_when_the_hop_returns()
+    assert not scene.progress(1)["a"].buffered
+    scene.retry("d")
+    scene.run()
+    assert arrivals(scene) == [0, 1, 2, 3]
+    assert scene.counts("tenant") == {"entered": 4, "delivered": 4}
+
+
+def test_packets_that_stay_on_a_backup_hold_up_later_ones_for_a_second_and_are_then_late():
+    scene = stuck_on_the_backup_when_the_hop_returns()
+    ticks(scene, BACKUP_PATIENCE_TICKS // 2)
+    scene.retry("d")
+    scene.run()
+    assert arrivals(scene) == [2, 3, 0, 1]
+    assert scene.counts("tenant") == {"entered": 4, "delivered": 4, "late": 2}
+
+
+def test_a_flip_leaves_no_packet_behind_a_barrier():
+    scene, second = stuck_on_the_backup_when_the_hop_returns(), without_backups(2, "c", "b").routes()
+    scene.prepare(second)
+    scene.flip(second)
+    ticks(scene, BACKUP_PATIENCE_TICKS)
+    assert arrivals(scene) == [2, 3]
+    assert scene.progress(1)["a"].phase is Phase.CLOSED
+
+
+def test_what_a_switch_held_when_it_was_cut_off_is_late():
+    scene = on_a_long_backup()
+    scene.retry("a")
+    scene.run()
+    scene.cut("b", "east")
+    send(scene, 2)
+    scene.run()
+    scene.cut("a", "b")
+    send(scene, 2)
+    scene.run()
+    scene.retry("b")
+    scene.run()
+    assert arrivals(scene) == [2, 3, 0, 1]
+    assert scene.counts("tenant")["late"] == 2
+
+
+def resumed_by_way_of_c() -> Scene:
+    """Packet 0 has run on a, and is held up at c on its new way. Packet 1 is at its port."""
+    graph = Graph(1)
+    run = graph.add("a", Run(0, 1), {2: (graph.add("b", Forward(), {0: (graph.add("east", Deliver(2)),)}),)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (run,)})
+    scene, second = Scene(graph.routes()), without_backups(2, "a", "d")
+    send(scene)
+    scene.cut("a", "b")
+    scene.run()
+    resume_along(second, Resume(1, 0, 2), "acb")
+    scene.prepare(second.routes())
+    scene.paused.add("c")
+    scene.commit("west", "tenant", (1, 2))
+    scene.run()
+    send(scene)
+    scene.run()
+    return scene
+
+
+def test_a_port_waits_for_resumed_packets_on_a_slow_way_however_long_they_take():
+    scene = resumed_by_way_of_c()
+    ticks(scene, 3 * PATIENCE_TICKS)
+    scene.resume("c")
+    scene.run()
+    assert arrivals(scene) == [0, 1]
+    assert "late" not in scene.counts("tenant")
+
+
+def test_a_port_goes_on_with_no_leader_if_the_way_of_its_resumed_packets_breaks():
+    scene = resumed_by_way_of_c()
+    scene.cut("c", "b")
+    ticks(scene, PATIENCE_TICKS + 1)
+    assert arrivals(scene) == [1]
+    scene.resume("c")
+    scene.retry("b")
+    scene.run()
+    assert arrivals(scene) == [1, 0]
+    assert scene.counts("tenant")["late"] == 1
+
+
+def test_a_port_gives_up_its_order_before_it_would_drop_a_packet(monkeypatch):
+    monkeypatch.setattr("tasuki.forwarding.machine.traffic.holds.MOST_HELD_BYTES", 4000)
+    scene = resumed_by_way_of_c()
+    for _ in range(200):
+        send(scene)
+        scene.run()
+    scene.resume("c")
+    scene.run()
+    assert arrivals(scene) == [*range(1, 202), 0]
+    assert scene.counts("tenant") == {"entered": 202, "delivered": 202, "late": 1}
