@@ -147,6 +147,7 @@ One that is *superseded in part* says at its top by what.
 - [Registers through a restore](decisions/registers-through-a-restore.md)
 - [Changing the fabric while it carries traffic](decisions/changing-the-fabric.md)
 - [A rolling upgrade](decisions/a-rolling-upgrade.md)
+- [A quota on the history of writes](decisions/a-quota-on-history.md)
 - [Whose a kept datagram is](decisions/whose-a-kept-datagram-is.md)
 - [Living beside a silent machine](decisions/living-beside-a-silent-machine.md)
 - [A machine that was given up, and returns](decisions/a-given-up-machine-returns.md)
@@ -256,7 +257,6 @@ One that is *superseded in part* says at its top by what.
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
 - [Without `senders`, hosts in the cluster's networks can send on each other's VNIs](bugs/access/anyone-could-send-on-any-vni.md)
-- [The history of one tenant's writes can take a gigabyte of a switch](bugs/overload/padded-rows-filled-a-switch.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bugs/buffering/a-rack-whose-switches-wake-waits-for-a-leader.md)

@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import ClassVar
 
 from tasuki.entries import Catalog, Kind, Schema, Space, TableEntry, Update, Verb, items
 from tasuki.errors import NotFoundError
@@ -183,7 +184,7 @@ class WritingLeader(Leader):
 
     def __init__(self, world: "WritingWorld") -> None:
         super().__init__(world)
-        self.writer = Writer(self.store.values, self.situation(world.now_s), history_s=HISTORY_S)
+        self.writer = Writer(self.store.values, self.situation(world.now_s), **world.history_limits)
         self.asked: dict[int, _Asked] = {}
         self._decided: list[tuple[str, Made]] = []
         self._write_tickets = itertools.count()
@@ -225,7 +226,7 @@ class WritingLeader(Leader):
 
     def follow(self) -> None:
         self.writer.follow(self.situation(self.world.now_s))
-        self._observer.hear_of_writes(self.lagging(), self.writer.failing)
+        self._observer.hear_of_writes(self.lagging(), self.writer.failing, self.writer.outlived)
 
     def lagging(self) -> frozenset[int]:
         return self.writer.lagging
@@ -277,6 +278,7 @@ class WritingWorld(World):
     leader_type = WritingLeader
     promises_type = WritePromises
     share_keeping_entries = 0.5
+    history_limits: ClassVar = {"history_s": HISTORY_S}
     writes_where_reachable = False
     """Whether writes are answered as over HTTP, with the ports that are cut off, or as over P4Runtime."""
 

@@ -11,9 +11,7 @@ from tasuki.entries import Catalog, Code, Contents, Group, Kind, Member, Schema,
 from tasuki.errors import InputError
 from tasuki.writes import Write
 from tasuki.writes.log import Log
-from tasuki.writes.rates import BURST_BYTES, ByteRates
 from tasuki.writes.versions import JointTransaction, Version
-from tasuki.writes.writer import HISTORY_S
 from tests.simulator.writes import SCHEMA, WritingWorld
 from tests.support.programs import samples
 from tests.writes.test_large_groups import DELETE, INSERT, MODIFY, Leader, member, row
@@ -49,16 +47,6 @@ def test_a_small_row_counts_for_the_room_that_its_tables_widest_action_gives_it(
     assert Code.RESOURCE_EXHAUSTED in leader.write(
         *[(v, row(2, calls=(ANSWER,))) for v in (INSERT, DELETE)] * 10_000
     )
-
-
-@pytest.mark.xfail(reason="Only the rate of writes bounds the history.", raises=AssertionError, strict=True)
-def test_a_tenants_history_takes_no_more_of_a_switch_than_a_few_bursts():
-    rates, now_s, kept_bytes, write_bytes = ByteRates(), 0.0, 0, 1 << 20
-    while now_s < HISTORY_S:
-        rates.charge("acme", write_bytes, now_s)
-        kept_bytes += write_bytes
-        now_s += rates.owed_s("acme", now_s)
-    assert kept_bytes <= 4 * BURST_BYTES
 
 
 def test_an_ordinary_row_counts_for_no_padding():

@@ -20,7 +20,8 @@ def changing(situation: Situation) -> frozenset[str]:
     """Return the deployments that are between two releases or two sets of routes, or wait for better ones."""
     memory = situation.memory
     do_detours_hinder = bool(memory.awaiting_rest or memory.routes)
-    return memory.drain_plan.to_detour.union(memory.routes).union(
+    outlived = filter(None, map(situation.state.generations.get, situation.observed.outlived))
+    return memory.drain_plan.to_detour.union(memory.routes, (each.deployment for each in outlived)).union(
         plan.deployment.id
         for plan in unsettled(situation.state)
         if do_detours_hinder or not plan.is_steady or plan.deployment.id in memory.orders
@@ -37,6 +38,7 @@ def _woken(before: Situation, plans_before: Mapping[str, Plan], now: Situation) 
         *stirred,
         *differences(before.state.nodes, state.nodes),
         *before.observed.lagging - now.observed.lagging,
+        *now.observed.outlived - before.observed.outlived,
     ):
         if isinstance(subject, str):
             woken.update(wanting(state, subject), (each.deployment for each in state.generations.on(subject)))

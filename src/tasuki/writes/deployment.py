@@ -70,6 +70,8 @@ class DeploymentWrites:
         self._lineages_in_use: set[int] = set()
         self.written_bytes = 0
         """The bytes of this leader's writes in the log and on a switch, except rows that grow a table."""
+        self.noted_bytes = 0
+        """How many of the `written_bytes` the writer has added to its history."""
         self._most_rows: dict[Space, int] = {}
         self.logs = stored.logs
         self.feeding = Feeding(stored.head.revision, stored.logs)

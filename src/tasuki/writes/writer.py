@@ -17,11 +17,12 @@ from itertools import islice
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Generation, Situation, Stage, buffers_begun_packets
+from tasuki.rollout import Situation, Stage, buffers_begun_packets
 from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.plans import Plan, plans_of
 from tasuki.writes import log
 from tasuki.writes.deployment import DeploymentWrites, StoreChanges
+from tasuki.writes.history import MOST_HISTORY_BYTES, Histories, is_fenced_off
 from tasuki.writes.log import Log
 from tasuki.writes.requests import Repeatable, Written
 from tasuki.writes.sharded import ShardedLog
@@ -102,16 +103,16 @@ class _Waiter:
     where_reachable: bool
 
 
-def _is_fenced_off(old: Generation) -> bool:
-    """Say whether a generation stays only for the counts of nodes that were given up, perhaps for ever."""
-    return old.stage is Stage.CLOSED and bool(old.fenced)
-
-
 class Writer:
     """One leader's term. `stored` is the store's ledger, which `is_behind` if a switch has more writes."""
 
     def __init__(
-        self, stored: Mapping[str, bytes], situation: Situation, *, history_s: float = HISTORY_S
+        self,
+        stored: Mapping[str, bytes],
+        situation: Situation,
+        *,
+        history_s: float = HISTORY_S,
+        most_history_bytes: int = MOST_HISTORY_BYTES,
     ) -> None:
         self._keys_in_use: Counter[str] = Counter()
         self._deployments = {
@@ -140,6 +141,7 @@ class Writer:
         self._looked_at_all_s = -math.inf
         self._compactions: dict[str, Compact] = {}
         """One at most for each deployment, in the order in which they run. The first is under way."""
+        self._histories = Histories(most_history_bytes)
         self._outputs: list[Output] = []
         self.follow(situation)
 
@@ -163,6 +165,19 @@ class Writer:
         """The deployments with a write that one of their switches cannot apply."""
         self._failing = {name for name in self._failing & self._deployments.keys() if self._is_failing(name)}
         return frozenset(self._failing)
+
+    @property
+    def outlived(self) -> frozenset[int]:
+        """The generations to replace, so that switches can forget a large history. A failure goes first."""
+        return self._histories.to_replace().difference(self._situation.observed.troubled)
+
+    def has_full_history(self, deployment: str) -> bool:
+        """Say whether a deployment's next write must wait until its tenant's switches have forgotten rows."""
+        return self._histories.is_full(self._owner_of(deployment))
+
+    def _owner_of(self, deployment: str) -> str:
+        known = self._situation.state.deployments.get(deployment)
+        return (known and known.tenant) or deployment
 
     def _is_failing(self, deployment: str) -> bool:
         return self._deployments[deployment].feeding.is_failing
@@ -212,18 +227,22 @@ class Writer:
                 self._deleted.append((situation.now_s, gone))
             else:
                 self._to_delete.update(dict.fromkeys(gone.receipt_keys()))
-        for name in self._to_look_at(situation, changed):
+        for name in dict.fromkeys((*self._to_look_at(situation, changed), *self._histories.large)):
             writes, generations = self._deployments[name], state.generations.by_deployment.get(name, [])
             if len(generations) > 1 or writes.feeding.awaits_ended_routes:  # Only then do the reports matter.
                 writes.follow(situation, state.deployments[name], generations)
             writes.forget_old_notes(situation.now_s)
             if writes.has_garbage:
                 self._to_save[name] = None
+            unneeded = (
+                self._histories.follow(name, generations, writes.feeding.live) if writes.revision else 0
+            )
             if writes.revision and buffers_begun_packets(situation, generations):
                 # Buffered packets may need any of the old rows, however long they wait.
                 writes.live_since.clear()
             elif writes.revision:
-                self._consider_compacting(writes, is_settled=all(map(_is_fenced_off, generations[:-1])))
+                is_settled = all(map(is_fenced_off, generations[:-1]))
+                self._consider_compacting(writes, unneeded, is_settled=is_settled)
             if not writes.feeding.is_idle or name in self._not_live:
                 self._to_feed[name] = None
 
@@ -243,6 +262,7 @@ class Writer:
         earlier, self._plans, changed = self._plans, plans_of(situation.state), []
         for name in self._deployments.keys() - self._plans.keys() if earlier is not self._plans else ():
             gone = self._deployments.pop(name)
+            self._histories.forget(name, math.inf)
             self._to_delete.update(dict.fromkeys(set(gone.all_keys()) - gone.receipt_keys()))
             self._deleted.append((situation.now_s, gone.without_entries()))
             self._to_feed[name] = None
@@ -270,6 +290,9 @@ class Writer:
         """
         self._unsaved.append(_Waiter(ticket, deployment, live, self._situation.now_s, where_reachable))
         self._to_save[deployment] = None
+        if (writes := self._deployments.get(deployment)) and writes.written_bytes > writes.noted_bytes:
+            size_bytes, writes.noted_bytes = writes.written_bytes - writes.noted_bytes, writes.written_bytes
+            self._histories.note(deployment, self._owner_of(deployment), writes.revision, size_bytes)
 
     def saved(self) -> None:
         if self._saving is None:
@@ -368,8 +391,8 @@ class Writer:
 
     # Compacting
 
-    def _consider_compacting(self, writes: DeploymentWrites, *, is_settled: bool) -> None:
-        """Compact what has been live for long, once every host is past it.
+    def _consider_compacting(self, writes: DeploymentWrites, unneeded: int, *, is_settled: bool) -> None:
+        """Compact what has been live for long, or is known to be `unneeded`, once every host is past it.
 
         While an older generation is closing, its packets may have any older stamp, so the wait starts anew.
         Safety rests on neither: a switch drops a packet that is older than its floor.
@@ -379,19 +402,22 @@ class Writer:
             samples.append((now_s, feeding.live))
         if writes.id in self._compactions or not is_settled:
             return
-        floor = None
+        floor = unneeded if unneeded > feeding.wanted_floor else None
         while samples and not now_s - self._history_s < samples[0][0] <= now_s:
-            floor = samples.popleft()[1]
+            floor = max(samples.popleft()[1], unneeded, feeding.wanted_floor)
         if floor is None and not feeding.wanted_floor:
             return
         # The log that has waited longest goes first, or one busy log would take every turn.
         logs = sorted([*feeding.sharded_logs, *writes.logs.values()], key=lambda each: each.floor)
         if floor is not None and any(each.is_worth_compacting(floor) for each in logs):
             feeding.wanted_floor, feeding.is_idle = floor, False
+        elif floor is not None:
+            self._histories.forget(writes.id, floor)
         if feeding.wanted_floor and feeding.has_reached(feeding.wanted_floor):
             floor = feeding.wanted_floor
             if (due := next((each for each in logs if each.is_worth_compacting(floor)), None)) is None:
                 feeding.wanted_floor = 0
+                self._histories.forget(writes.id, floor)
                 return
             self._compactions[writes.id] = job = Compact(writes.id, due, floor, due.through(floor))
             if len(self._compactions) == 1:

@@ -381,7 +381,7 @@ class Leader:
             self._observer.hear_of_later_leader()
         self._observe()
         self.entries.follow(self.situation())
-        self._observer.hear_of_writes(self.entries.lagging, self.entries.failing)
+        self._observer.hear_of_writes(self.entries.lagging, self.entries.failing, self.entries.outlived)
         self._observe()
         events, self._inbox = [*self._inbox, reconciler.Reported(self._observed)], []
         was_frozen, was_stored = machine.frozen, machine.stored

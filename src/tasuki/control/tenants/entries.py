@@ -489,11 +489,13 @@ class Entries:
                     await asyncio.sleep(wait_s)
             if owed_s := self._byte_rates.owed_s(payer, time.monotonic()):
                 await asyncio.sleep(owed_s)
+            await self._writing.until_history_has_room(deployment.id)
             await self._until_writable(deployment, how)
             async with self._opened(deployment) as writes:
                 await in_steps(writes.count_banks())
                 is_overtaken = not writes.is_ready_to_decide or self._is_held(deployment, how)
                 is_overtaken |= self._byte_rates.owed_s(payer, time.monotonic()) > _OWED_IN_PASSING_S
+                is_overtaken |= self._writer.has_full_history(deployment.id)
                 if not is_overtaken and writes.schema is schema and writes.latest.version == release.version:
                     bytes_before = writes.written_bytes
                     written = await in_steps(
@@ -548,6 +550,10 @@ class Entries:
     @property
     def lagging(self) -> frozenset[int]:
         return self._writer.lagging
+
+    @property
+    def outlived(self) -> frozenset[int]:
+        return self._writer.outlived
 
     @property
     def failing(self) -> frozenset[str]:

@@ -18,15 +18,18 @@ from tasuki.errors import (
     DeposedError,
     NotFoundError,
     TasukiError,
+    TooFastError,
     UnavailableError,
 )
 from tasuki.forwarding.feeds import Feed
 from tasuki.rollout import State
 from tasuki.store import Term
 from tasuki.writes import DeploymentWrites, Writer, compact, writer
+from tasuki.writes.history import MOST_HISTORY_BYTES
 from tasuki.writes.sharded import ShardedLog
 
 _DIVIDE_AGAIN_AFTER_S = 1.0
+_POLL_S = 0.05
 _FEWEST_IN_A_CROWD = 8
 _GATHER_EACH_S, _LONGEST_GATHER_S = 0.0001, 0.01
 """The more writes there are, the longer they are batched. A batch shares a commit and its messages."""
@@ -70,6 +73,18 @@ class Writing:
         self._writer.wait(ticket, writes.id, live=live, where_reachable=where_reachable)
         self._woken.set()
         return await self._answers[ticket]
+
+    async def until_history_has_room(self, deployment: str) -> None:
+        deadline_s = time.monotonic() + writer.LONGEST_WAIT_S
+        while self._writer.has_full_history(deployment):
+            if self.has_ended:
+                raise DeposedError("This orchestrator no longer leads.")
+            if time.monotonic() > deadline_s:
+                raise TooFastError(
+                    f"Nothing is written. Switches keep {MOST_HISTORY_BYTES >> 20} MiB of this tenant's old"
+                    " rows for packets that a failure holds up. Try again once the failure has ended."
+                )
+            await asyncio.sleep(_POLL_S)
 
     async def run(self, on_caught_up: Callable[[], None]) -> None:
         """Run until cancelled, or until the store shows that the term is over."""

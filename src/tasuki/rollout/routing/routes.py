@@ -75,7 +75,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return Need.FLIP
     if deployment.id in situation.memory.drain_plan.to_detour:
         return Need.DRAIN
-    if _must_give_entries_back(situation, current):
+    if _must_give_entries_back(situation, current) or current.number in situation.observed.outlived:
         return Need.CHANGE
     is_room_wanted = rest.is_link_room_wanted(situation, besides=deployment.id)
     must_give_links_back = is_room_wanted and rest.is_off_its_reservation(situation, current)

@@ -56,6 +56,8 @@ class Observed:
     """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
     lagging: frozenset[int] = frozenset()
     """The pending generations whose hosts have yet to catch up with the writes to their entries."""
+    outlived: frozenset[int] = frozenset()
+    """The generations that are to be replaced, so that switches can forget old rows."""
     failing: frozenset[str] = frozenset()
     """The deployments with a write that one of their switches cannot apply."""
     faultless: Mapping[int, frozenset[str]] = field(default_factory=dict)
@@ -140,6 +142,7 @@ class Observer:
         self._stirred = IndexedTable[str | int, int]()
         self._is_outranked = False
         self._lagging: frozenset[int] = frozenset()
+        self._outlived: frozenset[int] = frozenset()
         self._failing: frozenset[str] = frozenset()
         self._snapshot: Observed | None = None
 
@@ -170,6 +173,7 @@ class Observer:
                 is_outranked=self._is_outranked,
                 lagging=self._lagging,
                 failing=self._failing,
+                outlived=self._outlived,
             )
         return self._snapshot
 
@@ -271,9 +275,14 @@ class Observer:
         self._dead[node] = has_cells
         self._snapshot = None
 
-    def hear_of_writes(self, lagging: frozenset[int], failing: frozenset[str]) -> None:
-        if (lagging, failing) != (self._lagging, self._failing):
-            self._news += bool(self._lagging - lagging) or failing != self._failing
+    def hear_of_writes(
+        self, lagging: frozenset[int], failing: frozenset[str], outlived: frozenset[int]
+    ) -> None:
+        if (lagging, failing, outlived) != (self._lagging, self._failing, self._outlived):
+            self._news += (
+                bool(self._lagging - lagging or outlived - self._outlived) or failing != self._failing
+            )
+            self._outlived = outlived
             self._snapshot, self._lagging, self._failing = None, lagging, failing
 
     def hear_of_later_leader(self) -> None:
