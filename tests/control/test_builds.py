@@ -9,6 +9,7 @@ import pytest
 from tasuki import p4
 from tasuki.control.compiling.builds import blobs_needed, compile_version, decode_split
 from tasuki.control.compiling.request import read_request
+from tasuki.control.persistence.old_splits import was_misread
 from tasuki.emulator.engine import Segment
 from tasuki.errors import UnsupportedError
 from tasuki.fabric import Reason
@@ -273,7 +274,8 @@ def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again
     job = CompileJob("a@0", "a", 1, request.digest, limits, (old,), 0.2, own_build=old)
     again = compile_version(job, request, {}, Segment)
     assert [each.code for each in again.build.chain.warnings] == ["later_clones_dropped"]
-    assert again.build.was_misread and not old.was_misread
+    assert was_misread(request, old)
+    assert not was_misread(read_request("a", json.dumps(deployment(10)).encode()), old)
     assert compiled(document, again).build.programs == again.build.programs
 
 
@@ -282,4 +284,4 @@ def test_earlier_splits_of_a_program_with_an_assertion_are_known_to_be_wrong():
     port = {"type": "field", "value": ["standard_metadata", "ingress_port"]}
     for action in document["program"]["actions"]:
         action["primitives"].insert(0, {"op": "assert", "parameters": [port]})
-    assert compiled(document).build.was_misread
+    assert was_misread(read_request("a", json.dumps(document).encode()), compiled(document).build)

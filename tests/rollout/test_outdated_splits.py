@@ -6,10 +6,13 @@ import pytest
 
 from tasuki.control.views import PacketCounts, deployments
 from tasuki.fabric import Reason, Refusal
-from tasuki.rollout import Build, Compiled, CompileJob, State
+from tasuki.rollout import Build, Compiled, CompileJob, Situation, State, packet_counts
+from tasuki.rollout.operations.wrong_splits import without_a_replacement
+from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_making_room import SPINES, FewLarge
+from tests.rollout.test_slow_workers import SlowJobs
 
 
 class Mended(Scenario):
@@ -32,15 +35,21 @@ class Mended(Scenario):
         super().check_stored(state)
 
 
-def with_an_outdated_split(segments_now: str, metadata_bytes: int = 4, refusals: int = 0) -> Scenario:
+def with_an_outdated_split(
+    segments_now: str, metadata_bytes: int = 4, refusals: int = 0, *, is_wrong: bool = False
+) -> Scenario:
     cluster = Mended()
     cluster.refusals = refusals
-    old = replace(cluster.build("a", "pQ"), compiler=0)
+    old = replace(cluster.build("a", "pQ"), compiler=0, is_wrong=is_wrong)
     new = cluster.build("a", segments_now)
     new = replace(new, chain=replace(new.chain, metadata_bytes=metadata_bytes))
     cluster.promises.propose(new)
     cluster.mended_split = new
+    compiler = SlowJobs(cluster, lambda job: is_wrong and isinstance(job, CompileJob))
     cluster.acknowledge("a", old, cluster.propose("a", old))
+    if is_wrong:  # It is to be replaced under traffic.
+        cluster.until(lambda: cluster.promises.arrivals)
+    compiler.finish()
     return cluster
 
 
@@ -78,8 +87,7 @@ def test_a_split_whose_replacement_adds_bytes_stays_with_a_warning_and_an_event(
 
 
 def test_a_split_that_is_known_to_be_wrong_is_replaced_even_if_that_adds_bytes():
-    cluster = with_an_outdated_split("xY", metadata_bytes=5)
-    cluster.mended_split = replace(cluster.mended_split, was_misread=True)
+    cluster = with_an_outdated_split("xY", metadata_bytes=5, is_wrong=True)
     cluster.until(lambda: serves_a_mended_split(cluster), within_s=60)
     cluster.expect_nothing_lost()
 
@@ -103,8 +111,8 @@ def test_an_outdated_split_that_serves_behind_a_pause_is_replaced_and_the_paused
 @pytest.mark.parametrize("was_misread", [True, False])
 def test_other_deployments_make_room_to_end_a_split_that_is_known_to_be_wrong(was_misread):
     cluster = FewLarge()
-    old = replace(cluster.build("b", "p"), compiler=0)
-    new = replace(cluster.build("b", "y", blocks=20), was_misread=was_misread)
+    old = replace(cluster.build("b", "p"), compiler=0, is_wrong=was_misread)
+    new = cluster.build("b", "y", blocks=20)
     cluster.promises.propose(new)
     cluster.promises.splits_of = lambda build: [old, new] if build is old else [build]
     cluster.compile = lambda job: Compiled(new, {})
@@ -116,10 +124,33 @@ def test_other_deployments_make_room_to_end_a_split_that_is_known_to_be_wrong(wa
     cluster.expect_nothing_lost()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The only other choice is to drop all its packets."
+@pytest.mark.parametrize("is_wrong", [True, False])
+def test_a_split_that_is_known_to_be_wrong_stops_serving_until_another_fits(is_wrong):
+    cluster = with_an_outdated_split("xY", refusals=1_000_000, is_wrong=is_wrong)
+    cluster.wait(10)
+    first = len(cluster.promises.packets)
+    cluster.leader = None
+    cluster.wait(10)
+    sent = cluster.promises.packets[first:-10]
+    assert sent and all(bool(packet.trail) != is_wrong for packet in sent)
+    assert (packet_counts(cluster.leader.state)["a"]["no_path"] >= len(sent)) == is_wrong
+    assert warnings(cluster) == ["outdated_split"]
+    cluster.refusals = 0
+    cluster.until(lambda: serves_a_mended_split(cluster), within_s=120)
+    cluster.settle()
+    first = len(cluster.promises.packets)
+    cluster.wait(2)
+    cluster.settle()
+    assert all(packet.delivered for packet in cluster.promises.packets[first:])
+    cluster.promises.check_histories(cluster.leader.state)
+
+
+@pytest.mark.parametrize(
+    ("blocks", "is_wrong", "at_stake"), [(5, True, []), (900, True, ["a"]), (900, False, [])]
 )
-def test_a_split_that_is_known_to_be_wrong_stops_serving_even_if_no_other_fits():
-    cluster = with_an_outdated_split("xY", refusals=1_000_000)
-    cluster.wait(60)
-    assert serves_a_mended_split(cluster)
+def test_an_upgrade_is_tried_on_the_stored_state_first(blocks, is_wrong, at_stake):
+    cluster = with_an_outdated_split("xY", refusals=1_000_000, is_wrong=is_wrong)
+    cluster.wait(5)
+    stored, new = cluster.stored, Compiled(cluster.build("a", "xY", blocks=blocks), {})
+    situation = Situation(cluster.network, stored, Observed(), cluster.now_s)
+    assert list(without_a_replacement(situation, lambda job: new)) == at_stake

@@ -8,9 +8,17 @@
 
 A new split also used to get only the room that was free. Where the old one is known to be wrong, and no pause holds a later version, other deployments now move for it, as for an edit.
 
-**Open:** where no new split fits even so, the old one still serves, with a warning and an event, and is tried again. The only other choice is to drop all the packets of an acknowledged deployment, for a fault that touches some.
+Where no new split fits even so, the old one served until 0.6.0. Now its ports drop its packets, and `tasuki upgrade --check` says so beforehand. That a split is wrong is stored with it when its store is converted.
+It used to come with the new split, so it was unknown just where none could be made.
 
-**Test.** `tests/rollout/test_outdated_splits.py`, where the open case is expected to fail.
+| also weighed | why not |
+|---|---|
+| Only the check | A planned stop is the only way from an earlier release, and nothing makes the operator check first. |
+| Refuse to start | One tenant's program would keep every tenant down, and the store shut. |
+| Drop from the first packet after the upgrade | Most such splits are replaced within seconds, with nothing lost. |
+| Lay routes with no hosts | The registers would have no owner, so they could not be read, written or moved. |
+
+**Test.** `tests/rollout/test_outdated_splits.py`, and `tests/cluster/test_upgrade_check.py` on a real store of schema 4.
 
 **Cost.** The serving version needs room for both of its splits, beside the paused version.
 

@@ -152,15 +152,24 @@ def stop(name: ProcessName, state: State) -> None:
 def upgrade(
     state: State,
     wait: Annotated[bool, typer.Option(help="Return only once all is replaced, or is blocked.")] = True,
+    check: Annotated[
+        bool, typer.Option("--check", help="Only check. Do this before a planned stop.")
+    ] = False,
+    allow_drops: Annotated[
+        bool, typer.Option("--allow-drops", help="Go on although some deployments would stop serving.")
+    ] = False,
     timeout_s: Timeout = 3600,
 ) -> None:
     """Replace this machine's running Tasuki with the one that runs this command, while traffic flows.
 
     Run it on every machine. They take turns, and each switch is drained before it restarts.
+    It is refused if a deployment's split is known to be wrong, and no new one fits.
 
     Example:
       tasuki upgrade --state /var/lib/tasuki
     """
+    import asyncio
+
     from tasuki import __version__
     from tasuki.cluster import StateFolder
     from tasuki.cluster import upgrade as upgrading
@@ -172,6 +181,14 @@ def upgrade(
             said.append(machine.waiting_for)
             typer.echo(f"waiting for {machine.waiting_for}", err=True)
 
+    at_stake = [] if allow_drops and not check else asyncio.run(upgrading.deployments_at_stake(folder))
+    if at_stake:
+        remedy = "An upgrade would drop their packets, and nothing has changed. Free some room first."
+        typer.echo("\n".join([*at_stake, remedy]), err=True)
+        raise typer.Exit(ExitCode.REFUSED)
+    if check:
+        typer.echo(f"Tasuki {__version__} can serve every deployment.")
+        return
     replaced = upgrading.begin(folder)
     typer.echo(f"The supervisor is now Tasuki {__version__}, and has {len(replaced)} processes to replace.")
     if not wait:

@@ -10,6 +10,7 @@ import os
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from tasuki import api
@@ -19,12 +20,26 @@ from tasuki.cluster.agent import check_software
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.requests import Upgrade, ask
 from tasuki.cluster.state import ProcessInfo, StateFolder
+from tasuki.cluster.store_access import reach_store
+from tasuki.control import upgrade_check
+from tasuki.emulator.engine import Segment
 from tasuki.errors import ConflictError, UnavailableError
+from tasuki.fabric import load_fabric
 from tasuki.software import THIS_SOFTWARE
+from tasuki.store import read_store
 
 _POLL_S = 0.2
 _PATIENCE_S = 60.0
 """The leader may be among what restarts, and may be the only orchestrator."""
+
+
+async def deployments_at_stake(state: StateFolder) -> list[str]:
+    """Say which deployments this version would take out of service. The cluster may be running or stopped."""
+    blueprint = Blueprint.read(state.blueprint_file)
+    async with reach_store(blueprint, state) as opened:
+        copy = await read_store(opened)
+    target_compiler = partial(Segment, is_on_trial=True)
+    return await upgrade_check.deployments_at_stake(copy, load_fabric(blueprint.fabric), target_compiler)
 
 
 def begin(state: StateFolder) -> tuple[ProcessInfo, ...]:

@@ -173,6 +173,8 @@ class NodeRoutes:
     """The port whose frames come from a controller, and may begin with a header of its own."""
     relocating: frozenset[int] = frozenset()
     """The entries by which buffered packets go to wait on another switch. Their age goes with them."""
+    is_withheld: bool = False
+    """Whether the split is known to be wrong. Its ports then drop all that comes, as `no_path`."""
 
     @property
     def only_forwards(self) -> bool:

@@ -21,16 +21,13 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding.pages import RegisterCopy
 from tasuki.memo import recall, without_memo
 from tasuki.p4 import (
-    BUCKETS_PREFIX,
     EGRESS_SESSIONS,
     FAN_OUT_TABLES,
     INGRESS_SESSIONS,
     MEMORY_FOR_A_BYTE_OF_CODE,
-    RATES_PREFIX,
     Entries,
     Program,
     Settings,
-    drops_later_clones,
     find_omissions,
     load_entries,
     load_externs,
@@ -41,7 +38,6 @@ from tasuki.p4 import (
     unused_rows,
     unused_tables,
 )
-from tasuki.p4.assertions import checks_assertions
 from tasuki.p4.limits import words
 from tasuki.p4.presets import as_given, write_presets
 from tasuki.p4.runtime import load_presets
@@ -90,6 +86,16 @@ def blobs_needed(job: CompileJob) -> set[str]:
     for build in job.earlier:
         digests.update(filter(None, build.banks))
     return digests
+
+
+def same_entries(build: Build, catalog: bytes) -> Kept:
+    """Return the entries of a version that is only being split again.
+
+    It keeps the clones that it has, since a session may be written at any time.
+    """
+    return Kept(
+        build.lineage, catalog, frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
+    )
 
 
 def decode_split(blob: bytes) -> Split:
@@ -195,7 +201,6 @@ def compile_version(
         counter_epoch=job.heritage.counter_epoch,
         counter_sizes=arrays.counter_sizes,
         lost_cells=arrays.lost_cells,
-        was_misread=_was_misread(program, result.sharding),
         sharding=result.sharding,
         has_row_state=request.has_row_state,
         given_presets=digest(given_presets) if given_presets else "",
@@ -351,18 +356,6 @@ def _split(
         renames_array_users=True,
         on_draft=on_draft,
     )
-
-
-def _was_misread(program: Program, sharding: Sharding) -> bool:
-    """Say whether earlier compilers are known to give a program another meaning than it has."""
-    if checks_assertions(program):
-        return True
-    for table in program.tables().values():
-        has_odd_prefixes = any(key.kind == "lpm" and program.bits(key.field) % 8 for key in table.keys)
-        if table.initial_entries or (table.const_entries and has_odd_prefixes):
-            return True
-    cut = (*sharding.tables, *sharding.arrays)
-    return drops_later_clones(program) or any(name.startswith((RATES_PREFIX, BUCKETS_PREFIX)) for name in cut)
 
 
 def _is_up_to_date(job: CompileJob, source: str) -> bool:

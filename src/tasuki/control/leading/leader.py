@@ -19,7 +19,7 @@ import structlog
 
 from tasuki.control import pacing
 from tasuki.control.callers import commit_guard
-from tasuki.control.compiling.builds import blobs_needed, compile_version
+from tasuki.control.compiling.builds import blobs_needed, compile_version, same_entries
 from tasuki.control.compiling.request import Request, read_request, read_sent_request
 from tasuki.control.domain import Fleet
 from tasuki.control.leading.churn import Churn
@@ -43,7 +43,6 @@ from tasuki.entries.large_files import Stored
 from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
 from tasuki.fabric import Reason, Refusal
 from tasuki.forwarding import NodeReport
-from tasuki.p4 import FAN_OUT_TABLES
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.place import Network
 from tasuki.rollout import (
@@ -67,7 +66,6 @@ from tasuki.rollout import (
 )
 from tasuki.rollout.focus import changing
 from tasuki.rollout.view.route_jobs import Routings
-from tasuki.split import tables_left_out
 from tasuki.store import Term
 from tasuki.writes import Kept
 
@@ -527,7 +525,8 @@ class Leader:
                     earlier[digest] = await self.blobs.get(digest)
             if document is None:
                 document = await self.read(job.name, await self.blobs.get(job.document), tenant)
-                document = replace(document, kept=await self._same_entries(job))
+                build = job.own_build or job.earlier[-1]
+                document = replace(document, kept=same_entries(build, await self.blobs.get(build.catalog)))
         takes_a_draft = job.takes_a_draft
         while True:
             compiling = partial(
@@ -563,15 +562,6 @@ class Leader:
             if (revised := await document.revise(document, compiled)) is None:
                 return compiled
             document, takes_a_draft = revised, False
-
-    async def _same_entries(self, job: CompileJob) -> Kept:
-        """Return the entries of a version that is only being split again.
-
-        It keeps the clones that it has, since a session may be written at any time.
-        """
-        build = job.own_build or job.earlier[-1]
-        clones = frozenset(FAN_OUT_TABLES).difference(tables_left_out(build.chain.warnings))
-        return Kept(build.lineage, await self.blobs.get(build.catalog), clones)
 
     async def _refresh_mirrors(self) -> None:
         while True:

@@ -17,6 +17,7 @@ from tasuki.control.persistence import (
     old_entries,
     old_key_changes,
     old_presets,
+    old_splits,
     old_strings,
     schema,
 )
@@ -47,7 +48,9 @@ _STEPS_TO_6: list[Step] = [
     old_strings.note_string_types,
 ]
 
-_STEPS_TO_7: list[Step] = []
+_STEPS_TO_7: list[Step] = [
+    old_splits.note_wrong_splits,
+]
 
 FAULT = "conversion_failed"
 """The kind of the event that says that a step has failed."""

@@ -163,6 +163,13 @@ def _may_serve(state: State, shown: Deployment) -> Iterator[Release]:
 
 def _outdated(state: State, shown: Deployment) -> list[Reason]:
     """Warn for as long as packets may meet a split that an earlier compiler made."""
+    if (serving := state.release(shown.serving)) and shown.withholds(serving):
+        message = (
+            f"An earlier compiler split version {serving.version} wrongly, and no new split fits. Its packets"
+            " are dropped as no_path until one does. Its entries and registers are kept."
+        )
+        remedy = "Free some room, resume it if it is paused, or apply a version that fits."
+        return [Reason("outdated_split", message, remedy=remedy)]
     versions = sorted({release.version for release in state.releases_of(shown) if release.build.is_outdated})
     message = (
         "Version {} was split by an earlier compiler, and may treat some packets wrongly. It is split again,"

@@ -238,6 +238,8 @@ class Vertex:
         """Whether the leader knew that a group would have no route, so that buffering would be useless."""
         if group == UNRUN:
             return False
+        if self.generation.routes.is_withheld and isinstance(self.entry.action, Ingress):
+            return True
         if not (hops := self.entry.groups[group]):
             return not self.waits(group)
         gone = self.generation.routes.gone_endpoints

@@ -364,7 +364,7 @@ class Upkeep:
 
         def fit(new: Compiled) -> Procedure[State | Refusal]:
             # Others move, as for an edit, only to end a split that is known to be wrong.
-            if new.build.was_misread and successor is None:
+            if old.build.is_wrong and successor is None:
                 mending.append(new.build)
             return (yield from self._rearrange(deployment, move, _MENDED, new))
 

@@ -183,8 +183,8 @@ class Build:
     """The sizes of its counters that have an index."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
-    was_misread: bool = False
-    """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
+    is_wrong: bool = False
+    """It is outdated, and known to give its program another meaning. It gives way even to more bytes."""
     sharding: Sharding = field(default_factory=Sharding)
     has_row_state: bool = True
     """Whether its document may have direct counters, direct meters or `key_changes`."""
@@ -338,6 +338,8 @@ class Deployment:
     stuck_release: int | None = None
     interim: int | None = None
     run_state: RunState = RunState.RUNNING
+    lacks_a_sound_split: bool = False
+    """No new split could replace one that `is_wrong`, so that one takes no more packets."""
     counter_epoch: int = 0
     """The counter epoch of the version that serves. The counts of earlier epochs are dropped."""
     reachable_version: int | None = None
@@ -363,6 +365,9 @@ class Deployment:
     def lacks_routes(self) -> bool:
         """Whether a stop or a restore has taken the routes of a release that is to serve again."""
         return self.is_interrupted and self.target is not None and not self.run_state.has_routes
+
+    def withholds(self, release: Release) -> bool:
+        return self.lacks_a_sound_split and release.build.is_wrong
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)

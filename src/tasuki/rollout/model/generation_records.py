@@ -74,6 +74,8 @@ class Generation:
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
     stored_whole: frozenset[str] = frozenset()
     """The registers whose members have ended, and left every write to the store. See `left_cells.py`."""
+    is_withheld: bool = False
+    """Its split is known to be wrong, so its ports drop all that comes."""
     left_on: Mapping[str, Mapping[str, Stamp]] = field(default_factory=dict)
     """By register and node: the left copies that the store has yet to take. Such a register gets no owner."""
     restore_serial: int = 0

@@ -302,6 +302,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         awaits_machine_code=bool(bindings) and generation.awaits_machine_code,
         loading=generation.loading,
         relocating=relocating_entries(generation.routing, node),
+        is_withheld=generation.is_withheld,
         drops_stale_packets=node in generation.unswept,
         reserved_mbps=_reserved_mbps(generation.routing, node, peers),
         cpu_port=chain.service.cpu_port.port if chain.service.cpu_port else None,

@@ -251,6 +251,7 @@ class Router:
             misplaced_racks=standbys.misplaced_racks(situation, release, routing, avoided),
             awaits_machine_code=_has_much_demand(release) and not is_a_repair(situation, deployment, release),
             loading=counted_on(situation, deployment, release) & release.switches.union(routing.entries),
+            is_withheld=deployment.withholds(release),
             unswept=unswept_nodes(situation, deployment.id, routing),
         )
 

@@ -63,6 +63,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         has_lost_a_part(situation, current)
         or custody.usable_hosts(situation, current, release) != current.hosts
         or is_outdated(state, current)
+        or current.is_withheld != deployment.withholds(release)
         or any(is_gone(situation, each) for each in current.routing.awaited_standbys)
         or standbys.is_another_standby_due(situation, current, release)
         or standbys.has_room_come_free(situation, current, release)

@@ -343,7 +343,7 @@ def lowers_the_mtu(old: Release, build: Build, mtu_bytes: int) -> tuple[Reason, 
     too big is counted and answered with ICMP, which is better than mishandling it.
     """
     before, after = (chain.tenant_mtu_bytes(mtu_bytes) for chain in (old.chain, build.chain))
-    if after >= before or (old.build.is_outdated and build.was_misread):
+    if after >= before or (old.build.is_wrong and not build.is_outdated):
         return ()
     remedy = "Lower its hosts' MTU, and apply the deployment again."
     if build.chain.limits_frames(mtu_bytes):
@@ -415,12 +415,16 @@ def note_stuck(given: Situation, old: Release, refusal: Refusal) -> State:
 
 
 def note_outdated(given: Situation, old: Release, refusal: Refusal) -> State:
-    """Report why a release that an earlier compiler split could not be replaced."""
+    """Report why an earlier compiler's split could not be replaced. One known to be wrong stops serving."""
     situation = given.draft()
     if deployment := _owner(situation, old):
+        fate = "which may treat some packets wrongly"
+        if old.build.is_wrong:
+            fate = "which is known to be wrong, so its packets are dropped"
+            situation.update_deployment(deployment, lacks_a_sound_split=True)
         message = (
-            f"Version {old.version} of {deployment.name} keeps a split of an earlier compiler, which may"
-            f" treat some packets wrongly. {refusal.reasons[0].message} {refusal.reasons[0].remedy or ''}"
+            f"Version {old.version} of {deployment.name} keeps a split of an earlier compiler, {fate}."
+            f" {refusal.reasons[0].message} {refusal.reasons[0].remedy or ''}"
         )
         situation.record("outdated", message.strip(), deployment=deployment.id, version=old.version)
     return situation.state
