@@ -43,6 +43,8 @@ One that is *superseded in part* says at its top by what.
 
 - [Choosing hosts](decisions/choosing-hosts.md), *superseded in part*
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
+- [Spare copies in place of pins](decisions/spare-copies-for-pins.md)
+- [No program is blamed for a failure](decisions/no-program-is-blamed-for-a-failure.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
@@ -72,6 +74,7 @@ One that is *superseded in part* says at its top by what.
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
 - [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md)
+- [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)
 - [A row's count is named by its oldest key](decisions/counts-follow-their-rows.md)
 - [A source row is known by its match](decisions/a-source-row-is-known-by-its-match.md)
 
@@ -156,6 +159,9 @@ One that is *superseded in part* says at its top by what.
 - [Adding and removing machines](decisions/adding-and-removing-machines.md)
 - [Rotating secrets without an outage](decisions/rotating-secrets.md)
 - [The store says which operator's tokens have ended](decisions/ended-tokens-are-stored.md)
+- [A restore keeps tokens, numbers and the audit trail](decisions/what-a-restore-keeps.md)
+- [An etcd that hides its quota, or is far away](decisions/an-etcd-of-ones-own.md)
+- [The page holds a session, and never a token](decisions/signing-in-to-the-page.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*
 - [The leader keeps running sums, and orders its routes](decisions/running-sums-and-route-orders.md)
 - [The leader wakes only what waits](decisions/waking-only-what-waits.md)
@@ -170,6 +176,8 @@ One that is *superseded in part* says at its top by what.
 - [Strings follow their fields](decisions/strings-follow-their-fields.md)
 - [One function says whether a node may go, and its queues go to the store](decisions/letting-a-node-go.md)
 - [One reader for the files that users bring](decisions/one-reader-for-users-files.md)
+- [Deep expressions, repeated names and a lab's routers](decisions/unusual-programs-and-labs.md)
+- [The page's rows are worded and searched by the server](decisions/rows-on-the-page.md)
 - [An edit is tried on the unsplit source: tests, a replay and a guard](decisions/trying-an-edit.md)
 - [Send only what has changed, and only what is awaited](decisions/a-thin-southbound.md)
 - [The reconciler works in time slices](decisions/the-reconciler-works-in-time-slices.md)
@@ -251,12 +259,10 @@ One that is *superseded in part* says at its top by what.
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
-- [An undo can keep a file's row that equals a deleted one](bugs/entries-and-cells/an-undo-keeps-a-trimmed-rows-twin.md)
 - [An upgrade reorders the flows to a rack that is slow to restart](bugs/packet-order/a-slow-restart-reorders-an-upgrade.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
-- [Without `senders`, hosts in the cluster's networks can send on each other's VNIs](bugs/access/anyone-could-send-on-any-vni.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bugs/buffering/a-rack-whose-switches-wake-waits-for-a-leader.md)

@@ -264,7 +264,7 @@ def test_every_bank_is_loaded_as_a_switch_would_before_the_version_is_built():
 
 
 def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again():
-    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, emitted=("h",))
+    source = cloning_on_a_later_pass(replicating.RECIRCULATE, p4.INGRESS_PORT, skips=True)
     entries = {"clone_session_entries": [SESSION_TO_PORT_3]}
     document = {**deployment(10), "program": json.loads(source), "entries": entries}
     assert compiled(document).reasons[0].code == "unsupported"
@@ -276,6 +276,7 @@ def test_a_version_whose_clones_an_earlier_compiler_misparsed_can_be_split_again
     assert [each.code for each in again.build.chain.warnings] == ["later_clones_dropped"]
     assert was_misread(request, old)
     assert not was_misread(read_request("a", json.dumps(deployment(10)).encode()), old)
+    assert compiled(document, again, accepts_loss=False).reasons[0].code == "data_loss"
     assert compiled(document, again).build.programs == again.build.programs
 
 
