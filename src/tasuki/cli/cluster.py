@@ -184,7 +184,8 @@ def upgrade(
             said.append(machine.waiting_for)
             typer.echo(f"waiting for {machine.waiting_for}", err=True)
 
-    at_stake = [] if allow_drops and not check else asyncio.run(upgrading.deployments_at_stake(folder))
+    is_checked = check or (not allow_drops and upgrading.has_an_orchestrator(folder))
+    at_stake = asyncio.run(upgrading.deployments_at_stake(folder)) if is_checked else []
     if at_stake:
         remedy = "An upgrade would drop their packets, and nothing has changed. Free some room first."
         typer.echo("\n".join([*at_stake, remedy]), err=True)

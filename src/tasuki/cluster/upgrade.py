@@ -19,7 +19,7 @@ from tasuki.cluster import service
 from tasuki.cluster.agent import check_software
 from tasuki.cluster.layout.blueprint import Blueprint
 from tasuki.cluster.requests import Upgrade, ask
-from tasuki.cluster.state import ProcessInfo, StateFolder
+from tasuki.cluster.state import ProcessInfo, Role, StateFolder
 from tasuki.cluster.store_access import reach_store
 from tasuki.control import upgrade_check
 from tasuki.emulator.engine import Segment
@@ -31,6 +31,13 @@ from tasuki.store import read_store
 _POLL_S = 0.2
 _PATIENCE_S = 60.0
 """The leader may be among what restarts, and may be the only orchestrator."""
+
+
+def has_an_orchestrator(state: StateFolder) -> bool:
+    """Say whether this machine's upgrade brings a new compiler. Other machines need not read the store."""
+    blueprint = Blueprint.read(state.blueprint_file)
+    homes = {blueprint.processes[name].machine for name in blueprint.names(Role.ORCHESTRATOR)}
+    return homes.issuperset(blueprint.machines) or state.read_info().machine in homes
 
 
 async def deployments_at_stake(state: StateFolder) -> list[str]:

@@ -29,6 +29,7 @@ from tasuki.p4 import (
     Entries,
     Program,
     Settings,
+    drops_later_clones,
     find_omissions,
     load_entries,
     load_externs,

@@ -73,4 +73,4 @@ def _replaced(
         if (following := next_limits(network, service, room, attempts, avoid)) is None:
             break
         limits = following
-    return refusal_of(attempts)
+    return refusal_of(network, service, attempts)
