@@ -10,7 +10,7 @@ import pytest
 from benchmarks.promises import doctor, errands
 from benchmarks.promises.lies import LIES
 from benchmarks.promises.lies.arrays import lose_counts_between_readings
-from benchmarks.promises.lies.packets import overtake
+from benchmarks.promises.lies.packets import overtake, pulse_arrivals
 from benchmarks.promises.lies.planting import NothingToDoctorError
 from benchmarks.promises.probes import CONTROLLED, TALLY, WRITTEN
 from benchmarks.promises.record import RECEIVED, SENT, Record
@@ -160,6 +160,7 @@ def test_a_flow_may_reach_its_port_out_of_order_after_a_failure():
 def test_a_packet_that_a_failure_held_up_may_be_passed_only_if_it_is_counted_as_late(late, holds):
     record = faultless_record()
     overtake("switch", "kill", -0.5, 40)(record)
+    record.received["at"][pulse_arrivals(record)[-2]] += 0.6
     for reading in record.notes["statuses"]:
         for row in reading["rows"].values():
             row["late"] = late
