@@ -1,6 +1,7 @@
 """What comes back is just what went: a row, or only its rates or arguments."""
 
 import json
+import signal
 
 import pytest
 from finsy.proto import p4r
@@ -128,12 +129,13 @@ def test_an_undo_keeps_the_rows_that_serve_however_many_configs_were_saved(new_s
     assert met(switch, 1).rule == 11
 
 
-def test_a_held_version_that_is_undone_and_restored_has_its_written_arguments(new_switch):
+@pytest.mark.parametrize("restored", [[1, 2], [1, 1, 1, 2]])
+def test_a_held_version_that_is_undone_and_restored_has_its_written_arguments(new_switch, restored):
     switch = new_switch(**PLAIN.keys())
     switch.rig.client.pause(switch.name)
     submit(switch, **OFFSET_KEYS)
     write(switch, insert=[offset_route(1, 10, 7)])
-    for version in (1, 2):
+    for version in restored:
         switch.rig.client.restore(switch.name, version)
     resume(switch)
     assert met(switch, 1).route == 17
@@ -307,8 +309,20 @@ def test_a_held_versions_argument_is_kept_once_a_write_has_given_the_same(new_sw
     client.pause(switch.name)
     client.restore(switch.name, 2) if given_by == "an undo" else submit(switch, **OFFSET_KEYS)
     write(switch, modify=[offset_route(1, 10, offset)])
+    if given_by == "an undo":  # The next leader must know of the write too.
+        switch.rig.cluster.signal(signal.SIGKILL, client.cluster().leader)
     assert losses(switch, **PLAIN.keys(max_hops=20)) == [("entry_does_not_fit",)]
     for _ in range(2):
         submit(switch, **WITH_OFFSET.keys(added_params={"route": {"offset": 6}}))
     resume(switch)
     assert met(switch, 1).route == 10 + offset
+
+
+def test_a_row_that_came_back_without_an_argument_gets_it_with_the_next_undo(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    switch.deploy(**OFFSET_KEYS, keep_entries=False)
+    for version, expected in ((1, 10), (2, 17)):
+        undo(switch, version)
+        assert met(switch, 1).route == expected

@@ -4,18 +4,20 @@ import json
 import random
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from tasuki.emulator.device.arbitration import Arbiter
 from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
 from tasuki.fabric import Fabric
-from tasuki.forwarding import BufferNote, NodeReport, NodeRoutes, Page, Pipeline
+from tasuki.forwarding import NodeReport, NodeRoutes, Page, Pipeline
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine import Batch, Delivery, HangUp, NodeMachine
 from tasuki.forwarding.messages import Rebind
+from tasuki.forwarding.node import LastCounts
 from tasuki.forwarding.packets import split_records
-from tasuki.forwarding.terms import Holding, LeftCopy
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig, Inventory
+from tests.simulator.disks import Disk
 from tests.simulator.promises import Promises, Sighting
 
 FENCE_S = 0.9
@@ -44,6 +46,10 @@ class Cells:
 
     def snapshot(self) -> bytes:
         return json.dumps(self.values, sort_keys=True).encode()
+
+    def freeze(self):
+        pages = (Page(0, 0, self.snapshot()),)
+        return lambda: pages
 
     def take_changes(self) -> bytes:
         changes, self.changed = {key: self.values[key] for key in sorted(self.changed)}, set()
@@ -78,6 +84,7 @@ class Process:
 
     def __init__(self, name: str, boot: str, fabric: Fabric, promises: Promises) -> None:
         self.name, self.boot, self.fabric, self.promises = name, boot, fabric, promises
+        self.disk = Disk()
         self.machine = NodeMachine(
             name,
             fabric,
@@ -85,6 +92,7 @@ class Process:
             new_cells=self._new_cells,
             new_loop=self._new_loop,
             empty_sockets=self._empty_sockets,
+            log=self.disk,
         )
         self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
@@ -100,12 +108,13 @@ class Process:
         self.banks: frozenset[BankKey] = frozenset()
         self.loading: float | None = None  # Until when.
         self.revision = self._sequence = 0
+        self._booted_s = promises.histories.now_s
         self._last_report: tuple = ()
-        self.inherited_notes: tuple[BufferNote, ...] = ()
-        self.disk: dict[str, tuple[LeftCopy, Page]] = {}
-        """What terminated processes of this node have left, by register."""
-        self.left: dict[str, tuple[LeftCopy, Page]] = {}
-        """What the `disk` had at the start. A process goes on offering it, even once the disk is cleared."""
+        self.inherited_counts: tuple[LastCounts, ...] = ()
+
+    def recover(self, disk: Disk) -> None:
+        self.machine.recover(disk.checkpoint, disk.records, is_log_whole=disk.is_whole)
+        self.disk.compact(self.machine.freeze(is_final=True)())
 
     def _new_cells(self, width_bits: int, size: int) -> Cells:
         cells = Cells(self.name, width_bits, size)
@@ -150,16 +159,7 @@ class Process:
         check_room(self.name, switch and switch.model, routes.values(), self.stages)
         apply_routes(self.machine, change, self.routes, routes)
         self.routes, self.revision, self.stirred = routes, change.revision, True
-        for register in self.disk.keys() - change.kept_registers:
-            del self.disk[register]
-
-    def leave_cells(self) -> None:
-        for register, holding in self.machine.holdings().items():
-            if cells := self.machine.cells(register):
-                standings = {n: replace(each, is_over=True) for n, each in holding.standings.items()}
-                stamp, marks = self.machine.stamp(register), self.machine.marks(register)
-                page = Page(0, 0, cells.snapshot(), term=stamp.term, marks=marks)
-                self.disk[register] = LeftCopy(stamp, standings), page
+        self.inherited_counts = ()
 
     def report(self, *, even_if_unchanged: bool = False) -> NodeReport | None:
         if not self.stirred and not even_if_unchanged:
@@ -184,15 +184,20 @@ class Process:
             probed=content[4],
             strays=content[5],
             last_transfer=content[6],
-            registers={name: Holding(left=left) for name, (left, _) in self.left.items()} | content[7],
+            registers=content[7],
             waiting=content[8],
             has_left=self.has_left,
             once_admitted=self.machine.once_admitted(),
-            inherited_notes=self.inherited_notes,
+            last_counts=self.inherited_counts,
+            uptime_s=self.promises.histories.now_s - self._booted_s,
         )
 
-    def buffer_notes(self) -> tuple[BufferNote, ...]:
-        return *self.inherited_notes, self.machine.buffer_note(self.boot, self._sequence)
+    def last_counts(self) -> tuple[LastCounts, ...]:
+        """A packet counts as delivered only once it has been sent."""
+        traffic, counts = self.machine._traffic, self.machine.counts()
+        for unsent in (each for each in traffic.for_hosts if isinstance(each, Delivery)):
+            counts[unsent.deployment]["delivered"] -= unsent.count
+        return *self.inherited_counts, LastCounts(self.boot, counts, self.machine.strays())
 
     def use_cells(self, register: str, generation: int, *, writes: bool) -> None:
         """Reads or writes a register for a controller, as `Node.use_cells` and `Node.write_once` do."""
@@ -202,7 +207,7 @@ class Process:
             return
         if writes and not machine.awaits_standby(register, generation):
             write = histories.write(register, cells)
-            machine.note_order(register, generation, (str(write.number), histories.now_s))
+            machine.note_order(register, generation, OrderId(write.number))
         read, self.stirred = histories.begin_read(register, cells), True
         machine.when_safe(register, generation, lambda is_safe: is_safe and histories.answer(read))
 
@@ -230,8 +235,11 @@ class Wiring:
         self.long_silent: set[str] = set()
         self.after_reading: Callable[[], None] | None = None
         """Is called between each node's reading and its sending. It may kill or pause any node."""
-        self._posted_notes: dict[str, tuple[BufferNote, ...]] = {}
-        self.disks: dict[str, dict[str, tuple[LeftCopy, Page]]] = {}
+        self.kept_counts_percent = 60
+        """How many processes leave their counts to the next. The others die as with their machine."""
+        self._last_counts: dict[str, tuple[LastCounts, ...]] = {}
+        self.disks: dict[str, Disk] = {}
+        """Of the nodes whose process has ended, and that have kept theirs."""
         for name in fabric.neighbours:
             self.start(name)
 
@@ -242,16 +250,27 @@ class Wiring:
 
     def start(self, name: str) -> None:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
-        self.processes[name].inherited_notes = self._posted_notes.get(name, ())
-        self.processes[name].disk = self.disks.setdefault(name, {})
-        self.processes[name].left = dict(self.disks[name])
+        self.processes[name].inherited_counts = self._last_counts.pop(name, ())
+        if disk := self.disks.pop(name, None):
+            self.processes[name].recover(disk)
+
+    def leave_cells(self, name: str) -> None:
+        """Does what SIGTERM does before the process ends."""
+        if checkpoint := self.processes[name].machine.freeze(is_final=True)():
+            self.disks[name] = Disk(checkpoint)
 
     def terminate(self, name: str) -> None:
-        self.processes[name].leave_cells()
+        self.leave_cells(name)
         self.kill(name)
 
     def kill(self, name: str) -> None:
+        """The node loses its disk too, unless the caller keeps that in `disks`."""
         process = self.processes.pop(name)
+        if int(process.boot, 16) % 100 >= self.kept_counts_percent:
+            self.promises.boots_without_counts.add(process.boot)
+            self.promises.lost_their_counts.add(name)
+        else:
+            self._last_counts[name] = process.last_counts()
         self.promises.killed_boots.add(process.boot)
         for neighbour in list(process.sessions):
             process.leave(neighbour)
@@ -286,8 +305,6 @@ class Wiring:
                     break
             if tick:
                 self._probe(process, now_s)
-                if process.name in self.fabric.endpoints:
-                    self._posted_notes[process.name] = process.buffer_notes()
 
     def is_awake(self, process: Process) -> bool:
         """Says whether a node runs, and has dealt with the end of any pause."""

@@ -41,7 +41,6 @@ from tasuki.forwarding.node import (
     NOT_DROPS,
     TICK_S,
     Binding,
-    BufferNote,
     LoadedSegment,
     NodeConfig,
     NodeReport,
@@ -52,6 +51,7 @@ from tasuki.forwarding.node import (
     SenderRule,
 )
 from tasuki.forwarding.pages import Page, Shape, cell_words, cells_in_a_page
+from tasuki.forwarding.snapshots import Snapshot
 
 __all__ = [
     "LATE",
@@ -64,7 +64,6 @@ __all__ = [
     "Arbiter",
     "Batch",
     "Binding",
-    "BufferNote",
     "Changed",
     "Deliver",
     "Delivery",
@@ -98,6 +97,7 @@ __all__ = [
     "Run",
     "SenderRule",
     "Shape",
+    "Snapshot",
     "TooBig",
     "Turn",
     "cell_words",

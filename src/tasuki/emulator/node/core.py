@@ -11,6 +11,7 @@ import os
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import TypeVar, cast
 
 from tasuki.emulator.datapath import DROPPED, GATED, NewDatapath, Upcall, native_datapath
@@ -25,32 +26,35 @@ from tasuki.emulator.node.link import FENCE_S
 from tasuki.emulator.node.links import Links
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload
+from tasuki.emulator.node.register_log import RegisterLog
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric
 from tasuki.forwarding import (
     NOT_DROPS,
     TICK_S,
     Binding,
-    BufferNote,
     Changed,
+    Delivery,
     Grown,
     HangUp,
     Invited,
     NodeMachine,
     NodeRoutes,
     Outgrown,
-    Page,
     Progress,
     Register,
     Rewritten,
     SenderRule,
+    Snapshot,
 )
 from tasuki.forwarding.cpu_port import Entered, PacketsIn
+from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.machine import Notice
-from tasuki.forwarding.messages import Order
+from tasuki.forwarding.machine.custody import NO_LOG
 from tasuki.forwarding.node import RETRY_S
 from tasuki.forwarding.packets import EXCESS, MARKER, NO_TAG, Runner, record, split_records, vxlan_header
 from tasuki.forwarding.sampling import SegmentRun
+from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import Holding, Stamp
 from tasuki.wire.directory import Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
@@ -89,9 +93,11 @@ class Node:
         catch_up_s: float = CATCH_UP_S,
         may_batch: bool = True,
         new_datapath: NewDatapath = native_datapath,
+        kept_counts: KeptCounts | None = None,
+        disk: Path | None = None,
     ) -> None:
         self.name = name
-        self.has_left = False
+        self.has_left = self._is_leaving = False
         self._cabling, self._directory = fabric.cabling(name), directory
         self._on_change, self._on_traffic, self._on_passing = on_change, on_traffic, on_passing
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
@@ -99,6 +105,11 @@ class Node:
         self._datapath, packet_loop, fast_path = new_datapath(
             fabric.metadata_budget_bytes, fence_s, lambda: load.export_interval_s(time.monotonic())
         )
+        self._kept_counts = kept_counts or KeptCounts()
+        self._datapath.lock()
+        packet_loop.keep_counts_in(self._kept_counts)
+        self._datapath.unlock(0)
+        self._log = RegisterLog(disk) if disk else None
         self._machine = NodeMachine(
             name,
             fabric,
@@ -110,6 +121,7 @@ class Node:
             digests=digests,
             fast_path=fast_path,
             empty_sockets=self._empty_sockets,
+            log=self._log or NO_LOG,
         )
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
@@ -131,6 +143,8 @@ class Node:
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._datapath.doorbell(), self._answer_doorbell)
         with self._locked():
+            if self._log:
+                self._log.start(self._machine, self.exclusive)
             if awaits_ports:
                 self._machine.await_ports(None)
             self._links = Links(
@@ -163,8 +177,15 @@ class Node:
         with self._locked():
             self._links.close()
             self._grown.close()
+            if self._log:
+                self._log.close()
             if self._hosts:
                 self._hosts.close()
+
+    def finish_log(self) -> None:
+        """Syncs every register. The caller holds a turn, and ends the process within it."""
+        if self._log:
+            self._log.finish()
 
     async def leave(self) -> None:
         """Returns once the node has handled the last packet from each neighbour.
@@ -173,6 +194,7 @@ class Node:
 
         An endpoint first leaves its hosts' sockets to its successor, and sends on what it has read.
         """
+        self._is_leaving = True
         if self._hosts:
             with self.exclusive():
                 self._hosts.leave()
@@ -271,8 +293,8 @@ class Node:
     def keep_registers(self, register_ids: frozenset[str]) -> None:
         self._machine.keep_registers(register_ids)
 
-    def restore_cells(self, register: Register, generation: int, page: Page) -> None:
-        self._machine.restore_cells(register, generation, page)
+    def restore_cells(self, register: Register, generation: int, part: Snapshot) -> None:
+        self._machine.restore_cells(register, generation, part)
 
     def forget(self, deployment: str) -> None:
         self._machine.forget(deployment)
@@ -288,7 +310,7 @@ class Node:
         self._senders = rules
 
     def take_down(self) -> None:
-        """Ends every session, refuses new ones, and forgets routes and cells. Counts survive."""
+        """Ends every session, refuses new ones, and forgets the routes. Counts survive."""
         with self.exclusive():
             self._links.in_service = False
             self._machine.reset()
@@ -314,7 +336,7 @@ class Node:
     def enter_numbered(self, order: NumberedPacketsOrder) -> Entered:
         """Takes a controller's packets once."""
         with self.exclusive():
-            if (origin := self._machine.origin_of_cpu_port(order.deployment)) is None:
+            if self._is_leaving or (origin := self._machine.origin_of_cpu_port(order.deployment)) is None:
                 raise ConflictError(f"The CPU port is not at {self.name} at present.")
             return self.cpu_ports.enter_once(
                 order, origin, functools.partial(self.enter, order.deployment, vni=None)
@@ -356,24 +378,34 @@ class Node:
         return answer
 
     async def write_once(
-        self, register_id: str, generation: int, order: Order, write: Callable[[Cells], None]
+        self,
+        register_id: str,
+        generation: int,
+        order: OrderId,
+        write: Callable[[Cells], None],
+        settled: Iterable[int] = (),
     ) -> None:
-        """Writes as `use_cells` does, unless this or an earlier owner has just had the same order.
+        """Writes as `use_cells` does, unless this or an earlier owner has had the same order.
 
-        While the standby has yet to get the cells, the write is not made, since it could otherwise be
-        reported as failed and still take effect.
+        Returns once the disk has the write. `settled` names earlier orders that are settled by now. While
+        the standby has yet to get the cells, or the disk fails, the write is not made, since it could
+        otherwise be reported as failed and still take effect.
         """
 
         def carry_out(cells: Cells) -> None:
             if self._machine.awaits_standby(register_id, generation):
                 raise ConflictError(f"{self.name} has no standby for {register_id} at present.")
-            if not self._machine.has_carried_out(register_id, order):
+            if self._log and self._log.is_failing:
+                raise ConflictError(f"{self.name} cannot write {register_id} to its disk.")
+            if not self._machine.has_carried_out(register_id, order.name):
                 write(cells)
-                self._machine.note_order(register_id, generation, order)
+            self._machine.note_order(register_id, generation, order, settled)
 
         if self._machine.awaits_standby(register_id, generation):
             await self.use_cells(register_id, generation, lambda _: None)
         await self.use_cells(register_id, generation, carry_out)
+        if self._log and not await self._log.sync():
+            raise ConflictError(f"{self.name} cannot write {register_id} to its disk.")
 
     def _count_unfetched(self, deployment: str, reason: str, packets: int) -> None:
         self._machine.count_outside(deployment, reason, packets)
@@ -396,10 +428,6 @@ class Node:
 
     def strays(self) -> dict[int, int]:
         return self._machine.strays()
-
-    def buffer_note(self, boot: str, sequence: int) -> BufferNote:
-        with self.exclusive():
-            return self._machine.buffer_note(boot, sequence)
 
     def last_transfer(self) -> int:
         return self._machine.last_transfer()
@@ -440,6 +468,9 @@ class Node:
 
     def marks(self, register_id: str) -> bytes:
         return self._machine.marks(register_id)
+
+    def orders(self, register_id: str) -> tuple[OrderId, ...]:
+        return self._machine.orders(register_id)
 
     def may_write(self, register_id: str) -> bool:
         return self._machine.may_write(register_id)
@@ -598,7 +629,11 @@ class Node:
         elif isinstance(notice, Rewritten):
             self._grown.remember(notice)
         elif isinstance(notice, PacketsIn):
-            self.cpu_ports.put_packets(notice)
+            with self._kept_counts.delivering(notice.deployment, notice.count):
+                self.cpu_ports.put_packets(notice)
+        elif isinstance(notice, Delivery) and self._hosts:
+            with self._kept_counts.delivering(notice.deployment, notice.count):
+                self._hosts.send(notice)
         elif self._hosts:
             self._hosts.send(notice)
 

@@ -44,6 +44,8 @@ class FromServing:
     """The keys that the origin's rows get straight from it. The way through the origin may lose bits."""
     incomplete: dict[bytes, tuple[Original, p4.MeterConfig | None]] = field(default_factory=dict)
     """Its own body and rates for each of the origin's rows that only a held undo has completed."""
+    upheld: set[bytes] = field(default_factory=set)
+    """The origin's writes that must stay whatever its file had, since `writes` lacks them or an argument."""
     overruled: set[bytes] = field(default_factory=set)
     """The origin's writes that give way, since the new file has changed the serving file's row."""
 
@@ -66,7 +68,7 @@ class SpaceMerge:
             keys = yield from keys_written_while_held(held, job.origin, present, space)
             shown, _ = yield from job.writes_and_file(space)
             self._written_while_held = [key for key in keys if key not in shown]
-        if space in job.new_spaces and (trimmed := job.completing.trimmed_rows(space)):
+        if space in job.new_spaces and (trimmed := job.completing.trimmed_rows(space, job.origin)):
             # A file's row may equal a trimmed one that was deleted. Only a written row gets arguments back.
             present, before = yield from job.present_and_file(space)
             writes = yield from written_rows(present, before, job.origin, space)
@@ -122,6 +124,8 @@ class SpaceMerge:
             as_read = (yield from rows_in(job.contents.spaces, job.origin, space)) if withdrawn else present
             if order := (yield from kept_order(as_read, before)):
                 self._own.ranks[space] = order
+        if space in job.new_spaces:
+            yield from ranking.forget_insertions(job, space, present, before)
         yield from self._uncover_writes(present, before)
         unrated = yield from self._take_back_what_an_undo_completed(present)
         writes = yield from written_rows(present, before, job.origin, space)
@@ -215,7 +219,10 @@ class SpaceMerge:
             return False
         if key in self._from_serving.overruled:
             return False
-        return self._mode is Mode.KEEP or not conversion.file_has_changed(key)
+        return self._mode is Mode.KEEP or not self._gives_way(conversion, key)
+
+    def _gives_way(self, conversion: Conversion, key: bytes) -> bool:
+        return key not in self._from_serving.upheld and conversion.file_has_changed(key)
 
     def _note_what_an_undo_gave(
         self, conversion: Conversion, followed: Followed, present: Rows
@@ -239,7 +246,7 @@ class SpaceMerge:
             if job.step.is_full_after(None):
                 yield
             is_in_a_file = key in conversion.before or new_key in conversion.file
-            if mode is Mode.MERGE and is_in_a_file and conversion.file_has_changed(key):
+            if mode is Mode.MERGE and is_in_a_file and self._gives_way(conversion, key):
                 continue
             if key in self._from_serving.overruled:
                 continue

@@ -89,7 +89,7 @@ class Undoing:
     """Puts what the `undone` edits have set aside, the latest first, into the rows of a `merged` version."""
 
     def __init__(self, undone: Sequence[SetAside], merged: Merged) -> None:
-        self._undone = [part for each in undone for part in (each, each.of_held) if part]
+        self._undone = [part for each in undone for part in each.parts]
         self._merged, self._schema = merged, merged.catalog.schema
         self._step = items.Step(ITEMS_IN_A_STEP)
 
@@ -105,28 +105,41 @@ class Undoing:
                 return list(keys.values())
         return []
 
-    def keep_arguments_of(self, held: SetAside) -> Steps[None]:
-        """Set aside the parts of rows that only a held version has, in case that version is restored."""
-        own, kept = self._merged.set_aside, SetAside(held.schema, {}, were_filled=held.were_filled)
-        for space in held.writes.keys() & set(spaces_of(self._schema)):
-            trimming = Trimming(held.schema, self._schema, space)
-            for key, row in held.writes[space].items() if trimming else ():
-                if self._step.is_full_after(row.body if row else None):
-                    yield
-                if row and trimming.trims(row, filled_in(held.were_filled.get(space, {}), key, row.body)):
-                    kept.writes.setdefault(space, {})[key] = row
-                    kept.trimmed.setdefault(space, {})[key] = True
-                    own.writes.setdefault(space, {})
-                    own.of_held = kept
+    def keep_arguments_of(self, held: Sequence[SetAside]) -> Steps[None]:
+        """Set aside the parts of rows that only held versions have, in case one of them is restored.
 
-    def trimmed_rows(self, space: Space, *, before: SetAside | None = None) -> list[EarlierRows]:
-        """Return the rows as they were until some edit trimmed them, or an edit `before` a given one did."""
+        Of several versions of a row, the first is kept.
+        """
+        last, seen = self._merged.set_aside, set[tuple[Space, bytes]]()
+        for each in held:
+            kept = SetAside(each.schema, {}, were_filled=each.were_filled)
+            for space in each.writes.keys() & set(spaces_of(self._schema)):
+                trimming, filled = Trimming(each.schema, self._schema, space), each.were_filled.get(space, {})
+                for key, row in each.writes[space].items() if trimming else ():
+                    if self._step.is_full_after(row.body if row else None):
+                        yield
+                    if (
+                        row
+                        and (space, key) not in seen
+                        and trimming.trims(row, filled_in(filled, key, row.body))
+                    ):
+                        seen.add((space, key))
+                        kept.writes.setdefault(space, {})[key] = row
+                        kept.trimmed.setdefault(space, {})[key] = True
+                        self._merged.set_aside.writes.setdefault(space, {})
+            if kept.writes:
+                last.of_held, last = kept, kept
+
+    def trimmed_rows(
+        self, space: Space, schema: Schema, *, before: SetAside | None = None
+    ) -> list[EarlierRows]:
+        """Return the rows that were set aside with arguments which `schema` lacks, the latest first.
+
+        A row may have stayed without those, or come back without them. Only edits `before` one count.
+        """
         start = next((place + 1 for place, each in enumerate(self._undone) if each is before), 0)
-        return [
-            each.rows_of(space)._replace(writes={key: each.writes[space][key] for key in trimmed})
-            for each in self._undone[start:]
-            if (trimmed := each.trimmed.get(space))
-        ]
+        earlier = (each for each in self._undone[start:] if each.writes.get(space))
+        return [each.rows_of(space) for each in earlier if Trimming(each.schema, schema, space)]
 
     def bring_back(
         self, space: Space, rows: Rows, file: Rows, written: set[bytes], convert: Convert
@@ -139,10 +152,8 @@ class Undoing:
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
             trimmed, were_filled = set_aside.trimmed.get(space, {}), set_aside.were_filled.get(space, {})
             trimming = Trimming(set_aside.schema, self._schema, space) if trimmed else None
-            whole, earlier = (
-                {k: row for k, row in writes.items() if row},
-                self.trimmed_rows(space, before=set_aside),
-            )
+            earlier = self.trimmed_rows(space, set_aside.schema, before=set_aside)
+            whole = {key: row for key, row in writes.items() if row} if earlier else {}
             originals = yield from originals_of(whole, [], earlier, follower, space)
             added = parameters - parameters_of(set_aside.schema, space)
             for key, row in sorted(writes.items(), key=lambda write: write[1].order if write[1] else -1):
@@ -152,10 +163,8 @@ class Undoing:
                     filled = filled_in(were_filled, key, row.body) if row else set()
                     unwritten = added
                     if original := originals.get(key):
-                        filled, unwritten = (
-                            original.filled,
-                            parameters - parameters_of(original.follower.origin, space),
-                        )
+                        filled = original.filled
+                        unwritten = parameters - parameters_of(original.follower.origin, space)
                     new_key, new_row = convert(key, row, filled, original, follower)
                     if not (row and trimming and key in trimmed and trimming.trims(row, filled)):
                         met.add(new_key)
