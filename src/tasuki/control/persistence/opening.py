@@ -17,6 +17,7 @@ from tasuki.control.persistence import (
     old_entries,
     old_key_changes,
     old_presets,
+    old_splits,
     old_strings,
     old_types,
     schema,
@@ -50,6 +51,7 @@ _STEPS_TO_6: list[Step] = [
 
 _STEPS_TO_7: list[Step] = [
     old_types.describe_types,
+    old_splits.note_wrong_splits,
 ]
 
 FAULT = "conversion_failed"

@@ -74,6 +74,8 @@ class Generation:
     """The releases whose reserved room this detour uses. They do not need the room before their flip."""
     keepers: Mapping[str, tuple[ReplicaSet, ...]] = field(default_factory=dict)
     """The earlier holders of each register that its own have not confirmed. See `custody.py`."""
+    is_withheld: bool = False
+    """Its split is known to be wrong, so its ports drop all that comes."""
     fenced: frozenset[str] = frozenset()
     """The switches that the operator has given up. A switch that returns is to drop these routes."""
     awaits_machine_code: bool = False
