@@ -10,10 +10,12 @@ from tasuki.rollout import Receipt
 from tasuki.rollout.admitting.place_jobs import place_job
 from tasuki.rollout.model.state import Tenant
 from tasuki.rollout.wishes import intent, tenancy
+from tasuki.rollout.wishes.walkthrough import Obstacle
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
 from tests.simulator.tenants import MODEL
+from tests.support.known_issues import expect_once_mended, known_issue
 
 TINY = {"blocks": 1, "pps": 10}
 
@@ -91,6 +93,22 @@ def test_a_version_that_would_waste_one_of_the_last_open_switches_is_refused():
     reason = cluster.submit("k", "x", blocks=3, pps=10, copies=1).reasons[0]
     assert (reason.code, reason.needed, reason.available) == ("pinned", 2, 1)
     cluster.deploy("a", "y", **TINY)
+
+
+def test_a_spare_copy_may_go_on_a_switch_that_another_search_could_not_drain():
+    cluster = spines("fg")
+    cluster.deploy("a", "x", **TINY)
+    cluster.leader.reconciler._admission.placer._suspects.note(Obstacle((), frozenset("f")))
+    cluster.deploy("k", "x", copies=1, **TINY)
+
+
+@known_issue("A drain moves only copies to the last open switches, and gives no other only copy a spare one.")
+def test_a_drain_of_an_open_switch_leaves_another_open():
+    cluster = spines("fgh")
+    for name in "klm":
+        cluster.deploy(name, "x", copies=1, **TINY)
+    assert drain(cluster, [min(set("fgh") - pinned(cluster))]).state == "ready"
+    expect_once_mended(cluster.submit("k", "y", copies=1, **TINY) is None)
 
 
 def test_a_refusal_counts_the_room_of_pinned_switches_and_names_who_pins_them():

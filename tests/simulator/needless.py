@@ -63,7 +63,10 @@ class Trial(Scenario):
         room = replace(occupancy(self.situation, besides=name), pinned=frozenset(undrainable))
         serving = self.leader.state.target(known).placed if known else None
         fits = can_be_placed(self.fabric, [build.chain], room, serving=serving)
-        self.verdicts.append((question, "needless" if fits else "right"))
+        verdict = (
+            "fits only by pinning the last switches" if answer.reasons[0].code == "pinned" else "needless"
+        )
+        self.verdicts.append((question, verdict if fits else "right"))
 
     def _drain(self, switch: str) -> None:
         self.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)

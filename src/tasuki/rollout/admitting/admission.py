@@ -92,6 +92,7 @@ class Admission:
             return self.fitter.make_room(subject, decide, tried)
 
         self._tenants_by_name[name] = submission.caller.tenant
+        mishaps = self._now().observed.mishaps
         newcomers = self._now().memory.newcomers
         newcomers[edit.tenant] += edit.version == 1
         try:
@@ -100,7 +101,7 @@ class Admission:
             outcome = yield from self.fitter.first_split_that_fits(
                 subject, store, fit_draft, make_room=make_room
             )
-            failure = yield from self._failure_to_blame(submission, outcome)
+            failure = yield from self._failure_to_blame(submission, outcome, mishaps)
         except GeneratorExit:  # The request has timed out.
             self._note_cut_short(edit, searches)
             raise
@@ -112,9 +113,16 @@ class Admission:
             return _unless_passing(self._now(), name, outcome, failure)
         return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
 
-    def _failure_to_blame(self, submission: Submission, outcome: object) -> Procedure[Reason | None]:
-        """Name the failures, if a version that found no place would fit once they have healed."""
-        if not isinstance(outcome, Refusal) or outcome.is_final or not (failed := rest.unhealed(self._now())):
+    def _failure_to_blame(
+        self, submission: Submission, outcome: object, mishaps: int
+    ) -> Procedure[Reason | None]:
+        """Name the failures, if a version that found no place would fit once they have healed.
+
+        `mishaps` is from before the search, which a failure may have spoilt that has healed since.
+        """
+        if not isinstance(outcome, Refusal) or outcome.is_final:
+            return None
+        if not (failed := rest.unhealed(self._now())) and self._now().observed.mishaps == mishaps:
             return None
         draft = rest.healed(self._now())
         if isinstance((yield from Admission(lambda: draft, self._splitters)._propose(submission)), Refusal):
@@ -152,9 +160,10 @@ class Admission:
             return (
                 yield from Admission(lambda: draft, self._splitters).dry_run(replace(submission, after=()))
             )
+        mishaps = self._now().observed.mishaps
         outcome = yield from self._propose(submission)
         if isinstance(outcome, Refusal) and (
-            failure := (yield from self._failure_to_blame(submission, outcome))
+            failure := (yield from self._failure_to_blame(submission, outcome, mishaps))
         ):
             return Refusal((failure, *outcome.reasons))
         return outcome

@@ -22,7 +22,7 @@ from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
 from tasuki.rollout.wishes.fairness import quota_of
 from tasuki.rollout.wishes.growth import reserve_faults
-from tasuki.rollout.wishes.pins import pins_in_the_way
+from tasuki.rollout.wishes.pins import pin_faults, pins_in_the_way
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,6 +75,12 @@ def find_placement(
         placement = job.run(network)
     if isinstance(placement, Refusal) and lacks_room(placement) and not placement.is_final:
         return Refusal((*placement.reasons, *pins_in_the_way(situation, chain)))
+    if (
+        isinstance(placement, Placement)
+        and move is None
+        and (reasons := pin_faults(situation, deployment, chain, placement, is_held=False))
+    ):
+        return Refusal(reasons)
     quota = quota_of(situation, tenant, deployment)
     if quota and isinstance(placement, Placement) and quota.overdrawn_link(placement):
         # Only now, since a quota touches every link, and would slow down and skew every placement.

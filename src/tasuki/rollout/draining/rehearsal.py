@@ -27,6 +27,7 @@ from tasuki.rollout.routing.schedule import Schedule, merged
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.pins import in_words_for
 from tasuki.rollout.wishes.walkthrough import Obstacle, Walkthrough, carries_through, draining, unfinished
 
 
@@ -58,9 +59,11 @@ def rehearse(
         if obstacle := next(walkthroughs[absent].roll_out(deployment, release), None):
             return obstacle
     for absent in healed:
-        if _spoiled_rollout(before, absent, draft, walkthroughs[absent], besides=deployment.id):
-            message = "Another deployment's rollout, which is not finished, needs the same switches or links."
-            return Obstacle((Reason("rollout", message, remedy="Try again once that has finished."),))
+        if spoiled := _spoiled_rollout(before, absent, draft, walkthroughs[absent], besides=deployment.id):
+            who, named = in_words_for(draft.state, deployment.name, [spoiled.id])
+            message = f"The rollout of {who}, which is not finished, needs the same switches or links."
+            remedy = "Try again once that has finished."
+            return Obstacle((Reason("rollout", message, subjects=named, remedy=remedy),))
     if obstacle := _obstacle_on_the_coming_fabric(draft, deployment, release):
         return obstacle
     if release.serial == deployment.interim:
