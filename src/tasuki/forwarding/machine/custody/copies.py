@@ -99,10 +99,12 @@ class Copy:
 
     def freeze(self, *, is_final: bool) -> Callable[[], SavedCopy]:
         """Copy all of it now. Return a function that packs the copy, and that any thread may call."""
-        head = Snapshot(self.stamp, (), self.marks, tuple(self.orders), self._is_fuzzy)
+        head = Snapshot(self.stamp, marks=self.marks, is_fuzzy=self._is_fuzzy)
         membership = self.membership.ended() if is_final else self.membership
-        pack, recovered_in = self.cells.freeze(), self.recovered_in
-        return lambda: SavedCopy(structs.replace(head, pages=pack()), membership, recovered_in)
+        pack, orders, recovered_in = self.cells.freeze(), self.orders.freeze(), self.recovered_in
+        return lambda: SavedCopy(
+            structs.replace(head, pages=pack(), orders=orders()), membership, recovered_in
+        )
 
     def advance(self, stamp: Stamp, orders: tuple[OrderId, ...] = ()) -> Update:
         """Give the present cells a new stamp, and return what has changed since the last."""

@@ -5,7 +5,7 @@ outcome stays unsettled. Later writes that are settled never push an unsettled n
 """
 
 from collections import OrderedDict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from tasuki.forwarding.snapshots import OrderId
 
@@ -22,7 +22,14 @@ class Orders:
         return any(name in names for names in self._names.values())
 
     def __iter__(self) -> Iterator[OrderId]:
-        return (OrderId(name, is_settled) for is_settled, names in self._names.items() for name in names)
+        return iter(self.freeze()())
+
+    def freeze(self) -> Callable[[], tuple[OrderId, ...]]:
+        """Copy the names now, which is quick. Return a function that lists the copy."""
+        frozen = {is_settled: list(names) for is_settled, names in self._names.items()}
+        return lambda: tuple(
+            OrderId(name, is_settled) for is_settled, names in frozen.items() for name in names
+        )
 
     def add(self, orders: Iterable[OrderId]) -> None:
         for name, is_settled in orders:
