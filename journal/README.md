@@ -77,6 +77,7 @@ One that is *superseded in part* says at its top by what.
 - [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)
 - [A row's count is named by its oldest key](decisions/counts-follow-their-rows.md)
 - [A source row is known by its match](decisions/a-source-row-is-known-by-its-match.md)
+- [State follows an edit by its types](decisions/state-follows-its-types.md)
 
 ### Registers
 
@@ -85,6 +86,7 @@ One that is *superseded in part* says at its top by what.
 - [A recovery asks the holders of abandoned routes](decisions/learners-in-a-recovery.md), *superseded*
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
+- [Order at a port after a failure](decisions/order-after-a-failure.md)
 - [Order at a port that moves, or whose rack restarts](decisions/order-at-a-port.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
 - [Order by flow, and where order and no loss cannot both hold](decisions/order-by-flow.md)
@@ -149,6 +151,7 @@ One that is *superseded in part* says at its top by what.
 - [Registers through a restore](decisions/registers-through-a-restore.md)
 - [Changing the fabric while it carries traffic](decisions/changing-the-fabric.md)
 - [A rolling upgrade](decisions/a-rolling-upgrade.md)
+- [A quota on the history of writes](decisions/a-quota-on-history.md)
 - [Whose a kept datagram is](decisions/whose-a-kept-datagram-is.md)
 - [Living beside a silent machine](decisions/living-beside-a-silent-machine.md)
 - [A machine that was given up, and returns](decisions/a-given-up-machine-returns.md)
@@ -254,7 +257,7 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
-- [An edit can rename another table's unnamed counter or action profile](bugs/entries-and-cells/unnamed-externs-are-renamed-by-edits.md)
+- [A held version that was undone forgets the order of its rows](bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
@@ -262,7 +265,6 @@ One that is *superseded in part* says at its top by what.
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
-- [The history of one tenant's writes can take a gigabyte of a switch](bugs/overload/padded-rows-filled-a-switch.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bugs/buffering/a-rack-whose-switches-wake-waits-for-a-leader.md)

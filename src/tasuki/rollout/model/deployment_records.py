@@ -27,7 +27,7 @@ from tasuki.split.result import COMPILER_VERSION
 KeptFiles = Mapping[str, tuple[Space, ...]]
 """By an earlier file's digest, the spaces in which a version with `keep_entries` has that file's rows."""
 DisputedNumbers = tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
-"""Each register, key or parameter with an enum, and the numbers that two versions give to other members."""
+"""Each register with an enum, and the numbers that two versions give to other members."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,7 +77,7 @@ class Version:
     kept_files: KeptFiles = field(default_factory=dict)
     """Where the rows that it has kept came from. It is emptied once those rows count as written."""
     disputed: DisputedNumbers = ()
-    """Between it and the version that served. No write may have such a number while both run."""
+    """Between it and the version that served. No cell may be given such a number until it serves."""
     is_rejected: bool = False
     """Whether a guard has undone it."""
     forgotten_through: int = 0
@@ -183,8 +183,8 @@ class Build:
     """The sizes of its counters that have an index."""
     lost_cells: tuple[Reason, ...] = ()
     """One warning for each array that has fewer cells or bits than before this version, or is gone."""
-    was_misread: bool = False
-    """An outdated split of its program is known to be wrong, and gives way even to more bytes."""
+    is_wrong: bool = False
+    """It is outdated, and known to give its program another meaning. It gives way even to more bytes."""
     sharding: Sharding = field(default_factory=Sharding)
     has_row_state: bool = True
     """Whether its document may have direct counters, direct meters or `key_changes`."""
@@ -193,6 +193,8 @@ class Build:
 
     It is None if that was not recorded.
     """
+    types_outline: str = ""
+    """An edit whose types have this outline needs no comparing with them: see `Types.outline`."""
 
     @property
     def registers(self) -> list[Register]:
@@ -338,6 +340,8 @@ class Deployment:
     stuck_release: int | None = None
     interim: int | None = None
     run_state: RunState = RunState.RUNNING
+    lacks_a_sound_split: bool = False
+    """No new split could replace one that `is_wrong`, so that one takes no more packets."""
     counter_epoch: int = 0
     """The counter epoch of the version that serves. The counts of earlier epochs are dropped."""
     reachable_version: int | None = None
@@ -352,6 +356,9 @@ class Deployment:
     def highest_version(self) -> int:
         return max(self.version, self.reverted_version)
 
+    kept_names: Mapping[str, str] = field(default_factory=dict, hash=False)
+    """What each of its documents gets as `kept_names`: see `p4/bmv2/unnamed.py`."""
+
     @property
     def is_interrupted(self) -> bool:
         """Whether it has served, and is not yet back from a stop or a restore."""
@@ -361,6 +368,9 @@ class Deployment:
     def lacks_routes(self) -> bool:
         """Whether a stop or a restore has taken the routes of a release that is to serve again."""
         return self.is_interrupted and self.target is not None and not self.run_state.has_routes
+
+    def withholds(self, release: Release) -> bool:
+        return self.lacks_a_sound_split and release.build.is_wrong
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)
