@@ -96,6 +96,7 @@ One that is *superseded in part* says at its top by what.
 - [A version inherits from the one that serves](decisions/inheriting-from-what-serves.md)
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
 - [The store also stands in where both holders share a domain or a machine](decisions/the-store-behind-two-holders-in-one-domain.md)
+- [One snapshot, and a log on each node](decisions/one-snapshot-and-a-log.md)
 
 ### Failures
 
@@ -147,8 +148,8 @@ One that is *superseded in part* says at its top by what.
 - [Closing the doors to a machine's other users](decisions/other-users.md)
 - [One tenant must not slow another](decisions/fair-shares.md)
 - [A planned stop, and what a restore is](decisions/a-planned-stop.md), *superseded in part*
-- [Cells left on disk](decisions/cells-left-on-disk.md)
-- [Registers through a restore](decisions/registers-through-a-restore.md)
+- [Cells left on disk](decisions/cells-left-on-disk.md), *superseded*
+- [Registers through a restore](decisions/registers-through-a-restore.md), *superseded in part*
 - [Changing the fabric while it carries traffic](decisions/changing-the-fabric.md)
 - [A rolling upgrade](decisions/a-rolling-upgrade.md)
 - [A quota on the history of writes](decisions/a-quota-on-history.md)
@@ -284,14 +285,10 @@ One that is *superseded in part* says at its top by what.
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [A cut-off machine waits for a standby on another](bugs/registers/a-cut-off-machine-waits-for-its-standby.md)
-- [A restore beside a large register stops other deployments](bugs/stop-and-restore/a-restore-beside-a-large-register-stops-others.md)
-- [A terminated standby's cells are dropped if the store is full](bugs/stop-and-restore/a-terminated-standbys-cells-were-thrown-away.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
-- [The crash of a cluster's only machine empties its registers](bugs/registers/the-only-machines-crash-empties-registers.md)
+- [A holder with one copy is ahead of its log](bugs/registers/a-lone-holder-is-ahead-of-its-log.md)
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
-- [A restore can set an unchanged deployment's registers back](bugs/stop-and-restore/a-restore-sets-unchanged-registers-back.md)
-- [Five faults of streams and repeats, whose fixes are not merged](bugs/controllers/five-fixes-that-are-not-merged.md)
 - [Four gaps in the guards of enums and held undos](bugs/controllers/four-gaps-in-the-guards-of-edits.md)
 - [Others that have no test](bugs/seen-once.md)

@@ -20,5 +20,4 @@ retirement brings new routes. It costs what any rack does as a standby. See `tes
 **Still open.** One machine has every switch with room and every rack, or the way to the other racks lacks route entries. The store then stands in for the second holder's machine.
 To outlast the machine, a write must be outside it before it is shown. No node there can take it within a switch's limits. If packets waited for the store, they would stop whenever
 there is no leader, and stranding them would stop the deployment for good. So the machine's loss cannot be covered without breaking another promise.
-A crash that the disk survives could be, by a log that is synced before each gate opens. That has not been tried: the gate is in the native thread, and each lot of packets would wait for the disk.
-A cluster's only machine [loses more](the-only-machines-crash-empties-registers.md).
+Killed processes now lose nothing: see [One snapshot, and a log on each node](../../decisions/one-snapshot-and-a-log.md). A loss of power could be covered too, by a sync before each gate opens, but each lot of packets would then wait for the disk.

@@ -1,4 +1,4 @@
-# Open: the crash of a cluster's only machine empties its registers
+# The crash of a cluster's only machine emptied its registers
 
 **Found by** a model, by reading, and then shown once on real processes.
 
@@ -7,12 +7,12 @@ The known issues had said that such a crash costs about a second of writes. That
 
 **Cause.** A machine that has every node is no risk group. So `custody.is_exposed` is false, and the leader does not store the cells.
 
-**Fix.** None has been built. Storing such registers every second would cut the loss to that second, and is possible. To count them as exposed is not enough:
+**Fix.** [One snapshot, and a log on each node](../../decisions/one-snapshot-and-a-log.md).
+
+**What was turned down.** Storing such registers every second would cut the loss to that second, and is possible. To count them as exposed is not enough:
 
 - Every flip and drain of a one-machine cluster would then wait for the store, and large registers would take its room.
 - By reading, a slow periodic save could replace the later cells that a backup has just stored, since `save_unless_older` compares only terms.
 - Some tests on real clusters expect the store to have no cells, and would depend on timing.
 
-To lose nothing needs [a synced log](one-crash-undid-writes-where-no-standby-had-room.md). Meanwhile each `tasuki store backup` stores the cells.
-
-**Test.** `test_a_register_on_a_clusters_only_machine_is_stored_against_its_crash` in `tests/rollout/test_idle_rack_as_standby.py` is expected to fail.
+**Test.** `test_killing_processes_at_one_instant_keeps_every_register`.

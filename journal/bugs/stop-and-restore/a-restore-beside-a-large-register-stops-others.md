@@ -1,4 +1,4 @@
-# Open: a restore beside a large register stops other deployments
+# A restore beside a large register stopped other deployments
 
 **Found by** a tester that wrote none of the code.
 
@@ -6,7 +6,6 @@
 
 **Cause.** Keepers are not loaded until the store takes their cells.
 
-**Fix.** One was written and not merged, since it was too late for a new stored field. A switch's pipeline named the registers that it keeps through the loading, once it has
-dropped the routes that could write them. In the simulator both deployments then served, with every write. Custody through a restore stays, since without it cells were lost.
+**Fix.** A keeper's copy is on its disk, so it outlasts the loading, and needs no store. See [One snapshot, and a log on each node](../../decisions/one-snapshot-and-a-log.md).
 
-**Test.** `test_a_restore_beside_cells_that_lack_room_stops_no_other_deployment`, which is expected to fail.
+**Test.** `test_disks_hand_cells_over_that_the_store_has_no_room_for`.

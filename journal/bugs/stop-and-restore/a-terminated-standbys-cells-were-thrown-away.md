@@ -12,5 +12,4 @@
 
 **Cost.** The step that admits the restarted node waits for the reading, and the copy takes room in the store.
 
-**Still open.** If the store has no room for that copy, or the reading fails, it is still dropped. Nothing was tried for that, and
-`test_a_terminated_standby_keeps_cells_that_lack_room…` is expected to fail. `register_losses` can rise although the copy had every write.
+**Later.** That copy was still dropped if the store had no room. A restarted member now stays a keeper, and the store has no part in it: see [One snapshot, and a log on each node](../../decisions/one-snapshot-and-a-log.md).

@@ -11,7 +11,8 @@ from tasuki.emulator.node.register_log import core, files
 from tasuki.errors import ConflictError
 from tasuki.forwarding.snapshots import OrderId
 from tests.emulator.node.test_orders import write
-from tests.support.graphs import COUNT, stateful
+from tests.support.graphs import COUNT, alone, stateful
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import until
 
 HOLDERS = "bd"
@@ -125,3 +126,11 @@ async def test_a_full_disk_stops_no_packet_and_no_write_is_answered(counting, mo
     await until(lambda: not rig.nodes["b"]._log.is_failing)
     await counted(rig, 20)
     assert await after_a_crash(rig, "b") == (40, True)
+
+
+@known_issue("A holder with no gate logs its writes at its next tick, after their packets have left.")
+async def test_a_holder_with_no_standby_has_every_shown_write_after_a_crash(start_rig, tmp_path):
+    rig = await start_rig(disks=tmp_path)
+    await rig.flip(alone(1, "b", deliver_to=rig.deliver_to))
+    await counted(rig, 20)
+    expect_once_mended(await after_a_crash(rig, "b") == (20, True))
