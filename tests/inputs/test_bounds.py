@@ -56,7 +56,9 @@ def test_a_programs_file_is_read_without_its_indentation(tmp_path):
 def test_what_p4c_writes_is_read_without_its_indentation(tmp_path, monkeypatch):
     (tmp_path / "written").write_bytes(indented(PROGRAM, b"{"))
     compiler = tmp_path / P4C
-    compiler.write_text('#!/bin/sh\n/bin/cp written "$3"; echo {} > "$5"; echo {} > "$7"\n')
+    compiler.write_text(
+        '#!/bin/sh\n/bin/cp written "$3"; echo > "$5/$7"; echo {} > "$9"; echo {} > "${11}"\n'
+    )
     compiler.chmod(0o700)
     (tmp_path / "sums.p4").touch()
     monkeypatch.setenv("PATH", str(tmp_path))

@@ -201,6 +201,7 @@ def compile_version(
         was_misread=_was_misread(program, result.sharding),
         sharding=result.sharding,
         has_row_state=request.has_row_state,
+        types_outline=request.types().outline(),
         given_presets=digest(given_presets) if given_presets else "",
     )
     names = (build.split, build.catalog, *build.programs, *build.banks)
@@ -316,7 +317,7 @@ def catalog_of(name: str, body: bytes, row_texts: bytes = b"") -> bytes:
 
 def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
     schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
-    return schema.with_added_params(request.added_params)
+    return replace(schema.with_added_params(request.added_params), types=request.types())
 
 
 def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:

@@ -12,9 +12,9 @@ from tasuki.entries.comparing import Original
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
 from tasuki.entries.merging.job import Job
-from tasuki.entries.rows import Row, Rows, are_alike, rates_table
+from tasuki.entries.rows import Row, Rows, are_alike
 from tasuki.entries.updates import Rejection
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,14 +47,14 @@ class Conversion:
         """
         space, file, schema, follower = self.space, self.file, self.job.schema, follower or self.job.follower
         new_key = follower.key(space, key, file)
+        if row and row.rates and not follower.rates(space, row.rates):
+            row = Row(row.order, row.body)
         if const := self.const_rows.get(new_key):
             return new_key, replace(const, rates=row.rates, cell=row.cell) if row else const
         if row is None:
             if not schema.is_writable(space):
                 raise CannotFollowError("the table has const entries")
             return new_key, None
-        if row.rates and not rates_table(schema, space):
-            row = Row(row.order, row.body)
         if not follower.origin.is_writable(space):
             if new_key not in file:
                 raise CannotFollowError("the program no longer has it")
@@ -64,7 +64,8 @@ class Conversion:
         if items.sources_in(body):
             resolved = self.job.merged.result.with_calls_of_sources(body)
             if isinstance(resolved, Rejection):
-                raise CannotFollowError(resolved.message)
+                why = self.job.merged.lost_meanings.get(items.sources_in(body)[0].space.name)
+                raise MeaningLostError(why) if why else CannotFollowError(resolved.message)
             body = resolved
         return new_key, row if body is row.body else replace(row, body=body)
 

@@ -20,7 +20,7 @@ from tasuki.entries.rows import (
     rows_in,
     spaces_of,
 )
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 MOST_MISFITS_NAMED = 10
 
@@ -104,6 +104,11 @@ class Job:
         has_file_rows = any(file.base.get(space) for file in (edit.file, edit.last_file_of(space)))
         if edit.mode is Mode.KEEP and (has_file_rows or space == SESSIONS) and self.is_in_both(space):
             merged.kept_spaces.add(space)
+
+    def note_lost_meaning(self, space: Space, row: Row | None, error: MeaningLostError | None = None) -> None:
+        """With no `error` the row itself has followed, though perhaps without its rates."""
+        if row and (why := error or (row.rates and self.follower.why_rates_are_lost(space))):
+            self.merged.lost_meanings.setdefault(space.name, str(why))
 
     def note_unfit_row(self, space: Space, key: bytes, row: Row, why: CannotFollowError) -> None:
         entity = items.unpack(item_spaces(self.origin, space)[0], key, row.body, self.origin.tables)

@@ -27,7 +27,7 @@ from tasuki.entries.merging.layout import Followed
 from tasuki.entries.merging.reviving import is_noted, note_row
 from tasuki.entries.merging.undoing import Trimming
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, is_a_meter, item_spaces, rates_table, rows_in
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
 @dataclass(slots=True)
@@ -198,6 +198,7 @@ class SpaceMerge:
                     original.filled if original else filled_in(were_filled, key, row.body) if row else set()
                 )
                 new_key, new_row = conversion.row(key, row, filled, original)
+                job.note_lost_meaning(space, row)
                 new_key = self._from_serving.new_keys.get(key, new_key)
                 if taken.get(new_key) and new_row:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
@@ -206,6 +207,8 @@ class SpaceMerge:
                 unwritten = parameters - parameters_of(original.follower.origin, space) if original else added
                 if new_row and (names := unwritten | (filled & parameters)):
                     note_filled(are_filled, names, new_key, new_row.body)
+            except MeaningLostError as error:
+                job.note_lost_meaning(space, row, error)
             except CannotFollowError as error:
                 if row and self._must_follow(conversion, key):
                     job.note_unfit_row(space, key, row, error)
