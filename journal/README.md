@@ -292,5 +292,4 @@ One that is *superseded in part* says at its top by what.
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
 - [A restore can set an unchanged deployment's registers back](bugs/stop-and-restore/a-restore-sets-unchanged-registers-back.md)
 - [Five faults of streams and repeats, whose fixes are not merged](bugs/controllers/five-fixes-that-are-not-merged.md)
-- [Four gaps in the guards of enums and held undos](bugs/controllers/four-gaps-in-the-guards-of-edits.md)
 - [Others that have no test](bugs/seen-once.md)

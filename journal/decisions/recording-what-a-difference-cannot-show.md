@@ -63,4 +63,5 @@ Six more differences were faults of `one_switch`'s model, which mirrors the merg
 
 ## What it did not do
 
-The merge is no shorter. Its 885 lines are now ten files by job in `entries/merging/`, with one object for each space, but `SetAside` has one field more.
+The merge is no shorter. Its 885 lines are now eight files by job in `entries/merging/`, with one object for each space, but `SetAside` has one field more.
+The order of rows is [still inferred](../bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md). A value set that several held versions discard is counted only by the first.
