@@ -55,7 +55,7 @@ The models were made strict: `held_versions` excuses no argument, and also compa
 | An edit over a held undo could lack a parameter that only that undo had dropped. A test had demanded that. | `held_versions` |
 | A write gave way to an edit because a held file had its key, and was lost if it did not fit. | `held_versions` |
 | A row that an undo brought back without an argument never got it again. | `held_versions` |
-| A table that gained priorities took a row that had been deleted and inserted again for a write. | `held_versions` |
+| A held table with priorities took a row that had been deleted and inserted again for a write. Giving such a row the file's rank was tried first, and broke the promise that inserted rows keep theirs. | `held_versions` |
 | A second undo of held versions dropped the arguments that the first had kept for them. | `one_switch` |
 | An undo to a held undo changed the order of revived rows. | the promise check's ledger |
 

@@ -132,11 +132,13 @@ class Version:
     def is_ranked(self, table: str) -> bool:
         return table == RULES or (table == ROUTES and self.shape.has_second_key)
 
-    def writes(self, table: str) -> Writes:
+    def writes(self, table: str, serving: "Version | None" = None) -> Writes:
+        """While it is held, a rank is a write only if the `serving` version has ranks too."""
         rows, file = self.tables[table], self.file[table]
+        is_ranked = self.is_ranked(table) and (serving or self).is_ranked(table)
         writes: Writes = dict.fromkeys(file.keys() - rows.keys())
         for key, row in rows.items():
-            if _is_written(row, file.get(key), self.is_ranked(table)):
+            if _is_written(row, file.get(key), is_ranked):
                 writes[key] = row
         return writes
 
@@ -285,10 +287,6 @@ class Change:
         if self.serving:
             self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
         self._withdraw()
-        if self.version.is_ranked(ROUTES) and not self.latest.is_ranked(ROUTES):
-            rows = self.latest.tables[ROUTES]
-            given = {k: row for k, row in self.latest.file[ROUTES].items() if does(row) == does(rows.get(k))}
-            rows |= {k: row for k, row in given.items() if rows[k].order >= FIRST_INSERTED}
         self.version.were_filled = self.latest.filled if self.serving else {}
         if self.serving and self.keeps is not False and self.undone is None:
             self._uncover_writes()
@@ -385,7 +383,7 @@ class Change:
 
     def _merge(self, table: str) -> Writes:
         latest, version, file = self.latest, self.version, self.version.file[table]
-        writes, is_undo = latest.writes(table), self.undone is not None
+        writes, is_undo = latest.writes(table, self.serving), self.undone is not None
         writes |= {key: latest.tables[table].get(key) for own, key in self.written_while_held if own == table}
         self.judged[table] = writes
         is_gone = table == RULES and not version.capacity(table)

@@ -167,7 +167,7 @@ class Comparison:
             model.written_while_held.discard((table, key))
             held = model.versions[len(model.versions) - model.held :]
             has_returned = any(key in each.returned[table] for each in held)
-            if (has_returned or key in latest.writes(table)) and model.serving.has_the_key(
+            if (has_returned or key in latest.writes(table, model.serving)) and model.serving.has_the_key(
                 latest.shape, table, key
             ):
                 model.written_while_held.add((table, key))

@@ -103,12 +103,17 @@ def differs_from_file(row: Row | None, in_the_file: Row | None, *, is_ranked: bo
     return (is_ranked and is_inserted) or not are_alike(row, in_the_file)
 
 
-def written_rows(present: Rows, file: Rows, schema: Schema, space: Space) -> Steps[Differences]:
-    """Return the written rows. A const entry differs only by rates."""
+def written_rows(
+    present: Rows, file: Rows, schema: Schema, space: Space, served: Schema | None = None
+) -> Steps[Differences]:
+    """Return the written rows. A const entry differs only by rates.
+
+    In a held version, a row's rank makes it a written one only if the `served` version has ranks too.
+    """
     if not present and not file:
         return {}
     is_writable = schema.is_writable(space)
-    is_ranked = has_ranks(schema, space)
+    is_ranked = all(has_ranks(each, space) for each in (schema, served) if each and each.can_hold(space))
     differences: Differences = dict.fromkeys(sorted(file.keys() - present.keys())) if is_writable else {}
     step = items.Step(ITEMS_IN_A_STEP)
     for key, row in present.items():

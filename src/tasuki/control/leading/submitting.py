@@ -477,7 +477,8 @@ class _Edit:
         }
         kept = {space: files[each] for space, each in _by_space(latest.kept_files).items()}
         copy = await self.leader.entries.as_serving(self.known, latest.number, files[latest.file])
-        present = await in_steps(writes_in(copy.contents, copy.catalog.schema, copy.file, kept))
+        served = (await self.leader.entries.base(self.known, self._origin)).schema
+        present = await in_steps(writes_in(copy.contents, copy.catalog.schema, copy.file, kept, served))
         present.withdrawn, present.were_filled = revived, filled
         earlier = self._set_aside_after(self._origin, through=latest.number)
         return [present, *[SetAside.decode(await self.leader.blobs.get(each)) for each in earlier]]

@@ -57,7 +57,11 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
 
 
 def writes_in(
-    contents: Contents, schema: Schema, file: Catalog, kept: Mapping[Space, Catalog] | None = None
+    contents: Contents,
+    schema: Schema,
+    file: Catalog,
+    kept: Mapping[Space, Catalog] | None = None,
+    served: Schema | None = None,
 ) -> Steps[SetAside]:
     """Return all that a version's entries differ by from a file, or in some spaces from a `kept` one."""
     writes = {}
@@ -65,7 +69,7 @@ def writes_in(
         present = yield from rows_in(contents.spaces, schema, space)
         own_file = (kept or {}).get(space, file)
         before = yield from file_rows(own_file, schema, space, needs_room=own_file is file)
-        if differences := (yield from written_rows(present, before, schema, space)):
+        if differences := (yield from written_rows(present, before, schema, space, served)):
             writes[space] = differences
     return SetAside(schema, writes)
 

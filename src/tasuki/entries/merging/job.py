@@ -36,6 +36,7 @@ class Job:
         self.origin, self.schema = latest.schema, edit.given.schema
         self.old_spaces = dict.fromkeys(spaces_of(self.origin))
         self.new_spaces = dict.fromkeys(spaces_of(self.schema))
+        self.served_schema = edit.serving.catalog.schema if edit.serving and edit.is_held else None
         self.follower = Follower(self.origin, self.schema, drops_arguments=edit.mode is Mode.UNDO)
         self.undoing = self.completing = Undoing(edit.undone, merged)
         """The writes that come back, and those that only give rows their lost arguments."""
@@ -66,7 +67,7 @@ class Job:
 
     def writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
         present, before = yield from self.present_and_file(space)
-        return (yield from written_rows(present, before, self.origin, space)), before
+        return (yield from written_rows(present, before, self.origin, space, self.served_schema)), before
 
     def withdrawn(self, space: Space) -> Differences:
         """Return the rows that only a held undo has given the origin, and that the edit takes out again."""

@@ -124,11 +124,9 @@ class SpaceMerge:
             as_read = (yield from rows_in(job.contents.spaces, job.origin, space)) if withdrawn else present
             if order := (yield from kept_order(as_read, before)):
                 self._own.ranks[space] = order
-        if space in job.new_spaces:
-            yield from ranking.forget_insertions(job, space, present, before)
         yield from self._uncover_writes(present, before)
         unrated = yield from self._take_back_what_an_undo_completed(present)
-        writes = yield from written_rows(present, before, job.origin, space)
+        writes = yield from written_rows(present, before, job.origin, space, job.served_schema)
         writes |= {key: present.get(key) for key in (*self._originals, *self._written_while_held)}
         if self._edit.serving:
             job.judged[space] = writes

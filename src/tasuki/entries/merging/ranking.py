@@ -6,24 +6,11 @@ from msgspec.structs import replace
 
 from tasuki.entries.comparing import has_ranks, kept_order
 from tasuki.entries.edits import Mode
-from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
+from tasuki.entries.items import FIRST_WRITTEN_ORDER
 from tasuki.entries.merging.conversion import Conversion
 from tasuki.entries.merging.job import Job
 from tasuki.entries.rows import Row, Rows, Steps, are_alike
 from tasuki.p4.key_conversion import CannotFollowError
-
-
-def forget_insertions(job: Job, space: Space, present: Rows, before: Rows) -> Steps[None]:
-    """In a table that gains ranks, give each row that is as its file has it the file's order.
-
-    An inserted row's order would there make it a written one.
-    """
-    gains_ranks = before and has_ranks(job.schema, space) and not has_ranks(job.origin, space)
-    for key, given in before.items() if gains_ranks else ():
-        if job.step.is_full_after(None):
-            yield
-        if (row := present.get(key)) and row.order >= FIRST_WRITTEN_ORDER and are_alike(row, given):
-            present[key] = replace(row, order=given.order)
 
 
 def keep_insertion_orders(conversion: Conversion, rows: Rows, present: Rows) -> Steps[None]:
