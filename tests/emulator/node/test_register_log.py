@@ -96,6 +96,19 @@ async def test_a_disk_that_is_put_back_from_a_copy_is_known_to_be_old(counting, 
     assert await after_a_crash(rig, "b", put_back) == (5, False)
 
 
+async def test_a_disk_whose_changed_files_are_put_back_is_known_to_be_old(counting, tmp_path):
+    rig = await counting()
+    await write(rig.nodes["b"], 1, 5)
+    shutil.copytree(tmp_path / "b", tmp_path / "copy")
+    await counted(rig, 10)
+
+    def put_back_as_rsync_does() -> None:
+        for name in ("cells", "cells.ring"):
+            (tmp_path / "copy" / name).replace(tmp_path / "b" / name)
+
+    assert await after_a_crash(rig, "b", put_back_as_rsync_does) == (5, False)
+
+
 async def test_a_damaged_log_is_known_to_lack_writes(counting, tmp_path):
     def damage() -> None:
         content = (file := tmp_path / "b" / "cells").read_bytes()

@@ -11,7 +11,8 @@ cells.seal   empty. The ring names the time at which it was made.
     **A log is whole only if its ring goes on from `cells`, on the same boot of the machine, and is no copy.**
 
 A loss of power leaves any mix of the ring's pages, and changes the kernel's boot id. A disk that is put back
-from a copy may be of any age, and has a seal whose change time is new.
+from a copy may be of any age. Its seal's change time is new or, if only changed files were put back, its
+ring's inode.
 """
 
 import hashlib
@@ -180,8 +181,8 @@ def _read_ring(folder: Path, name: bytes) -> tuple[int, bytes] | None:
 
 
 def _proof(folder: Path, name: bytes) -> bytes:
-    made_ns = (folder / _SEAL).stat().st_ctime_ns
-    return hashlib.sha256(name + _BOOT_ID.read_bytes() + made_ns.to_bytes(16)).digest()
+    made_ns, inode = (folder / _SEAL).stat().st_ctime_ns, (folder / RING_FILE).stat().st_ino
+    return hashlib.sha256(name + _BOOT_ID.read_bytes() + made_ns.to_bytes(16) + inode.to_bytes(16)).digest()
 
 
 def _records(stream: memoryview) -> Iterator[Record]:
