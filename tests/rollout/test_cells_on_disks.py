@@ -4,7 +4,7 @@ import pytest
 
 from tasuki.rollout import CellsRead, Totals
 from tasuki.rollout.model.generation_records import as_stored
-from tasuki.rollout.operations import stopping
+from tasuki.rollout.operations import restoring, stopping
 from tasuki.rollout.routing.stakes import registers_at_stake
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
@@ -248,3 +248,29 @@ def test_a_backup_from_just_after_a_start_sets_no_register_back():
     restore(cluster, backup)
     cluster.expect_counting_to_go_on()
     assert cluster.losses == 0
+
+
+def after_a_loss_of_power() -> Counting:
+    def end(name: str) -> None:
+        cluster.crash(name)
+        cluster.wiring.disks[name] = (disk := cluster.wiring.disks[name]).cut_at(disk.synced)
+
+    cluster = Counting(copies=1)
+    cluster.terminate_all(end=end)
+    idle(cluster, 20)
+    assert cluster.losses == 1
+    return cluster
+
+
+def test_a_lost_disk_is_reported_although_the_routes_began_with_a_recovery():
+    cluster = after_a_loss_of_power()
+    cluster.terminate_all(end=cluster.wiring.kill)
+    idle(cluster, 20)
+    assert cluster.losses == 2
+
+
+def test_a_restore_reports_its_loss_although_the_backups_routes_began_with_a_recovery():
+    cluster = after_a_loss_of_power()
+    saved = cluster.stored
+    restored = restoring.restored(saved, cluster.fabric, after_serial=saved.serial, now_s=cluster.now_s)
+    assert restored.totals["a"].register_losses == 2

@@ -422,10 +422,18 @@ def book_lost_writes(situation: Situation, generation: Generation) -> None:
 
 
 def book_lost_registers(situation: Situation, generation: Generation, registers: set[str]) -> None:
-    """Report, once for each generation, that these registers may have lost writes."""
+    """Report, once for each generation, that these registers may lack writes of earlier generations."""
     known = situation.state.generations[generation.number].doubtful
     if news := registers - known:
         situation.update_generation(generation, doubtful=known | news)
+        report_lost_registers(situation, generation.deployment, news)
+
+
+def book_written_off(situation: Situation, generation: Generation, registers: set[str]) -> None:
+    """Report, once for each generation, that these registers have lost the writes that it made itself."""
+    known = situation.state.generations[generation.number].written_off
+    if news := registers - known:
+        situation.update_generation(generation, written_off=known | news)
         report_lost_registers(situation, generation.deployment, news)
 
 

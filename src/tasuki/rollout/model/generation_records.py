@@ -38,12 +38,13 @@ class Generation:
     After a stop or a restore, the `load` of such an empty generation keeps room on links for the start.
 
     `hosts` are the copies that it could choose from. It is worth replacing once one of the nodes or links in
-    `missing` is back. `lost` is the packets that it is known so far to have lost to failures, and `doubtful`
-    the registers that may have lost writes. At most `unseen` packets entered it unreported. `waits` are the
-    next-hop groups that lack a route only while a switch is being reprogrammed, and `silent_waits` the groups
-    that would have a route if silent switches woke. `invited` are the endpoints that were silent. They have
-    their entries all the same, and get them from their switches when they answer. `unheard` are the nodes
-    that were out of reach when it was closed, and may still have packets of it.
+    `missing` is back. `lost` is the packets that it is known so far to have lost to failures, `doubtful` the
+    registers that may lack writes of earlier generations, and `written_off` those whose own members are all
+    lost. At most `unseen` packets entered it unreported. `waits` are the next-hop groups that lack a route
+    only while a switch is being reprogrammed, and `silent_waits` the groups that would have a route if silent
+    switches woke. `invited` are the endpoints that were silent. They have their entries all the same, and get
+    them from their switches when they answer. `unheard` are the nodes that were out of reach when it was
+    closed, and may still have packets of it.
     """
 
     number: int
@@ -57,6 +58,7 @@ class Generation:
     stage: Stage = Stage.PENDING
     lost: int = 0
     doubtful: frozenset[str] = frozenset()
+    written_off: frozenset[str] = frozenset()
     unseen: int = 0
     waits: tuple[Wait, ...] = ()
     silent_waits: tuple[Wait, ...] = ()

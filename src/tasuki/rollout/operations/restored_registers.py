@@ -83,9 +83,7 @@ def book_wound_back(situation: Situation, deployment: Deployment, latest: State 
     lost |= {
         each for each in registers_of(state, deployment) if not latest or _has_changed(each, state, latest)
     }
-    if current := state.current(name):
-        accounts.book_lost_registers(situation, current, lost)
-    elif lost:
+    if lost:
         accounts.report_lost_registers(situation, name, lost)
 
 

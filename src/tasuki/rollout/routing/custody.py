@@ -28,7 +28,7 @@ from tasuki.p4 import BUCKETS_PREFIX, is_added
 from tasuki.place import Routing
 from tasuki.place.model import SINGLE_FAILURE
 from tasuki.place.network import FAR
-from tasuki.rollout.counts.accounts import book_lost_registers
+from tasuki.rollout.counts.accounts import book_lost_registers, book_written_off
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Stage, as_stored
 from tasuki.rollout.model.indexed import cached_while_alive
@@ -453,13 +453,15 @@ def _write_off(situation: Situation, current: Generation, registers: Collection[
 
     If one member is left, the next owner finds out whether that has all writes, and reports it.
     """
-    lost, given_up = set(), set[str]()
+    own, earlier, given_up = set[str](), set[str](), set[str]()
     for register in registers:
-        if not all(replicas.members for replicas, _ in _latest(situation, current, register)):
-            lost.add(register)
+        lost = [each.generation for each, _ in _latest(situation, current, register) if not each.members]
+        if lost:
+            (own if current.number in lost else earlier).add(register)
         members = (switch for each in as_stored(current, register) for switch in each.members)
         given_up.update(switch for switch in members if is_given_up(situation, switch))
-    book_lost_registers(situation, current, lost)
+    book_written_off(situation, current, own)
+    book_lost_registers(situation, current, earlier)
     for generation in situation.state.generations_of(current.deployment) if given_up else ():
         if news := given_up.intersection(generation.routing.entries) - generation.fenced:
             situation.update_generation(generation, fenced=generation.fenced | news)
