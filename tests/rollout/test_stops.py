@@ -590,3 +590,16 @@ def test_what_a_silent_rack_has_delivered_before_a_restore_does_not_stay_counted
         for _ in range(round(6 / world.tick_s)):
             world.tick(lambda: None)
     assert +packet_counts(world.leader.state)["a"] == {"entered": 1, "delivered": 1}
+
+
+@pytest.mark.parametrize("leases", [[10], [10, 10], [10, None], [None, 10]])
+def test_a_stop_with_a_lease_ends_by_itself_unless_the_operator_has_stopped_too(leases):
+    world = Scenario()
+    world.deploy("a", "x")
+    for lease_s in leases:
+        world.answer(world.leader.ask(reconciler.Stop("operator", lease_s)))
+    world.leader = world.leader_type(world)
+    world.wait(8)
+    assert world.leader.state.stop
+    world.wait(15)
+    assert version_met(world, "a") == (None if None in leases else 1)

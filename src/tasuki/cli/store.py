@@ -24,6 +24,7 @@ T = TypeVar("T")
 
 app = typer.Typer(no_args_is_help=True, help="Verify, back up and restore what was acknowledged.")
 
+_STOP_LEASE_S = 15
 _WAIT_FOR_A_LEADER_S = 5.0
 _REMEDY = "Run `tasuki apply --force` on the same deployment, or `tasuki store verify --repair-from BACKUP`."
 _NO_LATER_STORE = (
@@ -198,7 +199,7 @@ def serve(state: State) -> None:
 def _stopped(state: Path) -> Iterator[None]:
     """Have any leader let the packets in flight out, and save what the switches hold, as for a planned stop.
 
-    A restore starts the cluster again. If the restore fails, this does.
+    A restore starts the cluster again. If the restore fails, this does. If it is killed, the lease runs out.
     """
     from tasuki.client import Client
     from tasuki.cluster import StateFolder
@@ -209,7 +210,7 @@ def _stopped(state: Path) -> Iterator[None]:
                 client = clients.enter_context(Client.from_state(state, patience_s=_WAIT_FOR_A_LEADER_S))
                 if not client.cluster().stopped:  # A short request shows whether anybody leads.
                     on_failure.callback(_start_again, client)
-                client.stop_cluster()
+                client.stop_cluster(lease_s=_STOP_LEASE_S)
         except TasukiError as error:
             _warn([f"The present packets, counts and registers could not all be saved. {error}"])
         yield

@@ -500,12 +500,13 @@ class Client:
     def metrics(self) -> str:
         return self._transport.send(Request("GET", "/metrics", READ_TIMEOUT_S)).decode()
 
-    def stop_cluster(self) -> None:
+    def stop_cluster(self, *, lease_s: int | None = None) -> None:
         """End all traffic, and save every counter and register.
 
-        Raises ConflictError if any could not be saved.
+        Raises ConflictError if any could not be saved. With a lease, traffic starts again by itself.
         """
-        self._transport.send(Request("POST", _path("cluster", "stop"), _STOP_TIMEOUT_S))
+        query = {"lease_s": lease_s}
+        self._transport.send(Request("POST", _path("cluster", "stop"), _STOP_TIMEOUT_S, query=query))
 
     def start_cluster(self) -> None:
         self._do("POST", "cluster", "start")

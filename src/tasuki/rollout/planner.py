@@ -33,7 +33,7 @@ from tasuki.rollout.wishes.walkthrough import unfinished
 
 def step(given: Situation) -> Procedure[State]:
     """Decide the next state. It must be stored before any node hears of it."""
-    if stopping.has_restarted(given):
+    if stopping.has_restarted(given) or stopping.has_lapsed(given):
         return stopping.resume(given)
     situation = given.draft()
     situation.memory.note_serial(given.state.serial, given.now_s)

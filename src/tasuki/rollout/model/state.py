@@ -104,6 +104,8 @@ class PlannedStop:
 
     asked_s: float
     boots: Mapping[str, str]
+    lapses_s: float | None = None
+    """When it ends by itself, if only requests with a lease have asked for it."""
 
 
 @dataclass(frozen=True, slots=True)

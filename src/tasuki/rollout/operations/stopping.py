@@ -10,10 +10,11 @@ stored. What could not be stored stays in their custody. So it is handed over if
 start. They have it on their disks if they were restarted meanwhile.
 
 Each deployment later starts again with the release that served, from its saved cells. That happens when the
-operator says so, or once every node in reach has been restarted.
+operator says so, once every node in reach has been restarted, or once the stop's lease has run out.
 """
 
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import replace
 from functools import partial
 
 from tasuki.batching import in_batches
@@ -35,24 +36,27 @@ from tasuki.rollout.view.situation import Situation
 
 _CELLS_IN_A_SAVE = 1 << 18
 """Small registers share a save, since each save is followed by a step of the planner."""
+_RENEWED_BELOW = 0.9
 
 # The operator's request
 
 
-def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
+def stop(now: Callable[[], Situation], author: str, lease_s: float | None = None) -> Procedure[list[str]]:
     """Bring all traffic to rest, and save what the switches hold. Returns what could not be saved, in words.
 
     It waits for the packets with no limit. It gives up only on nodes that do not answer, once all else is
-    done. To repeat it does no harm, and saves what has been missed.
+    done. To repeat it does no harm, and saves what has been missed. A lease is renewed until the stop is
+    answered, so that a restore which is killed leaves no cluster stopped.
     """
     yield from until(lambda: now().observed.is_complete)
     may_have_strays = _has_unopened_port(now())
-    yield from commit(lambda situation: _begin(situation, author))
+    yield from commit(lambda situation: _begin(situation, author, lease_s))
     if may_have_strays:
         yield from _sleep(now, now().policy.strays_reported_within_s)
     deadline_s = now().now_s + now().policy.stop_waits_s
     too_large: set[str] = set()
     while _in(now().state, RunState.CLOSING, RunState.SAVING) and now().now_s <= deadline_s:
+        yield from _renew_lease(now, lease_s)
         before = now().state
         has_saved_some, too_large = yield from _save_registers(now)
         yield from until(partial(_is_worth_another_look, now, before, now().now_s + now().policy.tick_s))
@@ -60,8 +64,22 @@ def stop(now: Callable[[], Situation], author: str) -> Procedure[list[str]]:
             deadline_s = now().now_s + now().policy.stop_waits_s
     unfinished = _in(now().state, RunState.SAVING)
     unsaved = [each for deployment in unfinished for each in _unsaved(now(), deployment, too_large)]
+    yield from _renew_lease(now, lease_s)
     yield from commit(_save_counts)
     return list(dict.fromkeys(unsaved))
+
+
+def _renew_lease(now: Callable[[], Situation], lease_s: float | None) -> Procedure[None]:
+    asked = now().state.stop
+    if lease_s and asked and asked.lapses_s and asked.lapses_s < now().now_s + _RENEWED_BELOW * lease_s:
+        yield from commit(partial(_with_lease, lease_s=lease_s))
+
+
+def _with_lease(given: Situation, *, lease_s: float) -> State:
+    state = given.draft().state
+    if state.stop and state.stop.lapses_s:
+        state.set_stop(replace(state.stop, lapses_s=given.now_s + lease_s))
+    return state
 
 
 def _in(state: State, *run_states: RunState) -> list[Deployment]:
@@ -91,14 +109,16 @@ def _has_unopened_port(situation: Situation) -> bool:
     return False
 
 
-def _begin(given: Situation, author: str) -> State:
+def _begin(given: Situation, author: str, lease_s: float | None) -> State:
     situation = given.draft()
     state = situation.state
     if not state.stop:
         situation.record("stopped", "The cluster is stopped, and carries no traffic.", author=author)
     boots = {name: node.boot for name, node in state.nodes.items()}
     boots.update((name, report.boot) for name, report in situation.observed.reports.items())
-    state.set_stop(PlannedStop(state.stop.asked_s if state.stop else situation.now_s, boots))
+    is_for_good = state.stop and state.stop.lapses_s is None
+    lapses_s = None if is_for_good or lease_s is None else situation.now_s + lease_s
+    state.set_stop(PlannedStop(state.stop.asked_s if state.stop else situation.now_s, boots, lapses_s))
     for deployment in list(state.deployments.values()):
         situation.change_run_state(deployment, RunCause.STOP)
         situation.update_deployment(deployment, stuck=())
@@ -296,6 +316,11 @@ def resume(given: Situation, author: str | None = None) -> State:
             _call_off_pending_routes(state, deployment)
         situation.record("started", "The cluster starts again.", author=author)
     return state
+
+
+def has_lapsed(situation: Situation) -> bool:
+    asked = situation.state.stop
+    return asked is not None and asked.lapses_s is not None and asked.lapses_s <= situation.now_s
 
 
 def has_restarted(situation: Situation) -> bool:

@@ -60,6 +60,7 @@ class Stop:
     """A planned stop of the whole cluster. Answered with what the switches hold and could not be saved."""
 
     author: str
+    lease_s: float | None = None
 
 
 Request = Submit | DryRun | DryRunDrain | Change | Refit | Stop

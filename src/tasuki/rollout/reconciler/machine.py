@@ -215,8 +215,8 @@ class Reconciler:
                 return commit(decide)
             case Refit(decide, is_dry_run):
                 return trial.try_and_commit(self.situation, self._admission, decide, dry=is_dry_run)
-            case Stop(author):
-                return stopping.stop(self.situation, author)
+            case Stop(author, lease_s):
+                return stopping.stop(self.situation, author, lease_s)
 
     def _advance(self, pieces: Iterator[None]) -> Iterator[None] | None:
         """Do pieces of work until the slice is over, and return any that are left."""

@@ -62,24 +62,25 @@ async def get_cluster(context: Context) -> api.Cluster:
 
 
 @operator_router.post("/cluster/stop", status_code=204)
-async def stop_cluster(context: Context) -> None:
+async def stop_cluster(context: Context, lease_s: Annotated[int | None, Query(ge=1, le=3600)] = None) -> None:
     """End all traffic, and save every counter and register. Once answered, all machines may be shut down.
 
     It waits for every packet that a node in reach has queued or buffered. If that takes over 120 s the answer
     is 503, and the stop goes on. If a node out of reach has something that is not saved, the answer is 412
-    and names it. Traffic stays stopped.
+    and names it. Traffic stays stopped. With `lease_s`, it starts again about that long after the answer,
+    unless a request with no lease has stopped it too.
     """
     if not repeats.earlier(context.state, context.keyed):
-        if unsaved := await _stop_while_nodes_are_heard(context):
+        if unsaved := await _stop_while_nodes_are_heard(context, lease_s):
             raise ConflictError(f"The cluster is stopped, but this could not be saved: {'; '.join(unsaved)}.")
         await context.change_once(lambda now: now.state)
     elif not context.state.stop:
         raise ConflictError("The cluster was stopped, but has since been started again.")
 
 
-async def _stop_while_nodes_are_heard(context: RequestContext) -> list[str]:
+async def _stop_while_nodes_are_heard(context: RequestContext, lease_s: int | None) -> list[str]:
     """With no controller, no node is heard or known to be out of reach, and a stop would never end."""
-    stop = asyncio.create_task(context.leader.ask(reconciler.Stop(context.caller.name)))
+    stop = asyncio.create_task(context.leader.ask(reconciler.Stop(context.caller.name, lease_s)))
     deadline_s = time.monotonic() + _STOP_ANSWERS_WITHIN_S
     try:
         while not (await asyncio.wait([stop], timeout=1))[0]:
