@@ -51,7 +51,7 @@ Measured with one deployment's memo, on a shared machine.
 | switch.p4 | 757 KB | 44 ms | 136 ms |
 
 A description takes 6 KB at most among 16 public programs. The first design compared the types in a job of its own for every edit. That took 2 ms of CPU for the firewall, but on an overloaded machine
-its medians to the acknowledgement were 68, 108 and 107 ms, against 70, 76 and 70 before. A build now has a digest of its types, and an edit with the same digest needs no such job.
+its medians to the acknowledgement were 68, 108 and 107 ms, against 70, 76 and 70 before. A build now has a digest of its types, and an edit with the same digest needs no such job. The time to the acknowledgement was not measured again.
 
 ## Wrong guesses
 
