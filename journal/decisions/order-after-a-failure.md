@@ -32,5 +32,8 @@ Only those in bold were built. The others were judged on paper.
 
 ## What it leaves
 
+A barrier gives up after 1 s even if the backup is only slow, and packets that queue for a link are not marked. Seed 5035 of `--order` passed 289 packets that way, uncounted.
+Not tried: let only the entry at which a barrier waits behind buffered packets run the clock, and answer for them.
+
 Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
 A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.
