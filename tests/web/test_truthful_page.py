@@ -285,3 +285,20 @@ def test_fabric_shows_a_lost_copy_to_the_operator_and_to_its_tenant(page, visit,
         rig.cluster.start(host)
     expect(page.locator("main .badge", has_text="degraded")).to_have_count(0)
     eventually(lambda: not rig.client.cluster().failures)
+
+
+def test_a_link_that_is_followed_while_the_page_goes_to_the_next_leader_signs_nobody_out(page, visit, rig):
+    old = rig.client.cluster().leader
+    page.add_init_script(
+        'navigation.addEventListener("navigate", ({navigationType}) => navigationType === "reload" && '
+        'dispatchEvent(new Event("hashchange")))'
+    )
+    visit()
+    expect(page.locator(".identity")).to_contain_text(f"led by {old}")
+    rig.cluster.stop(old)
+    try:
+        [new] = eventually(lambda: {rig.client.cluster().leader} - {old})
+    finally:
+        rig.cluster.start(old)
+    expect(page.locator(".identity")).to_contain_text(f"led by {new}")
+    eventually(lambda: old in rig.client.cluster().orchestrators and rig.http().get("/readyz").is_success)

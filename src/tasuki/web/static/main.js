@@ -171,6 +171,7 @@ function outage({ name, state, nodes, control, off_in_s: offInS }) {
 /** Asked for the page itself, a follower redirects to the leader, and the browser keeps the fragment. */
 function followLeader() {
   session.stop();
+  window.removeEventListener("hashchange", followAddress); // It would use up the session that is carried.
   history.replaceState(null, "", carryTokenTo(location.host));
   location.reload();
 }
