@@ -59,7 +59,7 @@ The models were made strict: `held_versions` excuses no argument, and also compa
 | A second undo of held versions dropped the arguments that the first had kept for them. | `one_switch` |
 | An undo to a held undo changed the order of revived rows. | the promise check's ledger |
 
-Six more differences were faults of `one_switch`'s model, which mirrors the merge rule by rule. The model that never hears of held versions had none, so it is the better judge.
+Six more differences were faults of `one_switch`'s model, which mirrors the merge rule by rule. The model that never hears of held versions is the better judge. One difference from it [is open](../bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md).
 
 ## What it did not do
 

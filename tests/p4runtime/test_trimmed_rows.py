@@ -326,3 +326,16 @@ def test_a_row_that_came_back_without_an_argument_gets_it_with_the_next_undo(new
     for version, expected in ((1, 10), (2, 17)):
         undo(switch, version)
         assert met(switch, 1).route == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the edit that discarded it has the argument."
+)
+def test_a_row_that_came_back_without_an_argument_gets_it_in_the_version_that_discarded_it(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    switch.deploy(**OFFSET_KEYS, keep_entries=False)
+    for version in (1, 3):
+        undo(switch, version)
+    assert met(switch, 1).route == 17
