@@ -1,5 +1,6 @@
 """Silence alone drops no young packet, and each packet that has not arrived is shown for what it is."""
 
+from functools import partial
 from itertools import cycle, islice
 
 import pytest
@@ -7,7 +8,8 @@ from msgspec import structs
 
 from tasuki.forwarding import HangUp, NodeReport
 from tasuki.forwarding.messages import Invite, Rebind, Unbind
-from tasuki.rollout.counts.accounts import inside, with_unsent_packet_outs
+from tasuki.rollout.counts.accounts import inside
+from tasuki.rollout.counts.packet_outs import with_unsent
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.operations import stopping
@@ -166,7 +168,7 @@ def test_what_a_switch_has_lost_is_of_unknown_fate_until_the_switch_is_known_to_
 
 def test_packet_outs_that_were_given_up_stay_counted_after_a_settlement():
     cluster = deployed()
-    cluster.change(with_unsent_packet_outs, "a", 7)
+    cluster.change(partial(with_unsent, doubtful=7), "a", "a stream")
     cut_off(cluster, the_receiver_and_its_switches(cluster))
     idle(cluster, 8)
     heal(cluster)
