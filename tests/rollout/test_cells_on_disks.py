@@ -274,3 +274,25 @@ def test_a_restore_reports_its_loss_although_the_backups_routes_began_with_a_rec
     saved = cluster.stored
     restored = restoring.restored(saved, cluster.fabric, after_serial=saved.serial, now_s=cluster.now_s)
     assert restored.totals["a"].register_losses == 2
+
+
+def drain_onto_full_disks(*, but: int = 0) -> Counting:
+    cluster = Counting()
+    for name, process in cluster.wiring.processes.items():
+        process.disk.is_failing = name not in cluster.members[1 : 1 + but]
+    cluster.change(intent.request_maintenance, "m", cluster.members[:1], "operator", allow_drops=False)
+    idle(cluster, 10)
+    return cluster
+
+
+def test_keepers_stay_while_every_new_holders_disk_refuses_the_cells():
+    cluster = drain_onto_full_disks()
+    assert progress(cluster).state != "ready"
+    for process in cluster.wiring.processes.values():
+        process.stirred = True
+        process.disk.mend()
+    cluster.until(lambda: progress(cluster).state == "ready", within_s=10)
+
+
+def test_one_new_holders_full_disk_holds_no_drain_up():
+    assert progress(drain_onto_full_disks(but=1)).state == "ready"

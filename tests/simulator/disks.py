@@ -15,6 +15,8 @@ class Disk:
     synced: int = 0
     is_whole: bool = True
     is_slow: bool = False
+    is_failing: bool = False
+    on_mending: list[Callable[[], None]] = field(default_factory=list)
     callbacks: list[Callable[[], None]] = field(default_factory=list)
     ring = None
 
@@ -25,6 +27,13 @@ class Disk:
         self.callbacks.append(callback)
         if not self.is_slow:
             self.sync()
+
+    def after_mending(self, callback: Callable[[], None], /) -> None:
+        self.on_mending.append(callback)
+
+    def mend(self) -> None:
+        self.is_failing, self.callbacks, self.on_mending = False, self.callbacks + self.on_mending, []
+        self.sync()
 
     def sync(self) -> None:
         callbacks, self.callbacks, self.synced = self.callbacks, [], len(self.records)

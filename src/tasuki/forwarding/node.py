@@ -275,6 +275,8 @@ class Progress:
     is_catching_up: bool = False
     copier_exits: int = 0
     received_from_severed: Mapping[str, int] = field(default_factory=dict)
+    unlogged: frozenset[str] = frozenset()
+    """The `confirmed` registers whose cells this holder's disk has refused."""
 
     @property
     def down(self) -> frozenset[str]:
@@ -285,7 +287,7 @@ class Progress:
     def troubles(self) -> object:
         """All that the planner must look at again when it changes, besides the phase."""
         registers = self.took_over, self.lacking, self.confirmed, self.recovered, self.is_catching_up
-        return self.cut, self.cut and self.down, self.buffered, registers
+        return self.cut, self.cut and self.down, self.buffered, registers, self.unlogged
 
 
 class LastCounts(msgspec.Struct, frozen=True):

@@ -484,7 +484,9 @@ def release_keepers(situation: Situation, current: Generation) -> None:
         if register in unused:
             is_wanted = bool(kept)
         else:
-            is_confirmed = _is_confirmed(situation, current, register)
+            is_confirmed = _is_confirmed(situation, current, register) and _is_logged(
+                situation, current, register
+            )
             is_wanted = not is_confirmed or _has_the_only_spare(situation, current, register, kept)
         if is_wanted:
             remaining[register] = kept
@@ -524,6 +526,12 @@ def _is_confirmed(situation: Situation, generation: Generation, register: str) -
         if progress is None or register not in progress.confirmed:
             return False
     return bool(holders)
+
+
+def _is_logged(situation: Situation, generation: Generation, register: str) -> bool:
+    """Say whether some holder's disk has the cells. Until then, only the keepers' disks have them."""
+    heard = (situation.heard(node, generation) for node in generation.routing.holders[register])
+    return any(progress and register not in progress.unlogged for progress in heard)
 
 
 # Registers with one holder, or none

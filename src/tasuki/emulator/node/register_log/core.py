@@ -51,6 +51,7 @@ class RegisterLog:
         self._end = self._synced = self._compact_at = 0
         self._synced_s = self._failed_s = -math.inf
         self._callbacks: list[Callable[[], None]] = []
+        self._on_mending: list[Callable[[], None]] = []
         self._woken = asyncio.Event()
 
     def start(self, machine: NodeMachine, turn: Callable[[], AbstractContextManager[None]]) -> None:
@@ -92,6 +93,9 @@ class RegisterLog:
         self._callbacks.append(callback)
         self._woken.set()
 
+    def after_mending(self, callback: Callable[[], None], /) -> None:
+        self._on_mending.append(callback)
+
     # For controllers' writes
 
     @property
@@ -127,6 +131,8 @@ class RegisterLog:
 
     async def _move_and_sync(self) -> None:
         callbacks, self._callbacks = self._callbacks, []
+        if not self.is_failing:
+            callbacks, self._on_mending = callbacks + self._on_mending, []
         is_due = bool(callbacks) or time.monotonic() >= self._synced_s + _SYNC_AFTER_S
         if files.end_of(self.ring) > self._synced:
             await asyncio.to_thread(self._write_out, syncs=is_due)

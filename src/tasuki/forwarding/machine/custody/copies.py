@@ -59,6 +59,7 @@ class Copy:
         self.synced_in = (
             0  # The disk has cells of this generation. Only then may earlier members drop theirs.
         )
+        self.is_unlogged = False  # The disk has refused those cells.
         self._syncing_in, self._on_synced = 0, on_synced
         self.standings: Mapping[int, Standing] = {}
         self.votes: Mapping[int, Vote] = {}
@@ -88,7 +89,9 @@ class Copy:
             self.log.after_sync(partial(self._note_synced, self._syncing_in))
 
     def _note_synced(self, generation: int) -> None:
-        self.synced_in = generation
+        self.synced_in, self.is_unlogged = max(generation, self.synced_in), self.log.is_failing
+        if self.is_unlogged:
+            self.log.after_mending(partial(self._note_synced, generation))
         self._on_synced()
 
     def start_from(self, snapshot: Snapshot, cells: Cells) -> None:

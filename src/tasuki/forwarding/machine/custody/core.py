@@ -369,6 +369,7 @@ class Custody:
             took_over=registers(lambda holder: holder.is_running and not holder.is_owner),
             lacking=registers(lambda holder: any(r.is_open and r.duty is Duty.BUFFER for r in holder.runs)),
             confirmed=registers(lambda holder: all(c.synced_in >= number for c in holder.copies)),
+            unlogged=registers(lambda holder: any(copy.is_unlogged for copy in holder.copies)),
             recovered={copy.id: copy.recovered_in for copy in copies if copy.recovered_in},
             is_catching_up=not share.generation.awake and any(map(_is_catching_up, share.holders)),
         )

@@ -75,17 +75,26 @@ class Log(Protocol):
     def after_sync(self, callback: Callable[[], None], /) -> None:
         """Call back, in a turn of the node, once the disk has all records so far or has refused them."""
 
+    @property
+    def is_failing(self) -> bool:
+        """Whether the disk has refused records, and has yet to take a checkpoint in their place."""
+
+    def after_mending(self, callback: Callable[[], None], /) -> None:
+        """Call back as `after_sync` does, once the log is no longer failing."""
+
 
 class NoLog:
     """For a node with no disk, and for meters' buckets and stashes, which are not worth a log."""
 
-    ring = None
+    ring, is_failing = None, False
 
     def append(self, _record: Record, /) -> None:
         pass
 
     def after_sync(self, callback: Callable[[], None], /) -> None:
         callback()
+
+    after_mending = after_sync
 
 
 NO_LOG = NoLog()
