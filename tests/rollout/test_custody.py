@@ -11,6 +11,7 @@ from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.forwarding import Export, Phase
 from tasuki.rollout import AdminState, State, Totals, maintenance_progress, reconciler
 from tasuki.rollout.counts.accounts import packet_counts
+from tasuki.rollout.counts.counters import last_known
 from tasuki.rollout.model.totals import add_to_totals
 from tasuki.rollout.operations import restoring
 from tasuki.rollout.routing import custody
@@ -567,7 +568,7 @@ def test_a_restore_books_the_counts_that_have_left_their_switches_since_the_back
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])
-def test_a_restore_books_the_counts_that_were_stored_for_a_stopped_or_dead_switch(is_stopped):
+def test_a_restore_keeps_the_counts_that_were_stored_for_a_stopped_or_dead_switch(is_stopped):
     cluster = counting_cluster()
     if is_stopped:
         stop(cluster)
@@ -577,7 +578,8 @@ def test_a_restore_books_the_counts_that_were_stored_for_a_stopped_or_dead_switc
         latest.tallies[switch], counters=counted, silent_since_s=silent_since_s
     )
     state = restoring.restored(saved, cluster.fabric, after_serial=0, now_s=0, latest=latest)
-    assert state.totals["a"].counter_losses == 1
+    assert dict(last_known(state, "a"))[switch, "a:x"] == counted["a:x"]
+    assert state.totals["a"].counter_losses == 0
 
 
 def test_each_deployment_keeps_the_higher_counts_of_a_backup_and_the_store():

@@ -250,6 +250,10 @@ class Wiring:
 
     def start(self, name: str) -> None:
         self.processes[name] = Process(name, f"{self.rng.getrandbits(48):x}", self.fabric, self.promises)
+        self.inherit(name)
+
+    def inherit(self, name: str) -> None:
+        """Gives a new process the counts and the disk that its node's last process has left."""
         self.processes[name].inherited_counts = self._last_counts.pop(name, ())
         if disk := self.disks.pop(name, None):
             self.processes[name].recover(disk)

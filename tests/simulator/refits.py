@@ -252,6 +252,7 @@ class RefittingWorld(World):
         if name in self.wiring.fabric.neighbours:
             boot = f"{self.rng.getrandbits(48):x}"
             self.wiring.processes[name] = self.process_type(name, boot, self.wiring.fabric, self.promises)
+            self.wiring.inherit(name)
             self.recable(self.wiring.processes[name])
 
     def recable(self, process: Process) -> None:
