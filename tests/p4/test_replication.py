@@ -161,7 +161,7 @@ def test_every_kind_of_copy_and_pass_is_what_simple_switch_makes(seed):
 
 
 @needs_simple_switch
-@pytest.mark.parametrize("seed", [3, 10])
+@pytest.mark.parametrize("seed", [1, 3, 10])
 @pytest.mark.parametrize("reorders", [False, True])
 def test_a_clone_on_a_later_pass_is_parsed_as_simple_switch_parses_it(seed, reorders):
     source = (

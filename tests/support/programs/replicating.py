@@ -90,7 +90,8 @@ def everything(
 ) -> bytes:
     """Each pipeline has three tables that may ask for anything. The frame shows all that a copy can see.
 
-    With a `deparser` of its own it does not resubmit.
+    With a `deparser` of its own it neither resubmits nor clones in egress. An egress clone's `packet_length`
+    leaves out the headers that are not emitted, and on simple_switch it counts them.
     """
     colour, x, hidden = Field("m", "colour"), Field("extra", "x"), Field("saved[0]", "value")
     seen = [p4.INSTANCE_TYPE, p4.INGRESS_PORT, p4.PACKET_LENGTH, SCRATCH, colour, samples.PARSER_ERROR]
@@ -118,6 +119,9 @@ def everything(
     }
     in_egress = {"recirculate": (_bounded(RECIRCULATE, 1),), "recirculate_too": (_bounded(RECIRCULATE, 2),)}
 
+    not_in_egress = ("clone", "clone_and_exit") if deparser else ()
+    in_egress = {name: body for name, body in common.items() if name not in not_in_egress} | in_egress
+
     def nodes(name: str, bodies: dict, shown: list[p4.Expression]) -> p4.Pipeline:
         actions = tuple(p4.Action(f"{name}.{each}", (p4.Parameter("p", 7),), bodies[each]) for each in bodies)
         showing = (Assign(OUT, op("+", op("*", OUT, 31), value)) for value in shown)
@@ -135,7 +139,7 @@ def everything(
     program = replace(
         simple_program([], []),
         ingress=nodes("in", common | in_ingress, seen),
-        egress=nodes("out", common | in_egress, [*seen, p4.EGRESS_PORT, RID, GROUP]),
+        egress=nodes("out", in_egress, [*seen, p4.EGRESS_PORT, RID, GROUP]),
         checksums=(checksum,),
     )
     program = replace(program, parser=parser or program.parser, deparser=deparser or program.deparser)
