@@ -77,6 +77,7 @@ One that is *superseded in part* says at its top by what.
 - [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)
 - [A row's count is named by its oldest key](decisions/counts-follow-their-rows.md)
 - [A source row is known by its match](decisions/a-source-row-is-known-by-its-match.md)
+- [State follows an edit by its types](decisions/state-follows-its-types.md)
 
 ### Registers
 
@@ -85,6 +86,7 @@ One that is *superseded in part* says at its top by what.
 - [A recovery asks the holders of abandoned routes](decisions/learners-in-a-recovery.md), *superseded*
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
+- [Order at a port after a failure](decisions/order-after-a-failure.md)
 - [Order at a port that moves, or whose rack restarts](decisions/order-at-a-port.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
 - [Order by flow, and where order and no loss cannot both hold](decisions/order-by-flow.md)
@@ -94,6 +96,7 @@ One that is *superseded in part* says at its top by what.
 - [A version inherits from the one that serves](decisions/inheriting-from-what-serves.md)
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
 - [The store also stands in where both holders share a domain or a machine](decisions/the-store-behind-two-holders-in-one-domain.md)
+- [One snapshot, and a log on each node](decisions/one-snapshot-and-a-log.md)
 
 ### Failures
 
@@ -145,10 +148,11 @@ One that is *superseded in part* says at its top by what.
 - [Closing the doors to a machine's other users](decisions/other-users.md)
 - [One tenant must not slow another](decisions/fair-shares.md)
 - [A planned stop, and what a restore is](decisions/a-planned-stop.md), *superseded in part*
-- [Cells left on disk](decisions/cells-left-on-disk.md)
-- [Registers through a restore](decisions/registers-through-a-restore.md)
+- [Cells left on disk](decisions/cells-left-on-disk.md), *superseded*
+- [Registers through a restore](decisions/registers-through-a-restore.md), *superseded in part*
 - [Changing the fabric while it carries traffic](decisions/changing-the-fabric.md)
 - [A rolling upgrade](decisions/a-rolling-upgrade.md)
+- [A quota on the history of writes](decisions/a-quota-on-history.md)
 - [Whose a kept datagram is](decisions/whose-a-kept-datagram-is.md)
 - [Living beside a silent machine](decisions/living-beside-a-silent-machine.md)
 - [A machine that was given up, and returns](decisions/a-given-up-machine-returns.md)
@@ -254,7 +258,8 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
-- [An edit can rename another table's unnamed counter or action profile](bugs/entries-and-cells/unnamed-externs-are-renamed-by-edits.md)
+- [A row that returned without an argument can miss it in the next undo](bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md)
+- [A held version that was undone forgets the order of its rows](bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
@@ -262,7 +267,6 @@ One that is *superseded in part* says at its top by what.
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
 - [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
-- [The history of one tenant's writes can take a gigabyte of a switch](bugs/overload/padded-rows-filled-a-switch.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bugs/buffering/a-rack-whose-switches-wake-waits-for-a-leader.md)
@@ -282,14 +286,9 @@ One that is *superseded in part* says at its top by what.
 - [A spare copy never loads on tight links](bugs/planner/a-spare-copy-never-loads-on-tight-links.md)
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [A cut-off machine waits for a standby on another](bugs/registers/a-cut-off-machine-waits-for-its-standby.md)
-- [A restore beside a large register stops other deployments](bugs/stop-and-restore/a-restore-beside-a-large-register-stops-others.md)
-- [A terminated standby's cells are dropped if the store is full](bugs/stop-and-restore/a-terminated-standbys-cells-were-thrown-away.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
-- [The crash of a cluster's only machine empties its registers](bugs/registers/the-only-machines-crash-empties-registers.md)
+- [A holder with one copy is ahead of its log](bugs/registers/a-lone-holder-is-ahead-of-its-log.md)
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)
-- [A restore can set an unchanged deployment's registers back](bugs/stop-and-restore/a-restore-sets-unchanged-registers-back.md)
-- [Five faults of streams and repeats, whose fixes are not merged](bugs/controllers/five-fixes-that-are-not-merged.md)
-- [Four gaps in the guards of enums and held undos](bugs/controllers/four-gaps-in-the-guards-of-edits.md)
 - [Others that have no test](bugs/seen-once.md)

@@ -1,5 +1,6 @@
 """Silence alone drops no young packet, and each packet that has not arrived is shown for what it is."""
 
+from functools import partial
 from itertools import cycle, islice
 
 import pytest
@@ -7,7 +8,8 @@ from msgspec import structs
 
 from tasuki.forwarding import HangUp, NodeReport
 from tasuki.forwarding.messages import Invite, Rebind, Unbind
-from tasuki.rollout.counts.accounts import inside, with_unsent_packet_outs
+from tasuki.rollout.counts.accounts import inside
+from tasuki.rollout.counts.packet_outs import with_unsent
 from tasuki.rollout.model.count_records import Totals
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.operations import stopping
@@ -166,7 +168,7 @@ def test_what_a_switch_has_lost_is_of_unknown_fate_until_the_switch_is_known_to_
 
 def test_packet_outs_that_were_given_up_stay_counted_after_a_settlement():
     cluster = deployed()
-    cluster.change(with_unsent_packet_outs, "a", 7)
+    cluster.change(partial(with_unsent, doubtful=7), "a", "a stream")
     cut_off(cluster, the_receiver_and_its_switches(cluster))
     idle(cluster, 8)
     heal(cluster)
@@ -335,9 +337,14 @@ def test_a_port_waits_for_no_leader_if_a_switch_falls_silent_as_its_packets_are_
     cluster, _ = with_packets_waiting()
     leaf, before = min(holding_packets(cluster)), cluster.leader.state.current("a").number
     ask_for(cluster, leaf)
-    while cluster.leader.state.current("a").number == before:
+
+    def pause_before_it_hears_of_the_commit() -> None:
+        cluster.wiring.processes[leaf].paused = cluster.stored.current("a").number != before
+
+    cluster.wiring.after_reading = pause_before_it_hears_of_the_commit
+    while not cluster.wiring.processes[leaf].paused:
         cluster.tick(lambda: None)
-    cluster.wiring.processes[leaf].paused = True
+    cluster.wiring.after_reading = None
     idle(cluster, 0.3)
     with cluster.stalled():
         heal(cluster)

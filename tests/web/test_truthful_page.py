@@ -271,15 +271,34 @@ def test_fabric_shows_a_lost_copy_to_the_operator_and_to_its_tenant(page, visit,
     rig.deploy("acme.app", vni)
     hosts = [host.switch for segment in rig.client.explain("acme.app").segments for host in segment.hosts]
     host = min(hosts, key=hosts.count)
-    lost = f"acme.app.*{hosts.count(host)} cop(y|ies) lost"
+    lost = f"acme.app.*degraded.*acme.app has lost {hosts.count(host)} cop"
     visit()
     expect(page.locator(".panel")).to_contain_text("In service")
     rig.cluster.stop(host)
     try:
-        expect(page.locator(".panel section", has_text="Lost copies")).to_contain_text(re.compile(lost))
+        expect(page.locator(".panel section", has_text="Not healthy")).to_contain_text(re.compile(lost))
         visit(token=token)
         expect(page.locator(".panel")).to_contain_text(re.compile(f"^acme{lost}"))
+        open_tab(page, "Programs")
+        expect(page.locator(".heading .badge")).to_have_text(["live", "degraded"])
     finally:
         rig.cluster.start(host)
-    expect(page.locator(".panel .badge", has_text="lost")).to_have_count(0)
+    expect(page.locator("main .badge", has_text="degraded")).to_have_count(0)
     eventually(lambda: not rig.client.cluster().failures)
+
+
+def test_a_link_that_is_followed_while_the_page_goes_to_the_next_leader_signs_nobody_out(page, visit, rig):
+    old = rig.client.cluster().leader
+    page.add_init_script(
+        'navigation.addEventListener("navigate", ({navigationType}) => navigationType === "reload" && '
+        'dispatchEvent(new Event("hashchange")))'
+    )
+    visit()
+    expect(page.locator(".identity")).to_contain_text(f"led by {old}")
+    rig.cluster.stop(old)
+    try:
+        [new] = eventually(lambda: {rig.client.cluster().leader} - {old})
+    finally:
+        rig.cluster.start(old)
+    expect(page.locator(".identity")).to_contain_text(f"led by {new}")
+    eventually(lambda: old in rig.client.cluster().orchestrators and rig.http().get("/readyz").is_success)

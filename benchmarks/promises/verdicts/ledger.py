@@ -208,11 +208,12 @@ class Model:
         expected, read = self._outcome(step) if is_done else self.present, _rows(step["read"]["rows"])
         ranking = _ranking(expected.rows)
         if is_done and step["action"] != "write" and not step.get("keeps"):
-            ranking = _ranked_anew(self._origin(step), expected.as_held(), read)
+            origin = self._origin(step) if step["action"] == "edit" else Outcome({}, {})
+            ranking = _ranked_anew(origin, expected.as_held(), read)
         if is_done and step["action"] == "undo":
             ranking = _ranked_as(self.beginnings[step["to"]], ranking, expected.inserted)
         if expected.rows != read or _ranking(read) != ranking:
-            flaws.append(f"left {read}, and not {expected.rows}")
+            flaws.append(f"left {read}, and not {expected.rows}, ranked as {ranking}")
         self.present = replace(expected, rows=read)
         if is_done:
             flaws += self._take_change(step)
@@ -330,8 +331,11 @@ class Model:
         serving, last = self.copies[served], dict[Cell, int | None]()
         for held in (self.beginnings[number] for number in range(served + 1, self.version + 1)):
             last |= {cell: value for cell, (value, _) in held.set_aside.items()}
+            last = {cell: value for cell, value in last.items() if cell not in held.withdrawn}
             last |= {cell: serving.rows.get(cell) for cell in held.returned}
-        last |= {cell: value for cell, (value, _) in self.present.as_held().writes().items()}
+        latest = _withdrawn(self.present.as_held(), serving, ())
+        last = {cell: value for cell, value in last.items() if cell not in latest.withdrawn}
+        last |= {cell: value for cell, (value, _) in latest.writes().items()}
         return {
             cell: (value, serving.inserted.get(cell))
             for cell, value in _of(last, TABLES[self.programs[served]]).items()

@@ -19,7 +19,6 @@ from tasuki.entries import Schema
 from tasuki.errors import InputError
 from tasuki.memo import recall
 from tasuki.p4.access import signed_registers
-from tasuki.p4.bmv2.annotations import members_in
 from tasuki.p4runtime.packets import MOST_FIELDS
 
 PACKET_IN, PACKET_OUT = "packet_in", "packet_out"
@@ -34,7 +33,6 @@ _LONGEST_KEPT_NAME = 63
 _PREFIX_SHIFT = 24
 _WORD = (1 << 32) - 1
 
-Members = Mapping[str, tuple[str, ...]]
 _Action = tuple[str, tuple[p4.Parameter, ...]]
 
 
@@ -89,22 +87,17 @@ def register_signs(program: p4.Program, source: bytes, p4info: str | None) -> di
     return _signs_in_the_program(program, p4.load_externs(source)) | described
 
 
+def fields_of_value_set(described: p4i.ValueSet, externs: p4.Externs) -> list[p4i.MatchField]:
+    """For a set of an enum with values, p4c lists a field for each of the enum's members. It has only one."""
+    declared, fields = externs.value_sets.get(described.preamble.name), list(described.match)
+    if declared and len(fields) > 1 and all(each.bitwidth == declared.compressed_bitwidth for each in fields):
+        return [p4i.MatchField(id=fields[0].id, bitwidth=fields[0].bitwidth)]
+    return fields
+
+
 def has_string_types(p4info: str | None) -> bool:
     types = read_p4info(p4info).type_info.new_types.values() if p4info is not None else ()
     return any(each.translated_type.HasField("sdn_string") for each in types)
-
-
-def enum_members(program: bytes, p4info: str | None) -> Members:
-    """List the members of each register of a plain `enum` or `error`, by the P4Info or else the source."""
-    members = members_in(program)
-    if p4info is not None:
-        info = read_p4info(p4info)
-        for register in info.registers:
-            if register.type_spec.HasField("error"):
-                members[register.preamble.name] = tuple(info.type_info.error.members)
-            elif (name := register.type_spec.enum.name) in info.type_info.enums:
-                members[register.preamble.name] = tuple(m.name for m in info.type_info.enums[name].members)
-    return members
 
 
 def _signs_in_the_program(program: p4.Program, externs: p4.Externs) -> dict[str, bool]:

@@ -20,7 +20,7 @@ from tasuki.entries.rows import (
     rows_in,
     spaces_of,
 )
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 MOST_MISFITS_NAMED = 10
 
@@ -36,6 +36,7 @@ class Job:
         self.origin, self.schema = latest.schema, edit.given.schema
         self.old_spaces = dict.fromkeys(spaces_of(self.origin))
         self.new_spaces = dict.fromkeys(spaces_of(self.schema))
+        self.served_schema = edit.serving.catalog.schema if edit.serving and edit.is_held else None
         self.follower = Follower(self.origin, self.schema, drops_arguments=edit.mode is Mode.UNDO)
         self.undoing = self.completing = Undoing(edit.undone, merged)
         """The writes that come back, and those that only give rows their lost arguments."""
@@ -66,7 +67,7 @@ class Job:
 
     def writes_and_file(self, space: Space) -> Steps[tuple[Differences, Rows]]:
         present, before = yield from self.present_and_file(space)
-        return (yield from written_rows(present, before, self.origin, space)), before
+        return (yield from written_rows(present, before, self.origin, space, self.served_schema)), before
 
     def withdrawn(self, space: Space) -> Differences:
         """Return the rows that only a held undo has given the origin, and that the edit takes out again."""
@@ -104,6 +105,11 @@ class Job:
         has_file_rows = any(file.base.get(space) for file in (edit.file, edit.last_file_of(space)))
         if edit.mode is Mode.KEEP and (has_file_rows or space == SESSIONS) and self.is_in_both(space):
             merged.kept_spaces.add(space)
+
+    def note_lost_meaning(self, space: Space, row: Row | None, error: MeaningLostError | None = None) -> None:
+        """With no `error` the row itself has followed, though perhaps without its rates."""
+        if row and (why := error or (row.rates and self.follower.why_rates_are_lost(space))):
+            self.merged.lost_meanings.setdefault(space.name, str(why))
 
     def note_unfit_row(self, space: Space, key: bytes, row: Row, why: CannotFollowError) -> None:
         entity = items.unpack(item_spaces(self.origin, space)[0], key, row.body, self.origin.tables)

@@ -27,7 +27,7 @@ from tasuki.entries.merging.layout import Followed
 from tasuki.entries.merging.reviving import is_noted, note_row
 from tasuki.entries.merging.undoing import Trimming
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, is_a_meter, item_spaces, rates_table, rows_in
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
 @dataclass(slots=True)
@@ -124,11 +124,9 @@ class SpaceMerge:
             as_read = (yield from rows_in(job.contents.spaces, job.origin, space)) if withdrawn else present
             if order := (yield from kept_order(as_read, before)):
                 self._own.ranks[space] = order
-        if space in job.new_spaces:
-            yield from ranking.forget_insertions(job, space, present, before)
         yield from self._uncover_writes(present, before)
         unrated = yield from self._take_back_what_an_undo_completed(present)
-        writes = yield from written_rows(present, before, job.origin, space)
+        writes = yield from written_rows(present, before, job.origin, space, job.served_schema)
         writes |= {key: present.get(key) for key in (*self._originals, *self._written_while_held)}
         if self._edit.serving:
             job.judged[space] = writes
@@ -185,7 +183,8 @@ class SpaceMerge:
         if self._mode is Mode.REPLACE and not conversion.file:
             return followed
         taken: dict[bytes, Row | None] = {}
-        were_filled, are_filled = self._own.filled.pop(space, {}), Filled()
+        were_filled, are_filled = self._edit.filled.get(space, {}), Filled()
+        self._own.filled.pop(space, None)
         parameters = parameters_of(job.schema, space)
         added = parameters - parameters_of(job.origin, space) if layer else set()
         for key, row in layer.items():
@@ -197,6 +196,7 @@ class SpaceMerge:
                     original.filled if original else filled_in(were_filled, key, row.body) if row else set()
                 )
                 new_key, new_row = conversion.row(key, row, filled, original)
+                job.note_lost_meaning(space, row)
                 new_key = self._from_serving.new_keys.get(key, new_key)
                 if taken.get(new_key) and new_row:
                     raise CannotFollowError("the table's keys cannot tell it from another row")
@@ -205,6 +205,8 @@ class SpaceMerge:
                 unwritten = parameters - parameters_of(original.follower.origin, space) if original else added
                 if new_row and (names := unwritten | (filled & parameters)):
                     note_filled(are_filled, names, new_key, new_row.body)
+            except MeaningLostError as error:
+                job.note_lost_meaning(space, row, error)
             except CannotFollowError as error:
                 if row and self._must_follow(conversion, key):
                     job.note_unfit_row(space, key, row, error)

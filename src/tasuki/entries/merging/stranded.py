@@ -19,7 +19,7 @@ from tasuki.entries.merging.job import Job
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import is_noted
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, rates_table, rows_in
-from tasuki.p4.key_conversion import CannotFollowError
+from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 _Unfit = list[tuple[bytes, Row, CannotFollowError]]
 
@@ -139,12 +139,15 @@ class Stranded:
             if job.edit.mode is Mode.KEEP or not conversion.file_has_changed(key):
                 try:
                     new_key, new_row = conversion.row(key, row)
+                    job.note_lost_meaning(space, row)
                     if row and found.added_parameters:
                         self._uphold(found, space, key)
                     if not (job.has_const_rows(space) and job.is_const(space, new_key)):
                         found.writes[new_key] = new_row
                     elif new_row and new_key in file:
                         found.writes[new_key] = replace(file[new_key], rates=new_row.rates)
+                except MeaningLostError as error:
+                    job.note_lost_meaning(space, row, error)
                 except CannotFollowError as error:
                     if row:
                         unfit.append((key, row, error))

@@ -1,0 +1,164 @@
+"""Describes a program's types from p4c's JSON, and from whatever its source or its P4Info declares.
+
+The JSON gives no sign to a parameter or a register, calls every enum without values a `bit<32>`, and does not
+mention the other enums. P4's typing rules give some of that back. `uses.py` finds the places that have one
+type. An enum without values allows no arithmetic, is in no header, and meets only its own members. What those
+rules leave open is described as open.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from tasuki.digests import digest
+from tasuki.errors import InputError
+from tasuki.p4.bmv2 import schema
+from tasuki.p4.bmv2.unnamed import name_direct_counters
+from tasuki.p4.faults import Place, decode
+from tasuki.p4.program import CORE_ERRORS
+from tasuki.p4.types.description import (
+    ENUM_BITS,
+    ERROR,
+    INDEX_PREFIX,
+    PLAIN_NUMBER,
+    SIGNED,
+    UNSIGNED,
+    Enum,
+    Sign,
+    Types,
+    ValueType,
+)
+from tasuki.p4.types.shape import Conditional, Entry, Program, Statement
+from tasuki.p4.types.uses import Group, Uses, digits_of, number_in
+
+_MADE_UP_NAME = re.compile(rb'"(?:tbl_|node_)[^"]*"')
+
+
+@dataclass(frozen=True, slots=True)
+class Declarations:
+    """Types that are declared outside the JSON. A type is `SIGNED`, `UNSIGNED` or the name of an enum.
+
+    `holders` has types by holder, and `digests` those of each digest's elements, with "" for any other type.
+    """
+
+    enums: Mapping[str, Enum] = field(default_factory=dict)
+    holders: Mapping[str, str] = field(default_factory=dict)
+    digests: Mapping[str, Sequence[str]] = field(default_factory=dict)
+
+
+def describe(program: bytes, declared: Declarations) -> Types:
+    """Raises `InputError` only for JSON of another shape. What makes no sense in it is passed over."""
+    with Place("program"):
+        raw = decode(program, Program)
+        enums = _enums(raw, declared)
+    by_holder = {**declared.holders, **raw.declared_types.holders}
+    uses = Uses(raw, by_holder, declared.digests)
+    if len(raw.errors) <= len(CORE_ERRORS) and not uses.holds_parser_error():
+        enums.pop(ERROR, None)
+    if not raw.declared_types.holders:
+        enums = {**uses.quoted_enums(), **enums}
+    types = _Typing(enums)
+    values = {}
+    for holder in uses.holders:
+        value = types.of(uses.group(holder), uses.bits[holder], by_holder.get(holder))
+        if value.is_proven if holder.startswith(INDEX_PREFIX) else value != PLAIN_NUMBER:
+            values[holder] = (
+                replace(value, bits=uses.bits[holder]) if value.sign in ("signed", "cast") else value
+            )
+    name_direct_counters(raw.counter_arrays)
+    counted = {each.name: each.binding for each in raw.counter_arrays if each.is_direct and each.binding}
+    return Types(
+        values,
+        enums,
+        {meter.name: meter.type for meter in raw.meter_arrays},
+        counted,
+        tuple(table.name for each in raw.pipelines for table in each.tables if table.key and counted),
+        _code(raw, uses, types) if any(each.enums for each in values.values()) else "",
+        is_described=True,
+    )
+
+
+def _enums(raw: Program, declared: Declarations) -> dict[str, Enum]:
+    listed = {each.name: each.entries for each in raw.enums} | {ERROR: raw.errors}
+    enums = {name: Enum({member: f"{n:x}" for member, n in entries}) for name, entries in listed.items()}
+    enums |= {**declared.enums, **raw.declared_types.enums}
+    if not all(re.fullmatch("[0-9a-f]+", n) for each in enums.values() for n in each.members.values()):
+        raise InputError("the number of an enum's member is not hexadecimal")
+    return enums
+
+
+class _Typing:
+    """Says which types a group may have."""
+
+    def __init__(self, enums: Mapping[str, Enum]) -> None:
+        self._enums = enums
+        self._numbers = {name: set(each.numbers().values()) for name, each in enums.items()}
+        self._by_width = defaultdict[int, list[str]](list)
+        for name in sorted(enums):
+            self._by_width[enums[name].bits].append(name)
+        self._found: dict[Group, ValueType] = {}
+
+    def of(self, group: Group, bits: int, declared: str | None = None) -> ValueType:
+        if (found := self._found.get(group)) is None:
+            found = self._found[group] = self._inferred(group, bits)
+        if declared in (SIGNED, UNSIGNED):
+            constants = found.constants if bits == ENUM_BITS else ""
+            return ValueType("signed" if declared == SIGNED else "unsigned", constants=constants)
+        if declared and declared in self._enums:
+            sign: Sign = "signed" if found.sign == "signed" else "unsigned"
+            return ValueType(sign, (declared,), is_proven=True, constants=found.constants)
+        return found
+
+    def _inferred(self, group: Group, bits: int) -> ValueType:
+        sign, names = _sign(group), self._by_width.get(bits)
+        if not names:
+            return ValueType(sign)
+        numbers = [
+            number_in(digits_of(each)) for _, each in sorted(group.constants, key=lambda each: each[0])
+        ]
+        constants = digest(repr(numbers).encode())[:16] if numbers else ""
+        plain = [] if group.is_a_number or not group.names.isdisjoint((SIGNED, UNSIGNED)) else names
+        plain = [n for n in plain if not self._enums[n].has_values and self._numbers[n].issuperset(numbers)]
+        if len(named := group.names.intersection(plain)) == 1:
+            return ValueType(enums=tuple(named), is_proven=True, constants=constants)
+        possible = (
+            *plain * (not group.is_an_index),
+            *(name for name in names if self._enums[name].has_values),
+        )
+        return ValueType(sign, () if group.meets_a_literal else possible, constants=constants)
+
+
+def _sign(group: Group) -> Sign:
+    signs = group.signs | {"signed" if n == SIGNED else "unsigned" for n in group.names & {SIGNED, UNSIGNED}}
+    if {"signed", "unsigned"} <= signs:  # p4c writes no such program.
+        return "cast"
+    return next((each for each in ("signed", "unsigned", "cast") if each in signs), "unseen")
+
+
+def _code(raw: Program, uses: Uses, types: _Typing) -> str:
+    """Digest a program, which this spoils, without its quotes and the names that p4c made of line numbers."""
+    for group, bits in uses.groups():
+        for _, constant in group.constants if group.constants and types.of(group, bits).enums else ():
+            setattr(constant, "key" if isinstance(constant, schema.Match) else "value", None)
+    tables = [table for pipeline in raw.pipelines for table in pipeline.tables]
+    tests = [test for pipeline in raw.pipelines for test in pipeline.conditionals]
+    quoting: list[Conditional | Entry | Statement] = [*tests]
+    quoting += (entry for table in tables for entry in table.entries)
+    quoting += (primitive for action in raw.actions for primitive in action.primitives)
+    for each in quoting:
+        each.source_info = None
+    wrappers = [table for table in tables if table.name.startswith("tbl_")]
+    wrapped = {number for table in wrappers for number in table.action_ids or ()}
+    for table in wrappers:
+        table.next_tables = {str(at): target for at, target in enumerate(table.next_tables.values())}
+    for action in raw.actions:
+        action.name = "" if action.id in wrapped else action.name
+    numbers: dict[bytes, bytes] = {}
+    text = msgspec.json.encode((raw.parsers, raw.actions, raw.pipelines, raw.learn_lists))
+    return digest(_MADE_UP_NAME.sub(lambda name: numbers.setdefault(name[0], b"%d" % len(numbers)), text))[
+        :16
+    ]
