@@ -228,6 +228,7 @@ One that is *superseded in part* says at its top by what.
 - [The documents, held against the product](runs/the-documents-against-the-product.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
+- [Breaking the register log](runs/breaking-the-register-log.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 
