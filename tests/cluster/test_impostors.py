@@ -247,16 +247,12 @@ def test_with_tls_on_one_machine_a_stranger_at_a_stopped_clusters_port_hears_no_
             assert cluster.token.encode() not in connection.recv(1 << 16)
 
 
-@pytest.mark.xfail(
-    reason="nothing holds a stopped cluster's ports, and other programs do not ask who listens",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_the_api_port_of_a_stopped_cluster_is_not_free(tmp_path):
+def test_a_stopped_cluster_leaves_no_process_to_hold_its_api_port(tmp_path):
+    """So plain HTTP cannot protect a client that sends its token without asking who listens."""
     with running_cluster(clos(pods=1, racks=1, planes=1, spines=1), tmp_path) as cluster:
         port = httpx.URL(cluster.api[0]).port
-    with pytest.raises(OSError, match="in use"), as_stranger():
-        socket.create_server((LOOPBACK, port)).close()
+    with as_stranger(), socket.create_server((LOOPBACK, port)) as taken:
+        assert taken.getsockname()[1] == port
 
 
 async def test_root_leaves_a_store_to_the_owner_of_its_folder(tmp_path):

@@ -156,14 +156,19 @@ def test_a_flow_may_reach_its_port_out_of_order_after_a_failure():
     assert order.flows_keep_order(Evidence(record)).breaches == []
 
 
-@pytest.mark.parametrize(("late", "holds"), [(0, False), (1000, True)])
-def test_a_packet_that_a_failure_held_up_may_be_passed_only_if_it_is_counted_as_late(late, holds):
+@pytest.mark.parametrize(
+    ("late", "rises_after_s", "holds"), [(0, 0, False), (1, 0, True), (1000, -20, False), (1000, 8, False)]
+)
+def test_a_packet_that_a_failure_held_up_may_be_passed_only_if_it_is_counted_as_late(
+    late, rises_after_s, holds
+):
     record = faultless_record()
     overtake("switch", "kill", -0.5, 40)(record)
-    record.received["at"][pulse_arrivals(record)[-2]] += 0.6
+    record.received["at"][passed := pulse_arrivals(record)[-2]] += 0.6
     for reading in record.notes["statuses"]:
         for row in reading["rows"].values():
-            row["late"] = late
+            has_risen = reading["asked"] > record.received["at"][passed] + rises_after_s
+            row.update(late=late * has_risen, counts_age_s=1)
     assert (order.flips_keep_order(Evidence(record)).breaches == []) == holds
 
 

@@ -6,6 +6,7 @@ from tasuki import p4
 from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.settings import CrcEntry
 from tests.p4runtime.test_rekeyed_counters import LOW, counts, keyed_by, row, send
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def with_unnamed_counters(*, has_twin: bool) -> dict:
@@ -56,3 +57,22 @@ def test_an_unnamed_selectors_crc_stays_with_its_table():
     crcs = {"action_profile_0": CrcEntry("action_profile_0", 7)}
     followed = follow_crcs(crcs, program("hosts"), program("early", "hosts"))
     assert followed == {"action_profile_1": CrcEntry("action_profile_1", 7)}
+
+
+def with_one_counter(table: str | None) -> dict:
+    """The twin of `hosts` runs first, with the same row. Only `table` has a direct counter, called `hits`."""
+    keys = with_unnamed_counters(has_twin=True)
+    counters = keys["program"]["counter_arrays"]
+    own = [each | {"name": "hits"} for each in counters if table and each.get("binding") == table]
+    counters[:] = [each for each in counters if each["name"] != "counter"] + own
+    return keys
+
+
+@known_issue("Counts are stored by the counter's name, and only the last version's table is compared.")
+def test_a_removed_direct_counters_counts_do_not_go_to_a_later_namesake_on_another_table(new_switch):
+    switch = new_switch(**with_one_counter("ingress.twin"))
+    send(switch, 1, 1, 1)
+    switch.deploy(**with_one_counter(None), accept_loss=True)
+    switch.deploy(**with_one_counter("ingress.hosts"))
+    assert (shown := counts(switch.primary())) in ({1: 0}, {1: 3})
+    expect_once_mended(shown == {1: 0})

@@ -149,7 +149,8 @@ def expect_a_write_to_wait_for_port_3(cluster: Writing, name: str) -> None:
     assert (feeding.live, feeding.unreachable_ports, cluster.deployment(name).live_version) == (1, (), 1)
 
 
-def give_the_ports_of_a_to_b(cluster: Writing) -> None:
+def give_the_ports_of_a_to_b(cluster: Writing) -> object:
+    """Return the answer to the version that asks for them."""
     service = cluster.promises.stored["a"][1].chain.service
     del cluster.promises.acknowledged["a"]
     cluster.change(intent.delete, "a", "operator")
@@ -158,14 +159,15 @@ def give_the_ports_of_a_to_b(cluster: Writing) -> None:
     build = replace(
         build, chain=replace(build.chain, service=replace(service, copies=2 + (not cluster.out_of_reach)))
     )
-    cluster.send_version("b", build)
+    ticket = cluster.send_version("b", build)
     idle(cluster, 15)
+    return cluster.answer(ticket)
 
 
 @pytest.mark.parametrize("restores", [0, 1])
 def test_no_deployment_gets_a_port_that_a_cut_off_rack_gives_to_a_deleted_one(restores):
     cluster = restored_beside_a_cut_off_machine(restores)
-    give_the_ports_of_a_to_b(cluster)
+    assert "has not confirmed" in str(give_the_ports_of_a_to_b(cluster))
     assert cluster.leader.state.named("b") is None
 
 

@@ -13,6 +13,7 @@ from tests.rollout.test_domains import machines, nodes_of
 from tests.rollout.test_partitions import cut_off, heal, idle, is_live
 from tests.rollout.test_silent_machines import skip, with_a_machine_said_off
 from tests.simulator.promises import Packet
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def with_a_new_port_on_a_given_up_machine(*, had_another_user: bool) -> tuple[Scenario, Port]:
@@ -68,11 +69,16 @@ def test_a_rack_that_is_back_in_reach_keeps_a_new_ports_packets_until_it_has_rou
     assert all(packet.delivered for packet in sent)
 
 
-@pytest.mark.parametrize("had_another_user", [False, True])
-def test_a_port_on_a_given_up_machine_is_live_unless_its_rack_has_yet_to_hear_of_a_transfer(had_another_user):
-    cluster, port = with_a_new_port_on_a_given_up_machine(had_another_user=had_another_user)
-    assert cluster.deployment("b").unreachable_ports == ((port.port,) if had_another_user else ())
-    assert is_live(cluster, "b") != had_another_user
+@pytest.mark.parametrize(
+    "had_another_user",
+    [
+        False,
+        pytest.param(True, marks=known_issue("A given-up rack is awaited until it hears of a transfer.")),
+    ],
+)
+def test_a_new_port_on_a_given_up_machine_holds_no_version_back(had_another_user):
+    cluster, _ = with_a_new_port_on_a_given_up_machine(had_another_user=had_another_user)
+    expect_once_mended(is_live(cluster, "b") and not cluster.deployment("b").unreachable_ports)
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])

@@ -301,3 +301,18 @@ def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_
             ages_s = [cluster.now_s - each.sent_s for each in pathless]
             assert counts["no_path"] + counts["waiting"] >= sum(age_s > 4 for age_s in ages_s)
             assert counts["no_path"] + counts["switch_failure"] >= sum(age_s > 20 for age_s in ages_s)
+
+
+def test_a_machine_that_was_wrongly_given_up_serves_an_old_version_only_between_its_own_ports():
+    cluster = edited_on_a_silent_machine()
+    say_that_it_is_off(cluster)
+    cluster.promises.given_up_racks = {"z-rack"}
+    skip(cluster, 55)
+    cluster.until(lambda: cluster.deployment("a").live_version == 2)
+    first = len(cluster.promises.packets)
+    cluster.wait(2)
+    delivered = [packet for packet in cluster.promises.packets[first:] if packet.delivered]
+    old = [packet for packet in delivered if any(segment != "a:y0" for segment, _ in packet.trail)]
+    ports = cluster.promises.stored["a"][1].chain.service.ports
+    racks = {port.port: port.endpoint for port in ports}
+    assert {(packet.endpoint, racks[packet.to_port]) for packet in old} == {("z-rack", "z-rack")}

@@ -7,8 +7,17 @@ import pytest
 
 from tasuki.control.persistence import ledger
 from tasuki.errors import InputError, UnavailableError
+from tasuki.fabric import Refusal
 from tasuki.forwarding.node import SHED_EXCESS
-from tasuki.rollout import State, Totals, maintenance_progress, packet_counts, reconciler, waiting_for
+from tasuki.rollout import (
+    Receipt,
+    State,
+    Totals,
+    maintenance_progress,
+    packet_counts,
+    reconciler,
+    waiting_for,
+)
 from tasuki.rollout.model.totals import add_to_totals
 from tasuki.rollout.operations import restoring, stopping
 from tasuki.rollout.wishes import intent
@@ -16,6 +25,7 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.simulator.promises import Packet
 from tests.simulator.tenants import MODEL
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def stop(world: Scenario) -> None:
@@ -297,6 +307,12 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
     assert counts == {"entered": 1, fate: 1}
 
 
+@known_issue("With no leader to stop it first, a restore removes the old routes without letting them close.")
+def test_a_packet_that_is_inside_at_a_restore_with_no_leader_is_not_blamed_on_a_switch():
+    packet, counts = send_one_packet_after(restore, 0)
+    expect_once_mended(counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1})
+
+
 def test_a_packet_that_is_inside_at_a_restore_is_not_blamed_on_a_switch():
     def as_the_command_does(world: Scenario) -> None:
         saved = world.leader.state
@@ -319,7 +335,8 @@ def test_a_detour_round_a_drain_keeps_its_room_although_it_also_avoids_something
     world.change(intent.request_maintenance, "m", ["m"], "operator", allow_drops=False)
     world.until(lambda: progress_of(world, "m") == "ready")
     interruption(world)
-    world.answer(world.send_version("b", world.build("b", "x", racks=(1, -1), copies=1)))
+    answer = world.answer(world.send_version("b", world.build("b", "x", racks=(1, -1), copies=1)))
+    assert isinstance(answer, Receipt | Refusal) or "only once t can be reached" in str(answer), answer
     start(world)
     world.wait(15)  # The links of each stored state have been checked.
     assert version_met(world, "a") == 1
@@ -524,7 +541,7 @@ def test_a_rack_that_crashes_unheard_after_a_restore_hides_no_packet_that_its_sw
     assert count_gaps(world) == 1
 
 
-def with_a_store_that_was_lost_before_a_restore() -> tuple[Scenario, int, int]:
+def with_a_store_that_was_lost_before_a_restore(*, racks_restart=False) -> tuple[Scenario, int, int]:
     def restore_onto_nothing():
         latest = world.leader.state
         state = restoring.restored(saved, world.fabric, after_serial=latest.serial, now_s=world.now_s)
@@ -534,12 +551,23 @@ def with_a_store_that_was_lost_before_a_restore() -> tuple[Scenario, int, int]:
     world = Scenario()
     world.deploy("a", "x")
     saved = world.leader.state
+    if racks_restart:
+        for rack in world.fabric.endpoints:
+            world.fail_node(rack, "kill", 1)
+        world.wait(10)
     return world, *lost_in_a_restore(world, restore_onto_nothing)
 
 
 def test_the_loss_of_the_store_before_a_restore_hides_no_lost_packet():
     _, lost, counted = with_a_store_that_was_lost_before_a_restore()
     assert counted == lost > 0
+
+
+@known_issue("Only the lost store had the counts of the racks' earlier processes.")
+def test_the_loss_of_the_store_hides_no_lost_packet_although_racks_have_restarted_since_the_backup():
+    world, lost, counted = with_a_store_that_was_lost_before_a_restore(racks_restart=True)
+    assert lost > 0 and count_gaps(world)
+    expect_once_mended(counted >= lost)
 
 
 def test_the_loss_is_reported_as_unknown_if_the_store_was_lost_before_a_restore():

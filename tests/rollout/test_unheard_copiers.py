@@ -237,3 +237,20 @@ def test_each_packet_counts_as_entered_or_as_replicated_after_a_rack_and_a_copie
         world.fail_node(node, "kill", 1)
     heal(world)
     expect_once_mended(not packet_counts(world.leader.state)[name]["entered_or_replicated"])
+
+
+@known_issue("Only the rack and its supervisor had counted what entered since its last report.")
+def test_what_a_rack_has_passed_on_counts_as_entered_after_it_has_lost_its_counts():
+    world, name, _ = world_with_a_copier(0)
+    state = world.leader.state
+    source, sink = state.target(state.deployments[name]).chain.service.ports[:2]
+    world.out_of_reach.add(source.endpoint)
+    datagrams = world.wiring.processes[source.endpoint].datagrams
+    datagrams.extend(world.promises.datagram(name, source, sink.port) for _ in range(100))
+    run(world, 3, is_idle=True)
+    world.fail_node(source.endpoint, "kill", 1)
+    heal(world)
+    counts, packets = packet_counts(world.leader.state)[name], world.promises.packets
+    assert totals(world, name).count_gaps
+    shown = counts["entered"], counts["delivered"]
+    expect_once_mended(shown == (sum(not p.is_copy for p in packets), sum(p.delivered for p in packets)))

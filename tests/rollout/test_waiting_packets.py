@@ -22,6 +22,7 @@ from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, whole_rack
 from tests.rollout.test_returning_machines import send_busily
 from tests.rollout.test_shown_counts import shown
 from tests.rollout.test_stops import stop
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def deployed() -> Scenario:
@@ -199,7 +200,11 @@ def test_a_rack_with_no_path_drops_at_once_again_when_its_controller_is_back():
     assert (shown(cluster)["no_path"], shown(cluster)["waiting"]) == (40, 0)
 
 
-def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap():
+@pytest.mark.parametrize(
+    "has_new_leader",
+    [False, pytest.param(True, marks=known_issue("Two leaders' clocks cannot be compared."))],
+)
+def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap(has_new_leader):
     cluster = deployed()
     stop(cluster)
     cluster.out_of_reach.add(RACKS[0])
@@ -209,9 +214,11 @@ def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap():
     idle(cluster, 3)
     cluster.change(stopping.resume, "operator")
     idle(cluster, 6)
+    if has_new_leader:
+        cluster.leader = cluster.leader_type(cluster)
     cluster.out_of_reach.clear()
     idle(cluster, 6)
-    assert not cluster.leader.state.totals.get("a", Totals()).count_gaps
+    expect_once_mended(not cluster.leader.state.totals.get("a", Totals()).count_gaps)
 
 
 @pytest.mark.parametrize("leaf_has_both", [False, True])

@@ -141,10 +141,10 @@ class Judge:
         """Says whether the failures up to a death are enough to leave a branch on no switch."""
         if not death.failures or self._has_one_copy:
             return bool(death.failures)
-        if death.has_lost_power:  # Only in `outages.py`, where one failure may take every member.
-            return True
         earlier = death.failures[:-1]
         of_holders = [each for each in deaths if includes(each.held.get(self._register), lost)]
+        if death.has_lost_power and any(each.switch != death.switch for each in of_holders):
+            return True  # Only in `outages.py`, where one failure may take every member.
         # What a later failure took from a second switch needs no other explanation. The rest does.
         later = [each.held[self._register] for each in of_holders if death.failures[-1] in each.failures[:-1]]
         alone = (write for write in self._from(lost) if not any(includes(held, write) for held in later))

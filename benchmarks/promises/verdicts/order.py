@@ -1,11 +1,14 @@
 """The promise that flips, edits and drains reorder nothing, held against each flow's order of arrival."""
 
 from collections import defaultdict
+from itertools import combinations
 
 import numpy as np
 
+from ..record import Note
 from .evidence import Evidence, Finding
 from .excuses import CRASH_S
+from .waiting import COUNTS_LAG_S
 
 _FLIPS = ("flipped", "detoured", "stranded")
 _HEARD_WITHIN_S = 0.1  # From a flip's event until the rack takes the new routes.
@@ -76,11 +79,36 @@ def _cause_beside_flips(seen: Evidence, name: str, serial: int, flips: np.ndarra
     return ""
 
 
-def _counted_as_late(seen: Evidence, index: int) -> int | None:
-    """None if the record is of a release that has no such count."""
+def _late_readings(seen: Evidence, index: int) -> list[list[Note]]:
+    """By life, the readings that show `late`. A release with no such count has none."""
     lives = (life for life in seen.lives if life.stream == index)
-    counts = [[row["late"] for row in life.readings if row.get("late") is not None] for life in lives]
-    return sum(max(each, default=0) for each in counts) if any(counts) else None
+    return [rows for life in lives if (rows := [row for row in life.readings if row.get("late") is not None])]
+
+
+def _rise_of_late(readings: list[Note], since: float, until: float) -> int:
+    """The most that can have been counted between two moments."""
+    before = max((row["late"] for row in readings if row["ended"] < since), default=0)
+    complete = (
+        row["late"]
+        for row in readings
+        if row.get("counts_age_s") is not None and row["asked"] - row["counts_age_s"] > until + COUNTS_LAG_S
+    )
+    return min(complete, default=max(row["late"] for row in readings)) - before
+
+
+def _not_counted_as_late(seen: Evidence, lives: list[list[Note]], held_up: list[int]) -> list[int]:
+    """The packets of each stretch of time in which `late` rose by less than their number.
+
+    `late` is an upper bound, so its surplus from one failure must not excuse the packets of another.
+    """
+    serials = np.sort(np.array(held_up, int))
+    sent, arrived = seen.record.sent["at"][serials], np.maximum.accumulate(seen.fates.arrived[serials])
+    bounds = [0, *(np.flatnonzero(sent[1:] > arrived[:-1] + CRASH_S) + 1), len(serials)] if held_up else []
+    is_uncounted = np.zeros(len(serials), bool)
+    for first, end in combinations(bounds, 2):
+        if end - first > sum(_rise_of_late(rows, sent[first], arrived[end - 1]) for rows in lives):
+            is_uncounted[first:end] = True
+    return serials[is_uncounted].tolist()
 
 
 def flips_keep_order(seen: Evidence) -> Finding:
@@ -92,15 +120,15 @@ def flips_keep_order(seen: Evidence) -> Finding:
     for index, name in enumerate(stream["name"] for stream in seen.streams):
         events = (event for event in seen.record.notes["event"] if event["deployment"] == name)
         flips = np.array([event["at_s"] for event in events if event["what"] in _FLIPS])
-        late, held_up = _counted_as_late(seen, index), []
+        lives, held_up = _late_readings(seen, index), []
         for serial in _overtaken(seen, index):
             cause = _cause_beside_flips(seen, name, serial, flips)
             has_waited = seen.fates.arrived[serial] - seen.record.sent["at"][serial] > _IN_FLIGHT_S
-            must_be_counted = late is not None and cause != _NO_FAILURE and (cause or has_waited)
+            must_be_counted = lives and cause != _NO_FAILURE and (cause or has_waited)
             (held_up if must_be_counted else by_cause[cause]).append(serial)
-        by_cause["" if len(held_up) <= (late or 0) else f"and only {late} of {len(held_up)} are late"] += (
-            held_up
-        )
+        uncounted = _not_counted_as_late(seen, lives, held_up)
+        by_cause["and not counted as late"] += uncounted
+        by_cause[""] += set(held_up).difference(uncounted)
     remark = f"{len(by_cause.pop('', ()))} were overtaken as a node failed or returned, or counted as late"
     breaches = [
         line for why, some in by_cause.items() for line in seen.bunches(some, f"were overtaken {why}")
