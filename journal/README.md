@@ -1,6 +1,6 @@
 # The journal
 
-Why Tasuki is as it is. [docs/](../docs) says what is true now, and [docs/results.md](../docs/reference/results.md) has the latest figures.
+Why Tasuki is as it is. [docs/](../docs) says what is true now, and [results.md](../docs/reference/results.md) has the latest figures.
 
 | folder | one file for |
 |---|---|
@@ -195,6 +195,7 @@ One that is *superseded in part* says at its top by what.
 - [A review of the fault tests that 0.5.0 changed](runs/a-review-of-changed-fault-tests.md)
 - [A second review of changed fault tests, of staged commits and of learners](runs/a-second-review-of-changed-fault-tests.md)
 - [A third review of changed fault tests](runs/a-third-review-of-changed-fault-tests.md)
+- [A fourth review of changed tests, and of the arguments for limits](runs/a-fourth-review-of-changed-tests.md)
 - [The loosened tests of 0.5.0](runs/the-loosened-tests-of-0.5.0.md)
 - [Opening the state of earlier releases](runs/opening-the-state-of-earlier-releases.md)
 - [A stricter promise check](runs/a-stricter-promise-check.md)
@@ -256,17 +257,16 @@ One that is *superseded in part* says at its top by what.
 
 ### Open bugs
 
-[docs/known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
+[known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
 - [A row that returned without an argument can miss it in the next undo](bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md)
 - [A held version that was undone forgets the order of its rows](bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md)
-- [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
+- [A rack that restarts unheard in a stop leaves a false gap if the leader changes](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
+- [A machine that was given up holds back a port whose VNI has changed hands](bugs/operations/a-given-up-rack-holds-a-transferred-vni-back.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
-- [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
-- [An upgrade reorders the flows to a rack that is slow to restart](bugs/packet-order/a-slow-restart-reorders-an-upgrade.md)
+- [The loss of a machine takes the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)
 - [A row behind a plain action profile is read as a one-shot group](bugs/controllers/a-profiles-row-is-read-as-a-one-shot-group.md)
-- [A stopped cluster's API port is free for a stranger](bugs/access/a-stopped-clusters-port-is-free.md)
 - [A leaf with no uplinks can hold its rack's packets to itself](bugs/buffering/a-cut-off-leaf-holds-its-racks-own-packets.md)
 - [Flows are dropped beside a switch that still has their segment](bugs/buffering/a-former-copy-is-not-used.md)
 - [A rack whose switches wake with no leader carries nothing until there is one](bugs/buffering/a-rack-whose-switches-wake-waits-for-a-leader.md)

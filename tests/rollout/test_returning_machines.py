@@ -73,7 +73,7 @@ def test_a_rack_that_is_back_in_reach_keeps_a_new_ports_packets_until_it_has_rou
     "had_another_user",
     [
         False,
-        pytest.param(True, marks=known_issue("A given-up rack is awaited until it hears of a transfer.")),
+        pytest.param(True, marks=known_issue("A given-up rack must hear of a transfer.")),
     ],
 )
 def test_a_new_port_on_a_given_up_machine_holds_no_version_back(had_another_user):

@@ -541,7 +541,7 @@ def test_a_rack_that_crashes_unheard_after_a_restore_hides_no_packet_that_its_sw
     assert count_gaps(world) == 1
 
 
-def with_a_store_that_was_lost_before_a_restore(*, racks_restart=False) -> tuple[Scenario, int, int]:
+def with_a_store_that_was_lost_before_a_restore(*, a_rack_restarts=False) -> tuple[Scenario, int, int]:
     def restore_onto_nothing():
         latest = world.leader.state
         state = restoring.restored(saved, world.fabric, after_serial=latest.serial, now_s=world.now_s)
@@ -550,10 +550,14 @@ def with_a_store_that_was_lost_before_a_restore(*, racks_restart=False) -> tuple
 
     world = Scenario()
     world.deploy("a", "x")
+    if a_rack_restarts:
+        world.wait(10)
     saved = world.leader.state
-    if racks_restart:
-        for rack in world.fabric.endpoints:
-            world.fail_node(rack, "kill", 1)
+    if a_rack_restarts:
+        world.wait(20)
+        world.send_packets = lambda: None
+        world.wait(3)
+        world.fail_node(world.promises.stored["a"][1].chain.service.ports[0].endpoint, "kill", 1)
         world.wait(10)
     return world, *lost_in_a_restore(world, restore_onto_nothing)
 
@@ -563,9 +567,9 @@ def test_the_loss_of_the_store_before_a_restore_hides_no_lost_packet():
     assert counted == lost > 0
 
 
-@known_issue("Only the lost store had the counts of the racks' earlier processes.")
-def test_the_loss_of_the_store_hides_no_lost_packet_although_racks_have_restarted_since_the_backup():
-    world, lost, counted = with_a_store_that_was_lost_before_a_restore(racks_restart=True)
+@known_issue("Only the lost store had the counts of the rack's earlier process.")
+def test_the_loss_of_the_store_hides_no_lost_packet_although_a_rack_has_restarted_since_the_backup():
+    world, lost, counted = with_a_store_that_was_lost_before_a_restore(a_rack_restarts=True)
     assert lost > 0 and count_gaps(world)
     expect_once_mended(counted >= lost)
 

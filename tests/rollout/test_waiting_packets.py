@@ -202,7 +202,7 @@ def test_a_rack_with_no_path_drops_at_once_again_when_its_controller_is_back():
 
 @pytest.mark.parametrize(
     "has_new_leader",
-    [False, pytest.param(True, marks=known_issue("Two leaders' clocks cannot be compared."))],
+    [False, pytest.param(True, marks=known_issue("Only the first leader had the time."))],
 )
 def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap(has_new_leader):
     cluster = deployed()

@@ -1,4 +1,4 @@
-# Open: a stopped cluster's API port is free for a stranger
+# A limit: a stopped cluster's API port is free for a stranger
 
 **How it shows.** Once a cluster on one machine has stopped, the user `nobody` can listen on its API's port. A program that
 still polls it with a token, such as Prometheus, would send that token in plain text.
@@ -21,6 +21,6 @@ the token must be worthless.
 **What does work.** A cluster file with one machine gives the API TLS, and [operating.md](../../../docs/operating/running.md#one-machine) now says so. It is not the
 default, since clients of `tasuki up FABRIC` are promised plain `http://` addresses.
 
-**Test.** `tests/cluster/test_impostors.py` has one that is expected to fail for plain HTTP, and one that passes with TLS.
+**Test.** `tests/cluster/test_impostors.py` has one that shows the limit for plain HTTP, and one that shows TLS to be safe.
 
 **Found by.** Following the reviews' leads, or mending their finds.

@@ -4,6 +4,4 @@
 
 **Cause.** By reading: after 5 s the leader lays routes that invite the rack. Its switch then has two lots of one flow in one generation, and nothing orders them.
 
-**Fix.** None was tried.
-
-**Test.** None.
+**Fix and test.** See [the entry of the fix](../buffering/a-slow-restart-reordered-an-upgrade.md).
