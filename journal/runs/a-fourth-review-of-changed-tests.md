@@ -23,7 +23,7 @@ It ran the old forms of the four most doubtful files against the new code. New f
 | `simulator/nodes.py` | Three in five killed processes now leave their counts. So fewer kills try the case in which counts are lost. | That case is still drawn, and the scenarios of `tests/rollout` keep it for every kill. |
 | `simulator/needless.py` | A refusal as `pinned` is no longer called needless. | It is printed as a class of its own, and the `xfail` on needless refusals still fails. |
 | `p4runtime/test_side_by_side.py` | The test that a late repeat of a register write is turned down is gone. | No clock ends the register's memory now, and `test_orders.py` and `test_repeats.py` test that. The memory has 16,384 places of each kind. No test has a register that falls out of use and returns. |
-| `p4runtime/test_enum_rows.py` | It is gone. Five of its six tests expected a refusal, and one the refusal of a write. | Its program had a plain enum in 8 bits of a header, which p4c cannot write. Six of its edits were tried again with 32 bits of metadata, and each row followed its member. |
+| `p4runtime/test_enum_rows.py` | It is gone. Its tests expected refusals, where rows now follow their members. | Its program had a plain enum in 8 bits of a header, which p4c cannot write. Six of its edits were tried again with 32 bits of metadata, and each row followed its member. |
 | `cluster/test_replacing_backups.py` | The stored stamp may rise where the cells stay. | The highest stamp wins by design, and the pages must still be equal. |
 | `p4runtime/departures.py` | One more difference from `simple_switch_grpc` is excused. | The manual of 0.6.0 listed it. It matches only a `MODIFY` with no action. |
 

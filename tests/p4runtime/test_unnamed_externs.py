@@ -74,5 +74,6 @@ def test_a_removed_direct_counters_counts_do_not_go_to_a_later_namesake_on_anoth
     send(switch, 1, 1, 1)
     switch.deploy(**with_one_counter(None), accept_loss=True)
     switch.deploy(**with_one_counter("ingress.hosts"))
-    assert (shown := counts(switch.primary())) in ({1: 0}, {1: 3})
+    shown = counts(switch.primary())
+    assert shown in ({1: 0}, {1: 3})
     expect_once_mended(shown == {1: 0})
