@@ -1,6 +1,6 @@
 # A fourth review of changed tests, and of the arguments for limits
 
-By a model that wrote none of the changes. It read each changed or removed line of the old files in `tests/` and `benchmarks/`, and of the promises, from 76d0ce9a to 5e57af88.
+By a model that wrote none of the changes. It read each changed or removed line of the old files in `tests/` and `benchmarks/`, and of the promises, from 76d0ce9a to d7ee46de.
 It ran the old forms of the four most doubtful files against the new code. New files were not reviewed. The verdicts are model-labelled.
 
 ## Weaker, and made strict again
@@ -25,6 +25,7 @@ It ran the old forms of the four most doubtful files against the new code. New f
 | `p4runtime/test_side_by_side.py` | The test that a late repeat of a register write is turned down is gone. | No clock ends the register's memory now, and `test_orders.py` and `test_repeats.py` test that. The memory has 16,384 places of each kind. No test has a register that falls out of use and returns. |
 | `p4runtime/test_enum_rows.py` | It is gone. Its tests expected refusals, where rows now follow their members. | Its program had a plain enum in 8 bits of a header, which p4c cannot write. Six of its edits were tried again with 32 bits of metadata, and each row followed its member. |
 | `cluster/test_replacing_backups.py` | The stored stamp may rise where the cells stay. | The highest stamp wins by design, and the pages must still be equal. |
+| `support/programs/replicating.py`, 57b6ced0 | A new comparison with `simple_switch` makes no egress clones where the deparser leaves a header out. | The manual of 0.6.0 listed that difference in `packet_length`. The old cases keep their egress clones. |
 | `p4runtime/departures.py` | One more difference from `simple_switch_grpc` is excused. | The manual of 0.6.0 listed it. It matches only a `MODIFY` with no action. |
 
 ## As strict, or stricter
@@ -32,6 +33,7 @@ It ran the old forms of the four most doubtful files against the new code. New f
 | | |
 |---|---|
 | `simulator/promises.py`, `copies.py`, `control.py` | Stricter. A killed rack excuses wrong counts only if its counts died with it, and a gap no longer excuses them by itself. |
+| `simulator/refits.py`, `rollout/test_custody.py`, 091ab797 | As strict, and stricter. A refitted node gets the counts and the disk that the judge takes it to have. A restore must keep a dead switch's stored counts, where it had to report their loss. |
 | `tests/model` | Only additions. A loss of power counts as a loss, and has a planted fault. |
 | `p4runtime/{entries_model,held_versions}.py`, `verdicts/ledger.py` | They expect other rows, and tolerate none that they did not. `held_versions.py` has lost its one allowance, and now checks `discarded_rows`. **But the author of the code changed these models, so they are no longer independent of it.** Their new rules were read, and not derived afresh from the manual. |
 | `p4runtime/test_{counters,listeners}.py`, `live/test_counts_of_crashes.py`, `rollout/test_{late_counts,two_copies}.py` | Stricter. The old tests of a crash now run with no restart, and new ones require exact counts after a restart. |
@@ -40,6 +42,12 @@ It ran the old forms of the four most doubtful files against the new code. New f
 | `cluster/test_backups.py` | The revision after a restore is 4 and not 1, since no number is given twice. |
 | `verdicts/evidence.py` | It caches a list, and computes the same. |
 | the rest | Paths, imports, signatures, wording, and limits that were raised on purpose. |
+
+## The stricter checks, tried
+
+- **`late`.** One run of the promise check, of 2.5 minutes on seed 43605, had 28 overtaken packets, and both checks of order held. It had four cores at a load of over 110, and needs seven.
+  It broke `several_failures_cost_a_second` with 10 packets, and `woken_nodes_carry` with waits of 14 s. Neither was traced.
+- **Loss of power.** 90 fresh seeds of `--outages`, from 7001, gave no false alarm. Seed 7019 broke another check: 102 lost packets were in no count, after two restores between two crashes of every node. That is a known issue now, with an `xfail`.
 
 ## The promises' words
 
