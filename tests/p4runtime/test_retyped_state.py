@@ -1,5 +1,6 @@
 """Retyped state around pauses, undos and `accept_loss`. `test_meanings.py` has plain edits."""
 
+import copy
 import re
 
 import pytest
@@ -211,3 +212,25 @@ def test_a_file_is_not_left_as_it_was_under_other_types(new_switch, edit, entrie
     assert losses(switch, **edited(edit).keys(), entries=entries) == [("data_loss", subject)]
     assert submit(switch, **edited("appended").keys(), entries=entries).version == 2
     assert submit(switch, **edited(edit).keys(), entries=entries, accept_loss=True).version == 3
+
+
+def test_a_removed_direct_counter_comes_back_only_to_its_own_table(new_switch):
+    def counting(table: str | None, size: int = 8) -> dict:
+        program = copy.deepcopy(PLAIN.keys()["program"])
+        counters = [each for each in program["counter_arrays"] if each["name"] not in ("Lab.one", "Lab.two")]
+        (one,) = (each for each in program["counter_arrays"] if each["name"] == "Lab.one")
+        program["counter_arrays"] = counters + [one | {"binding": table}] * bool(table)
+        for each in program["pipelines"][0]["tables"]:
+            if each["name"] in ("Lab.by_verdict", "Lab.by_delta"):
+                each |= {"with_counters": each["name"] == table, "max_size": size}
+        return {"program": program, "p4info": None, "entries": {}}
+
+    switch = new_switch(**counting("Lab.by_verdict"))
+    switch.deploy(**counting(None))
+    switch.deploy(**counting(None, size=9))
+    assert losses(switch, **counting("Lab.by_delta")) == [("data_loss", "Lab.one")]
+    switch.deploy(**counting("Lab.by_verdict"))
+    undo(switch, 2)
+    assert losses(switch, **counting("Lab.by_delta")) == [("data_loss", "Lab.one")]
+    switch.deploy(**counting("Lab.by_delta"), accept_loss=True)
+    switch.deploy(**counting("Lab.by_delta", size=9))

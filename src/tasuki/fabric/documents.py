@@ -26,6 +26,7 @@ _PASSED_OVER = (
     "added_params",
     "key_changes",
     "kept_names",
+    "removed_counters",
     "p4info",
     "cookie",
     "tests",

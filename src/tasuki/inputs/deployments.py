@@ -24,7 +24,7 @@ from tasuki.p4c import NO_PREPROCESSING, Preprocessing, compile_p4
 COMPILER_KEYS = ("defines", "include_dirs")
 """The keys that tell p4c how to compile a file's program. They are never sent to the server."""
 
-_DERIVED_KEYS = ("key_changes", "kept_names")
+_DERIVED_KEYS = ("key_changes", "kept_names", "removed_counters")
 """Tasuki adds these to a stored document, which a user may fetch and send again. What is sent is ignored."""
 
 _CONTROL_CHARACTER = re.compile(rb"[\x00-\x08]")

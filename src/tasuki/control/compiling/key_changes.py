@@ -48,7 +48,7 @@ class RekeyedTable:
 def inherit_key_changes(name: str, latest: bytes, body: bytes) -> tuple[bytes | None, bool]:
     """Return a document with the latest version's key changes and its own, or None if it has just those.
 
-    Also say whether they differ from the latest version's.
+    Also say whether they differ from the latest version's. `removed_counters` are handed on likewise.
     """
     new = read_request(name, body)
     try:
@@ -60,7 +60,9 @@ def inherit_key_changes(name: str, latest: bytes, body: bytes) -> tuple[bytes | 
         # repair.
         return None, False
     changes = _key_changes(old.key_changes, types, *programs) if programs else old.key_changes
-    return _document_with(changes, new, body), changes != old.key_changes
+    counted = {**old.removed_counters, **types[0].counted_tables}
+    removed = {counter: table for counter, table in counted.items() if counter not in types[1].counted_tables}
+    return _document_with(changes, removed, new, body), changes != old.key_changes
 
 
 def tables_to_check(merged: Merged) -> list[RekeyedTable]:
@@ -81,7 +83,7 @@ def correct_key_changes(name: str, body: bytes, tables: list[RekeyedTable]) -> b
             rows = ((items.unpack_row_key(a, old), items.unpack_row_key(b, new)) for a, b in kept)
             change = KeyChange.of(old.keys, new.keys, rows)
             changes[new.name] = _within_limit(new.name, decode_key_changes(old.key_changes), change)
-    return _document_with(changes, request, body)
+    return _document_with(changes, request.removed_counters, request, body)
 
 
 def ended_rows(merged: Merged) -> Iterator[Reason]:
@@ -124,12 +126,17 @@ def _arrays_of(table: p4.TableSignature, schema: Schema) -> list[str]:
     return [name for name in (schema.direct_counters.get(table.name), table.rates_table) if name]
 
 
-def _document_with(changes: KeyChanges, request: Request, body: bytes) -> bytes | None:
-    if changes == request.key_changes:
+def _document_with(
+    changes: KeyChanges, removed_counters: Mapping[str, str], request: Request, body: bytes
+) -> bytes | None:
+    derived: dict[str, object] = {}
+    if changes != request.key_changes:
+        derived["key_changes"] = changes
+    if removed_counters != request.removed_counters:
+        derived["removed_counters"] = removed_counters
+    if not derived:
         return None
-    return msgspec.json.encode(
-        {**msgspec.json.decode(body, type=dict[str, msgspec.Raw]), "key_changes": changes}
-    )
+    return msgspec.json.encode({**msgspec.json.decode(body, type=dict[str, msgspec.Raw]), **derived})
 
 
 def _programs_to_compare(old: Request, new: Request) -> list[p4.Program]:

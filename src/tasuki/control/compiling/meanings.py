@@ -107,8 +107,11 @@ def _recodings(
 
 
 def _moved_counters(old: Request, new: Request) -> Iterator[tuple[str, str, str]]:
-    if not _are_alike(old, new) and old.has_direct_arrays and new.has_direct_arrays:
+    if not _are_alike(old, new) and old.has_row_state and new.has_direct_arrays:
         yield from counters_of_other_tables(old.types(), new.types())
+        for counter, table in sorted(old.removed_counters.items()):
+            if (new_table := new.types().counted_tables.get(counter, table)) != table:
+                yield counter, table, new_table
 
 
 def _moved_indexes(old: Request, new: Request) -> Iterator[tuple[str, Reason]]:

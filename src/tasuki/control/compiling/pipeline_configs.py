@@ -39,6 +39,7 @@ _REPLACED_KEYS = (
     "tests",
     "key_changes",
     "kept_names",
+    "removed_counters",
 )
 _DEVICE_DATA_FIELD = 3
 _BYTES_FOR_EACH_PICKLED = 8

@@ -87,6 +87,8 @@ class Request:
     has_direct_arrays: bool = True
     register_bits: Mapping[str, int] = field(default_factory=dict)
     kept_names: KeptNames = field(default_factory=dict)
+    removed_counters: Mapping[str, str] = field(default_factory=dict)
+    """The last table of each direct counter that an edit has removed. Its counts are kept for its return."""
     has_strings: bool = False
     types_outline: str | None = None
     """It is worked out only for a document that a user has just sent."""
@@ -96,7 +98,7 @@ class Request:
     @property
     def has_row_state(self) -> bool:
         """Whether rows may have counts or buckets, which a change of keys must hand on."""
-        return self.has_direct_arrays or bool(self.key_changes)
+        return self.has_direct_arrays or bool(self.key_changes or self.removed_counters)
 
     def load_program(self, *, without: Container[str] = (), is_new: bool = False) -> p4.Program:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
@@ -158,6 +160,8 @@ def read_request(name: str, body: bytes) -> Request:
     text, number = _read_config(p4info, cookie)
     with Place("kept_names"):
         kept_names = decode(msgspec.json.encode(rest.get("kept_names", {})), dict[str, str])
+    with Place("removed_counters"):
+        removed_counters = decode(msgspec.json.encode(rest.get("removed_counters", {})), dict[str, str])
     program = with_kept_names(as_described(program, text), kept_names)
     has_direct_arrays, register_bits = _arrays_in(program)
     service = read_service(rest)
@@ -178,6 +182,7 @@ def read_request(name: str, body: bytes) -> Request:
         has_direct_arrays=has_direct_arrays,
         register_bits=register_bits,
         kept_names=kept_names,
+        removed_counters=removed_counters,
         has_strings=has_string_types(text),
     )
 
