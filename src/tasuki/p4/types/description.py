@@ -34,6 +34,17 @@ class Enum(Record, frozen=True):
         return {name: int(digits, 16) for name, digits in self.members.items()}
 
 
+class UnnamedMembers(Record, frozen=True):
+    """The members of an enum with values that a program assigns to a holder. p4c's JSON has no names for them.
+
+    `by_action` has their numbers in the order of the code, with "" for all that is outside actions.
+    `declaration` is a digest of what p4c quotes of the enum's declaration.
+    """
+
+    by_action: tuple[tuple[str, tuple[str, ...]], ...]
+    declaration: str
+
+
 class ValueType(Record, frozen=True, omit_defaults=True):
     """The type of a key, a parameter, a cell, a value set's field or an array's index.
 
@@ -47,6 +58,7 @@ class ValueType(Record, frozen=True, omit_defaults=True):
     is_proven: bool = False
     constants: str = ""
     bits: int = 0
+    unnamed: UnnamedMembers | None = None
 
 
 PLAIN_NUMBER = ValueType()
@@ -76,9 +88,9 @@ class Types(Record, frozen=True, omit_defaults=True):
         typed = {
             h: (v.sign, v.enums, v.is_proven, v.bits) for h, v in self.values.items() if v.enums or v.bits
         }
-        return digest(
-            msgspec.json.encode((typed, self.enums, self.units, self.counted_tables), order="sorted")
-        )[:16]
+        unnamed = {holder: each.unnamed for holder, each in self.values.items() if each.unnamed}
+        parts = typed, self.enums, self.units, self.counted_tables, unnamed
+        return digest(msgspec.json.encode(parts, order="sorted"))[:16]
 
 
 def key_holder(table: str, key: str) -> str:

@@ -19,6 +19,7 @@ from tasuki.errors import InputError
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.unnamed import name_direct_counters
 from tasuki.p4.faults import Place, decode
+from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.p4.program import CORE_ERRORS
 from tasuki.p4.types.description import (
     ENUM_BITS,
@@ -30,6 +31,7 @@ from tasuki.p4.types.description import (
     Enum,
     Sign,
     Types,
+    UnnamedMembers,
     ValueType,
 )
 from tasuki.p4.types.shape import Conditional, Entry, Program, Statement
@@ -65,6 +67,9 @@ def describe(program: bytes, declared: Declarations) -> Types:
     values = {}
     for holder in uses.holders:
         value = types.of(uses.group(holder), uses.bits[holder], by_holder.get(holder))
+        is_listed = any(each.bits == uses.bits[holder] for each in declared.enums.values())
+        if not (is_listed or by_holder.get(holder) in (SIGNED, UNSIGNED)):
+            value = replace(value, unnamed=_unnamed_members(uses.group(holder), uses.bits[holder]))
         if value.is_proven if holder.startswith(INDEX_PREFIX) else value != PLAIN_NUMBER:
             values[holder] = (
                 replace(value, bits=uses.bits[holder]) if value.sign in ("signed", "cast") else value
@@ -132,6 +137,17 @@ class _Typing:
         return ValueType(sign, () if group.meets_a_literal else possible, constants=constants)
 
 
+def _unnamed_members(group: Group, bits: int) -> UnnamedMembers | None:
+    if not (group.members and 0 < bits <= MAX_FIELD_BITS):
+        return None
+    by_action = defaultdict[str, list[str]](list)
+    for each in sorted(group.members):
+        by_action[each.action].append(f"{each.number % (1 << bits):x}")
+    quoted = [(column, quote) for _, column, quote in sorted({each.declared_at for each in group.members})]
+    numbers = tuple((action, tuple(each)) for action, each in sorted(by_action.items()))
+    return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16])
+
+
 def _sign(group: Group) -> Sign:
     signs = group.signs | {"signed" if n == SIGNED else "unsigned" for n in group.names & {SIGNED, UNSIGNED}}
     if {"signed", "unsigned"} <= signs:  # p4c writes no such program.
@@ -151,12 +167,10 @@ def _code(raw: Program, uses: Uses, types: _Typing) -> str:
     quoting += (primitive for action in raw.actions for primitive in action.primitives)
     for each in quoting:
         each.source_info = None
-    wrappers = [table for table in tables if table.name.startswith("tbl_")]
-    wrapped = {number for table in wrappers for number in table.action_ids or ()}
-    for table in wrappers:
+    for table in uses.wrappers:
         table.next_tables = {str(at): target for at, target in enumerate(table.next_tables.values())}
     for action in raw.actions:
-        action.name = "" if action.id in wrapped else action.name
+        action.name = "" if action.id in uses.wrapped else action.name
     numbers: dict[bytes, bytes] = {}
     text = msgspec.json.encode((raw.parsers, raw.actions, raw.pipelines, raw.learn_lists))
     return digest(_MADE_UP_NAME.sub(lambda name: numbers.setdefault(name[0], b"%d" % len(numbers)), text))[

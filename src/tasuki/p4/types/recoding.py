@@ -6,6 +6,7 @@
 |---|---|
 | an enum in both versions | follows its member's name, and is lost if that member is gone |
 | perhaps an enum | is lost if it would have to change, or be lost, under any enum that it may be |
+| given members that have no names | is lost if it is one of them, and some code now gives it other numbers |
 | an enum without values in only one version | is lost |
 | signed in either version | keeps its value, and is lost if the new type lacks that value |
 | perhaps signed, and of another width | is lost if it has the narrower type's top bit, or a higher one |
@@ -18,7 +19,7 @@ same constants in it.
 from collections.abc import Iterator, Mapping
 from functools import cached_property
 
-from tasuki.p4.types.description import ERROR, Enum, Types, ValueType
+from tasuki.p4.types.description import ERROR, Enum, Types, UnnamedMembers, ValueType
 from tasuki.records import Record
 
 _ASK_FOR_THE_SOURCE = (
@@ -113,6 +114,8 @@ def recoding_between(
     members = _UNCHANGED
     if before.enums or after.enums:
         members = _of_members(old, new, before, after, keeps_unknown_members)
+    if members == _UNCHANGED and before.unnamed and after.unnamed and not (before.is_proven and after.is_proven):
+        members = _of_unnamed_members(before.unnamed, after.unnamed)
     if (signs := _signs(before, after, bits)) is None:
         return None if members == _UNCHANGED else members
     return Recoding(members.moved, members.lost, members.for_doubt, members.retyped, bits, signs)
@@ -170,6 +173,22 @@ def _of_members(old: Types, new: Types, before: ValueType, after: ValueType, kee
         if name not in new.enums and not old.enums[name].has_values:  # JSON hides an enum that gets values.
             lost = {number: member for member, number in old.enums[name].numbers().items()} | lost
     return Recoding(lost=tuple(sorted(lost.items())), for_doubt=True) if lost else _UNCHANGED
+
+
+def _of_unnamed_members(before: UnnamedMembers, after: UnnamedMembers) -> Recoding:
+    """Assignments may be added or removed, and reordered under an enum whose quotes are the same."""
+    old, new = dict(before.by_action), dict(after.by_action)
+
+    def agrees(action: str) -> bool:
+        shorter, longer = sorted((old[action], new[action]), key=len)
+        rest = iter(longer)
+        is_reordered = before.declaration == after.declaration and sorted(shorter) == sorted(longer)
+        return is_reordered or all(number in rest for number in shorter)
+
+    if all(map(agrees, old.keys() & new.keys())):
+        return _UNCHANGED
+    numbers = {int(digits, 16) for each in (*old.values(), *new.values()) for digits in each}
+    return Recoding(lost=tuple((number, "") for number in sorted(numbers)), for_doubt=True)
 
 
 def _is_numbered_by_p4c(value: ValueType, types: Types) -> bool:

@@ -19,6 +19,8 @@ class DeclaredTypes(Struct):
 
 class _Quote(Struct, gc=False):
     source_fragment: str = ""
+    line: int = 0
+    column: int = 0
 
 
 class Statement(Operand, gc=False):

@@ -31,6 +31,7 @@ _TOKEN = re.compile(r'"(?:[^"\\]|\\.)*"|@\w+[(\[]?|\w+|.')
 _VARIABLE = re.compile(r"(?:(?:in|out|inout) )?([\w.]+(?:<.*>)?)(?:\[\d+\])* +(\w+)")
 _ALIAS = re.compile(r"(?:typedef|type) (\S+) (\w+);")
 _ENUM = re.compile(r"enum (?:(\S+) )?(\w+) \{")
+_ENUM_OR_ERROR = re.compile(r"^(?:error \{|enum )", re.MULTILINE)
 _MEMBER = re.compile(r"(\w+) = (-?)\d+[ws](\w+),?")
 _RECORD = re.compile(r"(?:struct|header|header_union) (\w+) \{")
 _BLOCK = re.compile(r"(control|parser|action) (\w+)\((.*)\) \{")
@@ -46,7 +47,7 @@ _CASTS = re.compile(r"^(\([\w<>]+\))+")
 def with_declared_types(program: bytes, printed: str) -> bytes:
     """A program that has only unsigned numbers in its holders, and no enum, is left as it is."""
     declared, document = _Reader().read(printed), msgspec.json.decode(program, type=dict[str, msgspec.Raw])
-    has_enums = bool(msgspec.json.decode(document.get("enums", b"[]"))) or "\nerror {" in f"\n{printed}"
+    has_enums = bool(msgspec.json.decode(document.get("enums", b"[]")) or _ENUM_OR_ERROR.search(printed))
     if not has_enums and set(declared.holders.values()) <= {UNSIGNED}:
         return program
     return msgspec.json.encode({**document, "declared_types": declared})
@@ -126,9 +127,13 @@ class _Reader:
     def _type_of(self, expression: str) -> str:
         if cast := _CAST.fullmatch(expression):
             return cast[1]
+        if branches := _branches(expression):
+            return next(filter(None, map(self._type_of, branches)), "")
         if not _PATH.fullmatch(expression):
             return UNSIGNED if re.fullmatch(r".*(\[\d+:\d+\]|\.isValid\(\))", expression) else ""
         first, *names = re.sub(r"\[\d+\]", "", expression).split(".")
+        if first in self._enums or first in self._plain_enums:
+            return first
         written = self._variables.get(first, "")
         for name in names:
             written = self._records.get(self._resolved(written), {}).get(name, "")
@@ -148,6 +153,22 @@ def _parameters(line: str, action: str, by_variable: dict[str, str]) -> Iterator
     head, _, rest = line.partition(f"action {action}(")
     for (variable, written), text in zip(by_variable.items(), _split(rest.removesuffix(") {")), strict=False):
         yield parameter_holder(_name_in(head, action), _name_in(text, variable)), written
+
+
+def _branches(expression: str) -> list[str]:
+    """Return the two values of `(c ? a : b)`, which p4c always prints in brackets. Others have none."""
+    if not (expression.startswith("(") and expression.endswith(")")):
+        return []
+    parts, depth = [""], 0
+    for token in _TOKEN.findall(expression[1:-1]):
+        depth += (token in ("(", "[")) - (token in (")", "]"))
+        if depth < 0:
+            return []
+        if token in ("?", ":") and not depth:
+            parts.append("")
+        else:
+            parts[-1] += token
+    return [each.strip() for each in parts[1:]]
 
 
 def _body(lines: Iterator[str]) -> list[str]:

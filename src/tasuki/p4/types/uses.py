@@ -7,6 +7,7 @@ import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.schema import Operand
@@ -38,8 +39,19 @@ _QUOTED_CONSTANT = re.compile(
 )
 """The whole of a statement or a condition with one constant. p4c may end its quote before a member's name."""
 _QUOTED_ENTRY = re.compile(r"(?P<name>\w+(?:\.\w+)?) *:(?!:)")
+_QUOTED_DECLARATION = re.compile(r"-?\d\w* *(?:,? *(?:/[/*].*)?|, *\w+ *=[^=].*|,? *\}.*)(?<!;) \.\.\.")
+"""For `x = E.A;` p4c quotes the enum's declaration, from the member's value to the end of that line."""
 _TARGET = re.compile(r"\b(\w+)\.[\w.\[\]]+ *=(?!=)")
 _LONGEST_QUOTE = 300
+
+
+class MemberUse(NamedTuple):
+    """An assignment of a member of an enum with values. `declared_at` is its line, column and quote."""
+
+    position: int
+    action: str
+    number: int
+    declared_at: tuple[int, int, str]
 
 
 @dataclass(slots=True, eq=False)
@@ -48,6 +60,7 @@ class Group:
 
     places: list[_Place]
     constants: list[tuple[int, Operand | schema.Match | schema.Transition]] = field(default_factory=list)
+    members: list[MemberUse] = field(default_factory=list)
     signs: set[Sign] = field(default_factory=set)
     names: set[str] = field(default_factory=set)
     """The names by which a declaration or a quote of the source calls the type."""
@@ -80,6 +93,10 @@ class Uses:
                 group.signs.add("signed" if register.is_signed else "unsigned")
         for state in (state for parser in raw.parsers for state in parser.parse_states):
             self._read_state(state)
+        tables = (table for pipeline in raw.pipelines for table in pipeline.tables)
+        self.wrappers = [table for table in tables if table.name.startswith("tbl_")]
+        self.wrapped = {number for table in self.wrappers for number in table.action_ids or ()}
+        """The ids of the actions that p4c has made of the statements outside actions."""
         for action in raw.actions:
             self._read_action(action)
         self._parameters, actions = [], {action.id: action for action in raw.actions}
@@ -161,6 +178,15 @@ class Uses:
             quote = primitive.source_info.source_fragment if primitive.source_info else ""
             self._variables.update(_TARGET.findall(quote[:_LONGEST_QUOTE]))
             self._read_statement(primitive, _quoted_name(_QUOTED_CONSTANT.fullmatch, primitive))
+            if primitive.op == "assign" and _QUOTED_DECLARATION.fullmatch(quote[:_LONGEST_QUOTE]):
+                self._note_member(primitive, "" if action.id in self.wrapped else action.name)
+
+    def _note_member(self, assignment: Statement, action: str) -> None:
+        operands, quote = [o for o in assignment.parameters if isinstance(o, Operand)], assignment.source_info
+        place = self._place(operands[0]) if len(operands) == 2 else None
+        if quote and place and (number := number_in(operands[1].value)) is not None:
+            declared_at = quote.line, quote.column, quote.source_fragment
+            self.group(place).members.append(MemberUse(self._constant_count, action, number, declared_at))
 
     def _read_table(self, table: Table, actions: Mapping[int, Action]) -> None:
         repeats = Counter[str]()
@@ -271,6 +297,7 @@ class Uses:
             larger, smaller = smaller, larger
         larger.places += smaller.places
         larger.constants += smaller.constants
+        larger.members += smaller.members
         larger.signs |= smaller.signs
         larger.names |= smaller.names
         larger.is_a_number |= smaller.is_a_number

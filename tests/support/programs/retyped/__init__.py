@@ -195,13 +195,13 @@ def compile_variant(variant: Variant) -> dict:
         options = ["--p4runtime-files", p4info.name] * variant.has_p4info
         subprocess.run([P4C, "--Wdisable", "./lab.p4", "-o", bare.name, *options], cwd=folder, check=True)
         programs = {SOURCE: compile_p4(source), BARE: json.loads(bare.read_bytes())}
-        return _without_paths(programs) | {WITH_P4INFO: p4info.read_text() if options else None}
+        return without_paths(programs) | {WITH_P4INFO: p4info.read_text() if options else None}
 
 
-def _without_paths(part):
+def without_paths(part):
     if isinstance(part, dict):
-        return {k: Path(v).name if k == "filename" else _without_paths(v) for k, v in part.items()}
-    return [_without_paths(each) for each in part] if isinstance(part, list) else part
+        return {k: Path(v).name if k == "filename" else without_paths(v) for k, v in part.items()}
+    return [without_paths(each) for each in part] if isinstance(part, list) else part
 
 
 @cache
