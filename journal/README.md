@@ -229,6 +229,7 @@ One that is *superseded in part* says at its top by what.
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
+- [A tenant tries edits of types](runs/a-tenant-tries-edits-of-types.md)
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 
 ## Bugs

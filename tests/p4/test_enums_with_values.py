@@ -71,3 +71,21 @@ def test_a_key_that_chooses_between_two_values_has_their_type(key, kind):
                 {key}: exact @name("k");
             }}"""
     assert f'"{key_holder("In.t", "k")}":"{kind}"'.encode() in with_declared_types(b"{}", printed)
+
+
+def test_a_p4info_that_only_one_version_has_settles_nothing():
+    p4info = """type_info { serializable_enums { key: "E" value {
+        underlying_type { bitwidth: 8 } members { name: "A" value: "\\001" } members { name: "B" value: "\\002" }
+    } } }"""
+    listed = types_of(valued.program("first", is_bare=True), p4info)
+    bare = types_of(valued.program("swapped", is_bare=True), None)
+    for pair in ((listed, bare), (bare, listed)):
+        assert recoding_between(*pair, (key_holder("In.t", "k"),) * 2, (8, 8)).for_doubt
+
+
+def test_a_p4info_without_the_negative_values_settles_nothing():
+    p4info = """type_info { serializable_enums { key: "E" value {
+        underlying_type { bitwidth: 8 } members { name: "A" } members { name: "B" }
+    } } }"""
+    pair = (types_of(valued.program(each, is_bare=True), p4info) for each in ("signed", "signed_swapped"))
+    assert recoding_between(*pair, (key_holder("In.t", "k"),) * 2, (8, 8)).for_doubt

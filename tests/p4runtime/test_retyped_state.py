@@ -1,6 +1,7 @@
 """Retyped state around pauses, undos and `accept_loss`. `test_meanings.py` has plain edits."""
 
 import copy
+import json
 import re
 
 import pytest
@@ -11,6 +12,7 @@ from tests.p4runtime.test_heritage import losses
 from tests.p4runtime.test_keeping import submit, undo, write
 from tests.p4runtime.test_meanings import MARK, RATES, ROW_KEY, Lab, Stored
 from tests.support.p4runtime import MODIFY
+from tests.support.programs import valued
 from tests.support.programs.retyped import BARE, CODES, PLAIN, SOURCE, VALUED, WITH_P4INFO, Variant, edited
 
 
@@ -234,3 +236,17 @@ def test_a_removed_direct_counter_comes_back_only_to_its_own_table(new_switch):
     assert losses(switch, **counting("Lab.by_delta")) == [("data_loss", "Lab.one")]
     switch.deploy(**counting("Lab.by_delta"), accept_loss=True)
     switch.deploy(**counting("Lab.by_delta", size=9))
+
+
+def test_values_that_change_places_in_bare_json_are_refused_until_the_source_settles_it(new_switch):
+    def keys(version: str, *, is_bare: bool) -> dict:
+        return {"program": json.loads(valued.program(version, is_bare=is_bare)), "p4info": None}
+
+    switch = new_switch(**keys("first", is_bare=True))
+    row = {"table": "In.t", "match": {"k": 1}, "action_name": "In.mark", "action_params": {"b": 7}}
+    write(switch, insert=[row])
+    assert losses(switch, **keys("swapped", is_bare=True)) == [("data_loss", "In.t")]
+    switch.deploy(**keys("appended", is_bare=True))
+    for version in ("appended", "swapped"):
+        switch.deploy(**keys(version, is_bare=False))
+    assert switch.rig.client.entries(switch.name).table_entries == [row | {"match": {"k": 2}}]

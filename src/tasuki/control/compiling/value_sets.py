@@ -131,7 +131,7 @@ def _recoded_column(
     """A value that keeps its meaning as it is written keeps its spelling, by which files are compared."""
     holders = value_set_holder(name, positions[0]), value_set_holder(name, positions[1])
     before, after = old.types.of(holders[0]), new.types.of(holders[1])
-    if not (before.enums or after.enums or "signed" in (before.sign, after.sign)):
+    if not (before.enums or after.enums or before.unnamed or "signed" in (before.sign, after.sign)):
         return values
     bits = old.key_bits(name)[positions[0]], new.key_bits(name)[positions[1]]
     if (recoding := recoding_between(old.types, new.types, holders, bits)) is None:

@@ -38,11 +38,13 @@ class UnnamedMembers(Record, frozen=True):
     """The members of an enum with values that a program assigns to a holder. p4c's JSON has no names for them.
 
     `by_action` has their numbers in the order of the code, with "" for all that is outside actions.
-    `declaration` is a digest of what p4c quotes of the enum's declaration.
+    `declaration` is a digest of what p4c quotes of the enum's declaration. The enum `is_listed` if the source
+    or a P4Info gives its names. Two versions that both list it are compared by those.
     """
 
     by_action: tuple[tuple[str, tuple[str, ...]], ...]
     declaration: str
+    is_listed: bool = False
 
 
 class ValueType(Record, frozen=True, omit_defaults=True):

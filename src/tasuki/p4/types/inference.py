@@ -64,12 +64,12 @@ def describe(program: bytes, declared: Declarations) -> Types:
     if not raw.declared_types.holders:
         enums = {**uses.quoted_enums(), **enums}
     types = _Typing(enums)
-    values = {}
+    values, listed = {}, {**declared.enums, **raw.declared_types.enums}
     for holder in uses.holders:
         value = types.of(uses.group(holder), uses.bits[holder], by_holder.get(holder))
-        is_listed = any(each.bits == uses.bits[holder] for each in declared.enums.values())
-        if not (is_listed or by_holder.get(holder) in (SIGNED, UNSIGNED)):
-            value = replace(value, unnamed=_unnamed_members(uses.group(holder), uses.bits[holder]))
+        if (group := uses.group(holder)).members and by_holder.get(holder) not in (SIGNED, UNSIGNED):
+            own = [listed[name] for name in value.enums if name in listed]
+            value = replace(value, unnamed=_unnamed_members(group, uses.bits[holder], own))
         if value.is_proven if holder.startswith(INDEX_PREFIX) else value != PLAIN_NUMBER:
             values[holder] = (
                 replace(value, bits=uses.bits[holder]) if value.sign in ("signed", "cast") else value
@@ -137,15 +137,18 @@ class _Typing:
         return ValueType(sign, () if group.meets_a_literal else possible, constants=constants)
 
 
-def _unnamed_members(group: Group, bits: int) -> UnnamedMembers | None:
-    if not (group.members and 0 < bits <= MAX_FIELD_BITS):
+def _unnamed_members(group: Group, bits: int, listed: Sequence[Enum]) -> UnnamedMembers | None:
+    """A `listed` enum counts only if it has every assigned number. p4c's P4Info leaves out negative ones."""
+    if not 0 < bits <= MAX_FIELD_BITS:
         return None
     by_action = defaultdict[str, list[str]](list)
     for each in sorted(group.members):
         by_action[each.action].append(f"{each.number % (1 << bits):x}")
     quoted = [(column, quote) for _, column, quote in sorted({each.declared_at for each in group.members})]
     numbers = tuple((action, tuple(each)) for action, each in sorted(by_action.items()))
-    return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16])
+    assigned = {digits for each in by_action.values() for digits in each}
+    is_listed = any(assigned.issubset(each.members.values()) for each in listed)
+    return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16], is_listed)
 
 
 def _sign(group: Group) -> Sign:

@@ -19,6 +19,9 @@ same constants in it.
 from collections.abc import Iterator, Mapping
 from functools import cached_property
 
+from msgspec.structs import replace
+
+from tasuki.digests import digest
 from tasuki.p4.types.description import ERROR, Enum, Types, UnnamedMembers, ValueType
 from tasuki.records import Record
 
@@ -35,6 +38,8 @@ class Recoding(Record, frozen=True, omit_defaults=True, dict=True):
     each with its member's name, if it has one. They are lost only `for_doubt` if the holder may be no enum.
     `retyped` says why no number can follow. `signs` says whether the old and the new type are signed, with
     None for a sign that is unknown, and is given with `bits` only if the signs matter.
+    A recoding must differ from its reverse, or a table's keys would look unchanged. Where no member's name
+    sees to that, `origin` has a digest of the old members.
     """
 
     moved: tuple[tuple[int, int, str], ...] = ()
@@ -43,6 +48,7 @@ class Recoding(Record, frozen=True, omit_defaults=True, dict=True):
     retyped: str = ""
     bits: tuple[int, int] = (0, 0)
     signs: tuple[bool | None, bool | None] = (False, False)
+    origin: str = ""
 
     @cached_property
     def changed_members(self) -> dict[int, str]:
@@ -114,11 +120,11 @@ def recoding_between(
     members = _UNCHANGED
     if before.enums or after.enums:
         members = _of_members(old, new, before, after, keeps_unknown_members)
-    if members == _UNCHANGED and before.unnamed and after.unnamed and not (before.is_proven and after.is_proven):
+    if members == _UNCHANGED and before.unnamed and after.unnamed:
         members = _of_unnamed_members(before.unnamed, after.unnamed)
     if (signs := _signs(before, after, bits)) is None:
         return None if members == _UNCHANGED else members
-    return Recoding(members.moved, members.lost, members.for_doubt, members.retyped, bits, signs)
+    return replace(members, bits=bits, signs=signs)
 
 
 def why_rates_are_lost(old: Types, new: Types, meter: str, new_meter: str) -> str | None:
@@ -185,10 +191,11 @@ def _of_unnamed_members(before: UnnamedMembers, after: UnnamedMembers) -> Recodi
         is_reordered = before.declaration == after.declaration and sorted(shorter) == sorted(longer)
         return is_reordered or all(number in rest for number in shorter)
 
-    if all(map(agrees, old.keys() & new.keys())):
+    if (before.is_listed and after.is_listed) or all(map(agrees, old.keys() & new.keys())):
         return _UNCHANGED
     numbers = {int(digits, 16) for each in (*old.values(), *new.values()) for digits in each}
-    return Recoding(lost=tuple((number, "") for number in sorted(numbers)), for_doubt=True)
+    lost = tuple((number, "") for number in sorted(numbers))
+    return Recoding(lost=lost, for_doubt=True, origin=digest(repr(before.by_action).encode())[:16])
 
 
 def _is_numbered_by_p4c(value: ValueType, types: Types) -> bool:

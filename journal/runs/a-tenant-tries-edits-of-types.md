@@ -1,0 +1,1 @@
+# A tenant tries edits of types
