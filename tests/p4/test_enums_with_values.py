@@ -75,7 +75,8 @@ def test_a_key_that_chooses_between_two_values_has_their_type(key, kind):
 
 def test_a_p4info_that_only_one_version_has_settles_nothing():
     p4info = """type_info { serializable_enums { key: "E" value {
-        underlying_type { bitwidth: 8 } members { name: "A" value: "\\001" } members { name: "B" value: "\\002" }
+        underlying_type { bitwidth: 8 }
+        members { name: "A" value: "\\001" } members { name: "B" value: "\\002" }
     } } }"""
     listed = types_of(valued.program("first", is_bare=True), p4info)
     bare = types_of(valued.program("swapped", is_bare=True), None)

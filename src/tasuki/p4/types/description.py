@@ -35,7 +35,7 @@ class Enum(Record, frozen=True):
 
 
 class UnnamedMembers(Record, frozen=True):
-    """The members of an enum with values that a program assigns to a holder. p4c's JSON has no names for them.
+    """The members of an enum with values that a program assigns to a holder. p4c's JSON does not name them.
 
     `by_action` has their numbers in the order of the code, with "" for all that is outside actions.
     `declaration` is a digest of what p4c quotes of the enum's declaration. The enum `is_listed` if the source
