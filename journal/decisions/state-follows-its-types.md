@@ -23,7 +23,7 @@ With JSON alone, a key that the parser sets to 0 or 1 cannot be told from an enu
 Comparing the constants alone was the old guard's mistake: a sorted `switch` has the same constants, which lead elsewhere.
 
 Three things are assumed of bare JSON, and a .p4 file settles each: a holder whose type nothing shows is of the same named type in both versions; an array's index is a number unless a quote shows an enum;
-and an enum with values exists only if the P4Info or a quote shows it.
+and an enum with values exists only if the P4Info or a quote shows it. [A later check](../runs/a-tenant-tries-edits-of-types.md) added the members that are only assigned.
 
 ## What a loss does
 
