@@ -78,6 +78,23 @@ def test_the_rows_are_written_ones_once_they_have_served(switch, is_kept):
     assert rows_of(switch) == [rule(1, 11)]
 
 
+@pytest.mark.parametrize("ending", ["edit", "keep", "undo"])
+@pytest.mark.parametrize("row", [route(1, 11), rule(1, 11)])
+def test_no_undo_brings_back_a_deleted_row_that_a_held_file_once_had(new_switch, row, ending):
+    switch = new_switch(**PLAIN.keys())
+    write(switch, insert=[row])
+    switch.rig.client.pause(switch.name)
+    submit(switch, **PLAIN.keys(row))
+    if ending == "undo":
+        undo(switch, 1)
+    else:
+        submit(switch, **PLAIN.keys(keep_entries=ending == "keep" or None))
+    resume(switch)
+    assert rows_of(switch) == [row]
+    write(switch, delete=[row])
+    assert undo(switch, 1) == []
+
+
 def test_a_held_undo_saves_no_write_from_a_file_that_removes_its_row(new_switch):
     switch = new_switch(**PLAIN.keys())
     switch.deploy(**PLAIN.keys(rule(1, 11)))
@@ -107,23 +124,6 @@ def test_a_held_version_with_priorities_makes_no_row_a_written_one(new_switch, k
     ranked = route(1, 11) | {"match": {"a": 1}, "priority": 1}
     submit(switch, **Shape(has_second_key=True).keys(ranked, keep_entries=keeps))
     assert submit(switch, **PLAIN.keys()).discarded_rows == 0
-
-
-@pytest.mark.parametrize("ending", ["edit", "keep", "undo"])
-@pytest.mark.parametrize("row", [route(1, 11), rule(1, 11)])
-def test_no_undo_brings_back_a_deleted_row_that_a_held_file_once_had(new_switch, row, ending):
-    switch = new_switch(**PLAIN.keys())
-    write(switch, insert=[row])
-    switch.rig.client.pause(switch.name)
-    submit(switch, **PLAIN.keys(row))
-    if ending == "undo":
-        undo(switch, 1)
-    else:
-        submit(switch, **PLAIN.keys(keep_entries=ending == "keep" or None))
-    resume(switch)
-    assert rows_of(switch) == [row]
-    write(switch, delete=[row])
-    assert undo(switch, 1) == []
 
 
 @pytest.mark.xfail(
