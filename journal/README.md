@@ -231,6 +231,7 @@ One that is *superseded in part* says at its top by what.
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
 - [Breaking the register log](runs/breaking-the-register-log.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
+- [A tenant tries edits of types](runs/a-tenant-tries-edits-of-types.md)
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 
 ## Bugs
