@@ -53,7 +53,7 @@ lint: install
 	$(BIN)/lint-imports
 
 # These tests only compute. Most others run a cluster of some forty processes, which needs over two cores.
-COMPUTING := $(addprefix tests/,emulator/engine entries fabric forwarding model p4 place rollout simulator split workload)
+COMPUTING := $(addprefix tests/,emulator/engine entries fabric forwarding model p4 place rollout simulator split stock workload)
 CLUSTERS_AT_ONCE ?= $(shell $(PYTHON) -c 'import os; print(1 + len(os.sched_getaffinity(0)) * 2 // 5)')
 PYTEST := OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --maxprocesses 24 --dist worksteal
 

@@ -3,6 +3,7 @@
 import enum
 import os
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -47,6 +48,9 @@ def place(
     solver: _Solver = SolverName.DEFAULT,
     cores: _Cores = None,
     seed: Annotated[int, typer.Option(min=0, help="For the search.")] = 0,
+    link: Annotated[
+        bool, typer.Option("--link", help="Also write a stock BMv2 program for each switch.")
+    ] = False,
 ) -> None:
     """Split and place every deployment of a workload on its empty fabric. Starts nothing.
 
@@ -77,9 +81,21 @@ def place(
     )
     file = write_plan(plan, out)
     _report(plan, len(given.fabric.switches))
+    is_linked = _link(plan, given.fabric.switches, out) if link else True
     typer.echo(f"Wrote {file} after {time.monotonic() - started_s:.1f} s.")
-    if plan.refused:
+    if plan.refused or not is_linked:
         raise typer.Exit(ExitCode.REFUSED)
+
+
+def _link(plan: "Plan", switches: Iterable[str], out: Path) -> bool:
+    """Return whether every deployment of the plan could be linked."""
+    from tasuki.offline.linking import LINKED_FOLDER, write_linked
+
+    refusals = write_linked(plan, switches, out)
+    for refusal in refusals.values():
+        typer.echo(f"{typer.style('not linked:', fg='red', bold=True)} {refusal}")
+    typer.echo(f"Linked {len(plan.deployments) - len(refusals)} into {out / LINKED_FOLDER}.")
+    return not refusals
 
 
 def _report(plan: "Plan", switches: int) -> None:

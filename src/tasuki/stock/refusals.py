@@ -1,0 +1,87 @@
+"""Names what a segment does that a stock switch would do otherwise, or not at all."""
+
+from collections.abc import Iterator
+from graphlib import CycleError, TopologicalSorter
+
+from tasuki import p4
+from tasuki.errors import UnsupportedError
+from tasuki.stock.base import PORT_BITS
+
+_FAN_OUTS = {p4.MULTICAST_GROUPS: "multicast", p4.INGRESS_SESSIONS: "clones", p4.EGRESS_SESSIONS: "clones"}
+
+
+def require_linkable(name: str, *segments: p4.Program) -> None:
+    """Raise `UnsupportedError`, which names every feature of the segments that cannot be linked."""
+    finders = _in_headers, _in_tables, _in_code, _in_parser
+    if features := sorted({each for segment in segments for find in finders for each in find(segment)}):
+        raise UnsupportedError(f"{name} cannot run on a stock switch, since it has: {'; '.join(features)}.")
+
+
+def _in_headers(segment: p4.Program) -> Iterator[str]:
+    if any(name.startswith((p4.OUTGOING_ENVELOPE, p4.INCOMING_ENVELOPE)) for name in segment.headers):
+        yield "further passes"
+    if any(segment.headers[name].metadata for name in segment.deparser):
+        yield "metadata in its deparser"  # It is always valid, so every tenant's packets would get it.
+    if segment.bits(p4.EGRESS_SPEC) != PORT_BITS:
+        yield f"ports that are not {PORT_BITS} bits wide"
+
+
+def _in_tables(segment: p4.Program) -> Iterator[str]:
+    for table in segment.tables().values():
+        if table.name in _FAN_OUTS:
+            yield _FAN_OUTS[table.name]
+        if table.direct_meter and table.direct_meter.gives_row_id:
+            yield "meters with rates"
+    if any(name.startswith(p4.BUCKETS_PREFIX) for name in segment.arrays):
+        yield "meters with rates"
+
+
+def _in_code(segment: p4.Program) -> Iterator[str]:
+    tables = segment.tables().values()
+    code = [*_parser_steps(segment), *(each for table in tables for each in p4.statements_in(table))]
+    calculations = [
+        *(each.calculation for each in code if isinstance(each, p4.Hash)),
+        *(checksum.calculation for checksum in segment.checksums),
+        *(table.selector for table in tables if table.selector),
+    ]
+    if any(isinstance(each, p4.Learn) for each in code):
+        yield "digests that are turned on"
+    if any(each.crc for each in calculations):
+        yield "CRCs with parameters of their own"  # P4Runtime cannot set them.
+    if any(isinstance(each, p4.Truncate) for each in code) and any(c.with_payload for c in calculations):
+        yield "both truncation and a hash of the payload"  # The hash would see 14 bytes too many.
+
+
+def _in_parser(segment: p4.Program) -> Iterator[str]:
+    for step in _parser_steps(segment):
+        if isinstance(step, p4.WriteRegister | p4.Count):
+            yield "a parser that changes a register or a counter"  # It also runs on frames of no route.
+        if isinstance(step, p4.Exit):
+            yield "a parser that exits"
+    # BMv2 has no ParserTimeout, so such a loop would hang the switch for all its tenants.
+    idle = {
+        name: {state.default, *(case.next for case in state.cases)}
+        for name, state in segment.parser.states.items()
+        if not any(_consumes(step, segment) for step in state.steps)
+    }
+    try:
+        TopologicalSorter[str | None]({**idle}).prepare()
+    except CycleError:
+        yield "a parser loop that may consume nothing"
+
+
+def _parser_steps(segment: p4.Program) -> list[p4.ParserStep]:
+    return [step for state in segment.parser.states.values() for step in state.steps]
+
+
+def _consumes(step: p4.ParserStep, segment: p4.Program) -> bool:
+    """Say whether the step always uses up some of the packet, or else stops the parser."""
+    match step:
+        case p4.Extract(header):
+            return segment.headers[header].fixed_bits > 0
+        case p4.Advance(p4.Const(bits)):
+            return bits != 0
+        case p4.ExtractNext(stack):
+            return segment.headers[segment.stacks[stack][0]].fixed_bits > 0
+        case _:
+            return False

@@ -1,0 +1,85 @@
+"""Gives everything that a segment names a prefix, so that no two segments of a switch share anything.
+
+`standard_metadata` is renamed too. The result is therefore no program to run until it has been embedded.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields, is_dataclass, replace
+from typing import Any, TypeVar, cast
+
+from msgspec import structs
+
+from tasuki import p4
+from tasuki.stock.base import hidden
+
+_Part = TypeVar("_Part")
+
+_NAMING_ATTRIBUTES: Mapping[type, tuple[str, ...]] = {
+    **dict.fromkeys((p4.SetValid, p4.SetInvalid, p4.Extract), ("header",)),
+    **dict.fromkeys((p4.CopyHeader, p4.CopyStack), ("target", "source")),
+    **dict.fromkeys((p4.ShiftStack, p4.ExtractNext, p4.LastField, p4.NextIndex), ("stack",)),
+    **dict.fromkeys((p4.ReadRegister, p4.WriteRegister, p4.Count, p4.Meter), ("array",)),
+    **dict.fromkeys((p4.DirectMeter, p4.Header, p4.Array), ("name",)),
+    p4.ParserState: ("name", "default"),
+    p4.Case: ("next",),
+}
+"""The attributes that name a header, a stack, an array or a parser state."""
+
+
+@dataclass(frozen=True, slots=True)
+class Names:
+    """What the parts of one segment are called in the linked program."""
+
+    slot: int
+    segment: p4.Program
+
+    def of(self, name: str) -> str:
+        return f"s{self.slot}.{name}"
+
+    def of_glue(self, name: str) -> str:
+        """Name a state or a node that the linker adds for this segment."""
+        return hidden(f"s{self.slot}${name}")
+
+    def of_node(self, node: p4.Node) -> str:
+        """A table in which a controller could neither write nor count anything is hidden."""
+        is_fixed = isinstance(node, p4.Table) and node.const_default and (node.const_entries or not node.keys)
+        is_counted = isinstance(node, p4.Table) and node.direct_counter is not None
+        return hidden(self.of(node.name)) if is_fixed and not is_counted else self.of(node.name)
+
+    def of_action(self, table: str, action: str) -> str:
+        """A segment's actions are unique only in their table, and a P4Info's must be so in the program."""
+        return self.of(f"{table}/{action}")
+
+    def renamed(self, part: _Part) -> _Part:
+        """Rename what any code, declaration or tuple of them mentions. Nodes and actions keep their names."""
+        return cast(_Part, self._renamed(part))
+
+    def _renamed(self, part: object) -> object:
+        if isinstance(part, p4.Field):
+            return p4.Field(self.of(part.header), part.name)
+        if type(part) is tuple:
+            return tuple(map(self._renamed, part))
+        if not is_dataclass(part):
+            return part
+        values = {each.name: self._renamed(getattr(part, each.name)) for each in fields(part)}
+        for name in _NAMING_ATTRIBUTES.get(type(part), ()):
+            values[name] = None if values[name] is None else self.of(str(values[name]))
+        return replace(cast(Any, part), **values)
+
+    def call(self, table: str, call: p4.Call) -> p4.Call:
+        return p4.Call(self.of_action(table, call.action), call.arguments)
+
+    def row(self, table: str, row: p4.Entry) -> p4.Entry:
+        return structs.replace(row, calls=tuple(self.call(table, call) for call in row.calls))
+
+    def entries(self, entries: p4.Entries) -> p4.Entries:
+        nodes = self.segment.tables()
+        tables = {
+            self.of_node(nodes[name]): replace(
+                held,
+                rows=tuple(self.row(name, row) for row in held.rows),
+                default=held.default and self.call(name, held.default),
+            )
+            for name, held in entries.tables.items()
+        }
+        return p4.Entries(tables, {self.of(name): cells for name, cells in entries.presets.items()})

@@ -1,0 +1,139 @@
+"""Packets that cross linked programs leave as they leave the unsplit program."""
+
+from dataclasses import replace
+from functools import partial
+from itertools import repeat
+from random import Random
+
+import pytest
+
+from tasuki import p4, stock
+from tasuki.errors import UnsupportedError
+from tests.support.programs import samples
+from tests.support.programs.drawing import draw
+from tests.support.programs.ordinary import ordinary_program
+from tests.support.programs.reshaping import reshaping_program
+from tests.support.programs.strange import strange_tenant_program
+from tests.support.simple_switch import needs_simple_switch
+from tests.support.stock import Tenant, example, interpreted, line_of, on_simple_switch, split_tenant
+
+EXAMPLES = ["balancer", "firewall", "telemetry"]
+both_switches = pytest.mark.parametrize(
+    "run", [interpreted, pytest.param(on_simple_switch, marks=needs_simple_switch)]
+)
+
+
+def assert_as_unsplit(tenants, length, run=interpreted):
+    left = line_of(tenants, length).send([tenant.packets for tenant in tenants], run)
+    assert left == [tenant.expected() for tenant in tenants]
+
+
+def generated(program, seed):
+    return split_tenant(program, *draw(program, seed, count=16), seed)
+
+
+def whole(program, *frames):
+    """A tenant of one segment."""
+    return Tenant(program, p4.Entries(), [(1, frame) for frame in frames], [(program, p4.Entries())])
+
+
+@pytest.mark.parametrize("name", EXAMPLES)
+def test_an_example_does_what_it_does_unsplit(name):
+    tenant = example(name, damaged=24)
+    assert tenant.expected() and len(tenant.chain) > 1
+    assert_as_unsplit([tenant], length=2)
+
+
+@both_switches
+def test_the_examples_share_their_switches(run):
+    assert_as_unsplit([example(name, vectors=12, damaged=8) for name in EXAMPLES], 2, run)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_two_generated_tenants_share_one_switch(seed):
+    tenants = [generated(each(Random(seed)), seed) for each in (ordinary_program, reshaping_program)]
+    assert_as_unsplit(tenants, length=1)
+
+
+@needs_simple_switch
+def test_generated_tenants_share_a_real_switch():
+    # simple_switch runs egress on other threads, so even unsplit it races on a register that egress uses.
+    drawn = map(ordinary_program, repeat(Random(0)))
+    program = next(p for p in drawn if not any("cells" in p4.arrays(n) for n in p.egress.nodes.values()))
+    assert_as_unsplit(
+        [generated(program, 0), generated(reshaping_program(Random(0)), 0)], 1, on_simple_switch
+    )
+
+
+def test_programs_that_use_every_construct_are_linked_rightly_or_refused():
+    tenants = []
+    for seed in range(40):
+        try:
+            program = strange_tenant_program(seed)
+            stock.require_linkable("strange", program)
+        except UnsupportedError:
+            continue
+        entries, packets = draw(program, seed, count=12)
+        tenants.append(Tenant(program, entries, packets, [(program, entries)]))
+    assert len(tenants) >= 8
+    assert_as_unsplit(tenants, length=1)
+
+
+def test_one_program_twice_on_a_switch_has_two_sets_of_registers_and_counters():
+    index = p4.op("&", samples.A, 3)
+    program = samples.running(
+        p4.ReadRegister(samples.OUT, "cells", index),
+        p4.WriteRegister("cells", index, p4.op("+", samples.OUT, samples.B)),
+        p4.Count("seen", index),
+    )
+    tenants = [whole(program, *[samples.frame(a=1, b=b)] * count) for b, count in ((5, 3), (7, 2))]
+    state = p4.State()
+    assert_as_unsplit(tenants, 1, partial(interpreted, state=state))
+    assert state.registers == {"s1.cells": {1: 15}, "s2.cells": {1: 14}}
+    assert (state.packets["s1.seen", 1], state.packets["s2.seen", 1]) == (3, 2)
+
+
+@both_switches
+def test_each_tenant_sees_its_own_numbers_for_parser_errors(run):
+    program = samples.running(p4.Assign(samples.OUT, samples.PARSER_ERROR))
+    backwards = replace(program, errors={name: 8 - number for name, number in program.errors.items()})
+    frames = (
+        samples.frame(),
+        samples.frame(kind=3, b=7),
+        samples.frame(kind=2, a=9),
+        samples.frame(kind=2, a=5),
+    )
+    assert_as_unsplit([whole(program, *frames), whole(backwards, *frames)], 1, run)
+
+
+@both_switches
+def test_lengths_ports_exits_drops_and_checksums_are_each_tenants_own(run):
+    def when(a, *body):
+        return p4.If(p4.op("==", samples.A, a), body)
+
+    def mix(field):
+        return p4.Assign(samples.OUT, p4.op("+", p4.op("*", samples.OUT, 1000), field))
+
+    choices = when(1, p4.Exit()), when(2, p4.Drop()), when(3, p4.Truncate(p4.Const(17)))
+    choices += (
+        when(4, p4.SetValid("extra")),
+        when(7, p4.Assign(p4.Field("standard_metadata", "priority"), samples.B)),
+    )
+    seen = p4.INGRESS_PORT, p4.PACKET_LENGTH, p4.Field("standard_metadata", "checksum_error")
+    ingress = [
+        samples.step("choose", p4.Assign(p4.EGRESS_SPEC, p4.Const(5)), *choices, then="look"),
+        samples.step("look", *map(mix, seen)),
+    ]
+    egress = [
+        samples.step("choose_again", when(5, p4.Exit()), when(6, p4.Drop()), then="between"),
+        samples.step("between", mix(p4.EGRESS_SPEC), then="look_again"),
+        samples.step("look_again", mix(p4.EGRESS_PORT), mix(p4.PACKET_LENGTH)),
+    ]
+    plain, frames = samples.program(ingress, egress), [samples.frame(a=a, b=1) for a in range(8)]
+    checksum = p4.Checksum(
+        samples.SUM, p4.Calculation("csum16", (samples.A, samples.B)), p4.Const(1), True, True
+    )
+    # Its target is metadata, which is valid in every tenant's packets.
+    always_wrong = replace(checksum, target=samples.SCRATCH, update=False)
+    checking = replace(plain, checksums=(checksum, always_wrong))
+    assert_as_unsplit([whole(plain, *frames), whole(checking, *frames)], 1, run)

@@ -1,0 +1,52 @@
+"""What a stock switch would not run rightly is refused by name."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki import p4, stock
+from tasuki.errors import UnsupportedError
+from tests.support.programs import replicating, samples
+
+ONE, PLAIN = p4.Const(1), samples.running()
+
+
+def requesting(statement):
+    return p4.load_program(replicating.document(replicating.simple_program([statement], [])))
+
+
+def parsing(*steps, default=None):
+    return replace(
+        PLAIN, parser=p4.Parser("start", {"start": p4.ParserState("start", steps, default=default)})
+    )
+
+
+def hashing(calculation, *more):
+    return samples.running(p4.Hash(samples.OUT, ONE, calculation, p4.Const(99)), *more)
+
+
+def with_wide_ports():
+    standard = PLAIN.headers[p4.STANDARD_METADATA]
+    wide = replace(standard, fields={**standard.fields, "egress_spec": p4.FieldType(16)})
+    return replace(PLAIN, headers={**PLAIN.headers, wide.name: wide})
+
+
+REFUSED = {
+    "multicast": requesting(p4.Assign(replicating.GROUP, ONE)),
+    "clones": requesting(replicating.request(replicating.CLONE)),
+    "further passes": requesting(replicating.request(replicating.RECIRCULATE)),
+    "digests": samples.running(p4.Learn("learned", (samples.A,))),
+    "CRCs": hashing(p4.Calculation("crc16_custom", (samples.A,), crc=p4.CRCS["crc16"])),
+    "truncation and a hash": hashing(p4.Calculation("crc16", (), with_payload=True), p4.Truncate(ONE)),
+    "parser that changes": parsing(p4.WriteRegister("cells", ONE, ONE)),
+    "parser that exits": parsing(p4.Exit()),
+    "parser loop": parsing(p4.Advance(samples.A), default="start"),
+    "metadata in its deparser": replace(PLAIN, deparser=("m",)),
+    "ports that are not 9 bits": with_wide_ports(),
+}
+
+
+@pytest.mark.parametrize("feature", REFUSED)
+def test_a_refusal_names_the_segment_and_the_feature(feature):
+    with pytest.raises(UnsupportedError, match=f"^second cannot run on a stock switch.*{feature}"):
+        stock.link({"first": PLAIN, "second": REFUSED[feature]})
