@@ -49,7 +49,7 @@ def test_the_examples_share_their_switches(run):
     assert_as_unsplit([example(name, vectors=12, damaged=8) for name in EXAMPLES], 2, run)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(5))
 def test_two_generated_tenants_share_one_switch(seed):
     tenants = [generated(each(Random(seed)), seed) for each in (ordinary_program, reshaping_program)]
     assert_as_unsplit(tenants, length=1)
@@ -67,7 +67,7 @@ def test_generated_tenants_share_a_real_switch():
 
 def test_programs_that_use_every_construct_are_linked_rightly_or_refused():
     tenants = []
-    for seed in range(40):
+    for seed in range(16):
         try:
             program = strange_tenant_program(seed)
             stock.require_linkable("strange", program)

@@ -49,7 +49,7 @@ def _in_code(segment: p4.Program) -> Iterator[str]:
     if any(each.crc for each in calculations):
         yield "CRCs with parameters of their own"  # P4Runtime cannot set them.
     if any(isinstance(each, p4.Truncate) for each in code) and any(c.with_payload for c in calculations):
-        yield "both truncation and a hash of the payload"  # The hash would see 14 bytes too many.
+        yield "both truncation and a hash of the payload"  # The hash would see up to 14 bytes more.
 
 
 def _in_parser(segment: p4.Program) -> Iterator[str]:
