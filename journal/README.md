@@ -265,7 +265,6 @@ One that is *superseded in part* says at its top by what.
 - [A row that returned without an argument can miss it in the next undo](bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md)
 - [A held version that was undone forgets the order of its rows](bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md)
 - [A rack that restarts unheard in a stop leaves a false gap if the leader changes](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
-- [A machine that was given up holds back a port whose VNI has changed hands](bugs/operations/a-given-up-rack-holds-a-transferred-vni-back.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [The loss of a machine takes the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)
 - [A new string searches every row after each HTTP write](bugs/controllers/a-new-string-searches-the-whole-table.md)

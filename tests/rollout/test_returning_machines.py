@@ -32,8 +32,7 @@ def with_a_new_port_on_a_given_up_machine(*, had_another_user: bool) -> tuple[Sc
     skip(cluster, 55)
     cluster.send_version("b", build)
     idle(cluster, 4)
-    assert cluster.deployment("b").reachable_version == 1
-    cluster.promises.live["b"] = 1  # Its packets are judged even at a port that is not live yet.
+    assert is_live(cluster, "b")
     return cluster, build.chain.service.ports[0]
 
 
@@ -69,16 +68,23 @@ def test_a_rack_that_is_back_in_reach_keeps_a_new_ports_packets_until_it_has_rou
     assert all(packet.delivered for packet in sent)
 
 
-@pytest.mark.parametrize(
-    "had_another_user",
-    [
-        False,
-        pytest.param(True, marks=known_issue("A given-up rack must hear of a transfer.")),
-    ],
-)
+@pytest.mark.parametrize("had_another_user", [False, True])
 def test_a_new_port_on_a_given_up_machine_holds_no_version_back(had_another_user):
     cluster, _ = with_a_new_port_on_a_given_up_machine(had_another_user=had_another_user)
-    expect_once_mended(is_live(cluster, "b") and not cluster.deployment("b").unreachable_ports)
+    assert is_live(cluster, "b")
+    assert not cluster.deployment("b").unreachable_ports
+
+
+@known_issue("Only a config tells a rack that a VNI has changed hands.")
+def test_a_vnis_new_user_loses_nothing_between_the_healing_and_its_racks_first_config():
+    cluster, port = with_a_new_port_on_a_given_up_machine(had_another_user=True)
+    cluster.wiring.cut.clear()
+    idle(cluster, 0.5)
+    sent = send_from(cluster, port)
+    idle(cluster, 0.5)
+    heal(cluster)
+    idle(cluster, 4)
+    expect_once_mended(all(packet.delivered for packet in sent))
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])

@@ -161,5 +161,5 @@ async def test_a_subscription_outlasts_any_number_of_leaders_that_each_answer_it
     leader = Mock(call=lambda *_: contextlib.nullcontext(AsyncMock(__aiter__=answers)))
     monkeypatch.setattr(relay, "PATIENCE_S", 0.0)
     monkeypatch.setattr(passing, "_at_leader", lambda _: contextlib.nullcontext(leader))
-    await passing._watch_ports({}, subscriptions.Ports())
+    await passing._watch_ports(Mock(_stream=Mock(wrapper=None)), {}, subscriptions.Ports())
     assert len(terms) == 4

@@ -13,6 +13,9 @@ class KeptCounts:
     def assign(self, tags: Iterable[int], deployment: str) -> None:
         """Note whose packets these entries will handle."""
 
+    def release(self, tags: Iterable[int]) -> None:
+        """Note that these entries are gone."""
+
     def row(self, tag: int) -> memoryview | None:
         """Return the words in which the loop is to count for an entry, or for `NO_TAG`."""
 

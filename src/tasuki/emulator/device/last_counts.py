@@ -120,6 +120,10 @@ class LastingCounts(KeptCounts):
     def assign(self, tags: Iterable[int], deployment: str) -> None:
         self._owners.update(dict.fromkeys(tags, deployment))
 
+    def release(self, tags: Iterable[int]) -> None:
+        for tag in tags:
+            self._owners.pop(tag, None)
+
     def row(self, tag: int) -> memoryview:
         return self._row_of(self._owners.get(tag, NO_DEPLOYMENT))
 

@@ -166,6 +166,7 @@ class NodeMachine(Inspection):
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._traffic.forget(vertex)
+        self._traffic.loop.kept.release(vertex.tag for vertex in generation.vertices)
         for neighbour in generation.listeners():
             if not generation.awake:
                 self._traffic.send(neighbour, Unbind(number))

@@ -269,13 +269,13 @@ def _has_had_port(situation: Situation, old: Generation, port: Port) -> bool:
 def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) -> Iterator[str]:
     """Yield the racks that may still keep one of these ports' packets from it, for the VNI's last user.
 
-    A rack gives up all that came on a VNI before it heard of the VNI's transfer. That is so too at a rack
-    that was said to be off, and runs. No edit takes an unreleased VNI, but a restore may.
+    A rack gives up all that came on a VNI before it heard of the VNI's transfer. No edit takes an
+    unreleased VNI, but a restore may.
     """
     state = situation.state
     places = vnis_of(state, current)
     for endpoint, vni in places:
-        is_silent = not situation.up(endpoint) and endpoint not in situation.observed.dead
+        is_silent = not situation.up(endpoint) and not is_gone(situation, endpoint)
         if is_silent and vni in unheard_transfers(state, endpoint):
             yield endpoint
     for rack, _ in unreleased_vnis(situation, current.deployment, places):

@@ -34,7 +34,7 @@ def pin_faults(
     if known and (known.paused or is_held) and (serving := state.release(known.serving)):
         pins |= only_copies(serving.placement)
     others = {switch for switch, names in pinning.items() if names.keys() - {deployment}}
-    free = _with_stages(situation) - others - only_uplinks(situation)
+    free = _with_stages(situation) - others - only_uplinks(situation) - _only_uplinks_of(chain, situation)
     left, needed = len(free - pins), needed_open(state, besides=deployment)
     if left >= min(needed, len(free - held)):
         return ()
@@ -80,6 +80,12 @@ def in_words_for(state: State, reader: str, deployments: Collection[str]) -> tup
     named = sorted(each.name for each in known if tenant in ("", each.tenant))[:_MOST_NAMED]
     unnamed = [f"{count} other deployment(s)"] if (count := len(known) - len(named)) else []
     return " and ".join(filter(None, (", ".join(named), *unnamed))), tuple(named)
+
+
+def _only_uplinks_of(chain: Chain, situation: Situation) -> set[str]:
+    """Its ports keep these switches from being reprogrammed, wherever its copies are."""
+    uplinks = (situation.fabric.neighbours.get(port.endpoint, ()) for port in chain.service.ports)
+    return {switch for each in uplinks if len(each) == 1 for switch in each}
 
 
 def _fits(needed: int, used: int, limit: int) -> bool:
