@@ -27,6 +27,8 @@ against each promise. It then wrote the four fixes below, which nobody else has 
 |---|---|
 | Edits, drains, backups, stops and restores, each with a kill, SIGTERM, or an empty, old, cut or damaged disk | 24 rounds, 240,000 packets, 1,906 writes |
 | The same on a full tmpfs | 23 rounds, 173,000 packets, 3,020 writes |
+| After the fixes: the first search with sliced registers of 64,000 cells | 40 rounds, 243,000 packets, 5,105 writes. No alarm. |
+| After the fixes, and with a lone holder's writes logged first: the first search, with one copy held to no loss in a kill | 38 rounds, 215,000 packets, 4,006 writes. No alarm. |
 | Three machines in network namespaces, one operation and one fault at a time | 16 episodes, 112,000 packets, 1,584 writes. No alarm. |
 | Random histories against the exact model | 91 steps. No alarm. |
 | The same with kills of every process, often twice, and restores before and between them | 68 crashes. One false report. |
