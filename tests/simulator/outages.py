@@ -1,7 +1,7 @@
 """A world of `registers.py` in which nodes keep their disks.
 
 A killed process is no death to the judge, so no number of them, all at one instant included, may cost a shown
-write of a register with two copies. A loss of power may, if that is reported. Restores of the present
+write, even of a register with one copy. A loss of power may, if that is reported. Restores of the present
 version come amid the failures, and may cost none either.
 """
 
@@ -36,8 +36,8 @@ class OutageWorld(RegisterWorld):
     def run(self) -> None:
         super().run()
         for name, totals in self.stored.totals.items():
-            is_excused = self._may_report_losses or self.promises.has_one_copy(name)
-            expect(is_excused or not totals.register_losses, NO_DROPS, f"{name} reports a loss that was none")
+            is_true = self._may_report_losses or not totals.register_losses
+            expect(is_true, NO_DROPS, f"{name} reports a loss that was none")
 
     def _draw_outage(self) -> Failure:
         nodes, running = sorted(self.fabric.neighbours), self.wiring.processes
@@ -63,10 +63,8 @@ class OutageWorld(RegisterWorld):
         if loses_power:
             disk = disk.cut_at(self.rng.randint(disk.synced, len(disk.records)))
             histories.deaths[-1].has_lost_power = True
-        else:  # Only a holder with no gate is ahead of its log.
-            held = histories.deaths[-1].held
-            for register in [each for each in held if not self.promises.has_one_copy(each.partition(":")[0])]:
-                del held[register]
+        else:
+            histories.deaths[-1].held.clear()
         self.wiring.disks[name] = disk
 
     def _give_up_holders(self) -> None:

@@ -39,10 +39,11 @@ class SteadyHolder:
     It `is_shared` while another generation names its registers. Its exports then cost their receivers more.
     `digest_counts` has, for each kind of digest, the word in which its segment counts the digests made.
     Each export goes to the `log_ring`, if there is one, before its receipt is sent or acted on.
+    A holder with no `way` is lone, and takes the logging of an export for its receipt.
     """
 
     number: int
-    way: Way
+    way: Way | None
     goes_back: bool
     is_running: bool
     stamp: Stamp

@@ -52,15 +52,14 @@ class Standing:
     A member that `is_over` will never again run a packet or send a receipt in that generation. A holder that
     `is_decisive` has all of the generation's visible writes, and the other holder can add none without it.
 
-    A holder that `is_ungated` shows writes before it has logged them. A member `may_lack_writes` if it has
-    come back from a log that need not have all that it had: see `machine/custody/log.py`.
+    A member `may_lack_writes` if it has come back from a log that need not have all that it had: see
+    `machine/custody/log.py`.
     """
 
     round: int = 0
     is_running: bool = False
     is_over: bool = False
     is_decisive: bool = False
-    is_ungated: bool = False
     may_lack_writes: bool = False
 
 

@@ -12,7 +12,6 @@ from tasuki.errors import ConflictError
 from tasuki.forwarding.snapshots import OrderId
 from tests.emulator.node.test_orders import write
 from tests.support.graphs import COUNT, alone, stateful
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import until
 
 HOLDERS = "bd"
@@ -141,9 +140,12 @@ async def test_a_full_disk_stops_no_packet_and_no_write_is_answered(counting, mo
     assert await after_a_crash(rig, "b") == (40, True)
 
 
-@known_issue("A holder with no gate logs its writes at its next tick, after their packets have left.")
-async def test_a_holder_with_no_standby_has_every_shown_write_after_a_crash(start_rig, tmp_path):
+@pytest.mark.parametrize("ring_bytes", [files.RING_BYTES, 500, 20], ids=["roomy", "full", "too small"])
+async def test_a_holder_with_no_standby_has_every_shown_write_after_a_crash(
+    start_rig, tmp_path, monkeypatch, ring_bytes
+):
+    monkeypatch.setattr(files, "RING_BYTES", ring_bytes)
     rig = await start_rig(disks=tmp_path)
     await rig.flip(alone(1, "b", deliver_to=rig.deliver_to))
-    await counted(rig, 20)
-    expect_once_mended(await after_a_crash(rig, "b") == (20, True))
+    await counted(rig, 100)
+    assert await after_a_crash(rig, "b") == (100, True)

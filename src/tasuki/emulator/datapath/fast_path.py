@@ -49,7 +49,8 @@ class NativeFastPath:
         rest_s = max(self._pacing.least_rest_s, search_s, self._python_rest_s() if holder.is_shared else 0)
         self._datapath.offload_holder(
             holder.number,
-            holder.way,
+            holder.way or (0, 0),
+            holder.way is None,
             holder.goes_back,
             holder.is_running,
             holder.stamp,

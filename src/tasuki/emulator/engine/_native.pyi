@@ -163,6 +163,7 @@ class Datapath:
         self,
         number: int,
         way: tuple[int, int],
+        is_lone: bool,
         goes_back: bool,
         is_running: bool,
         stamp: tuple[int, int, int],

@@ -181,8 +181,22 @@ static Lot *add_lot(Datapath *self, Holder *holder) {
     return lot;
 }
 
+/* Logs the oldest lot's writes, and then lets its packets out. False, and changes nothing, if the ring is full. */
+static bool log_and_let_out(Datapath *self, Holder *holder) {
+    Lot *lots = (Lot *)holder->lots.bytes, oldest = lots[0];
+    if (!ring_append(&holder->log_ring, contents(oldest.updates)))
+        return false;
+    memmove(lots, lots + 1, --holder->lot_count * sizeof(Lot));
+    swap(&oldest.digests, &holder->receipted_digests);
+    lots[holder->lot_count] = oldest;
+    holder->lag_ticks = Py_MAX(holder->lag_ticks, oldest.ticks);
+    loop_let_out(self->loop, contents(oldest.records), (Origin *)oldest.origins.bytes);
+    self->activity |= MOVED;
+    return true;
+}
+
 static void export(Datapath *self, Holder *holder) {
-    bool may_send = may_send_on_stream(self, find_link(self, holder->link), false);
+    bool may_send = holder->is_lone || may_send_on_stream(self, find_link(self, holder->link), false);
     FOR_EACH(Subscriber, each, holder->subscribers)
         may_send &= may_send_on_stream(self, find_link(self, each->link), false);
     if (!may_send)
@@ -193,7 +207,8 @@ static void export(Datapath *self, Holder *holder) {
         lot->cell_bytes += pack_update(self, holder, copy, &lot->updates);
     holder->serial++;
     holder->has_run = false;
-    send_to_partner(self, holder, lot->updates);
+    if (!holder->is_lone)
+        send_to_partner(self, holder, lot->updates);
     FOR_EACH(Subscriber, each, holder->subscribers) {
         StreamHead head = {each->tag, each->generation, each->goes_back, .is_receipt = false};
         send_on_stream(self, find_link(self, each->link), head, contents(lot->updates));
@@ -205,7 +220,7 @@ static void export(Datapath *self, Holder *holder) {
     size_t backlog_bytes = 0;
     for (Lot *each = (Lot *)holder->lots.bytes; each <= lot; each++)
         backlog_bytes += each->cell_bytes;
-    if (backlog_bytes > holder->bytes_per_s * pacing.longest_backlog_s)
+    if (holder->is_lone ? !log_and_let_out(self, holder) : backlog_bytes > holder->bytes_per_s * pacing.longest_backlog_s)
         stall(self, holder);
 }
 
@@ -214,16 +229,9 @@ bool take_receipt(Datapath *self, Holder *holder, Frame receipt) {
     pack_receipt_head(&holder->scratch, holder, holder->serial - holder->lot_count + 1);
     if (!holder->lot_count || !skip(&receipt, &holder->scratch) || receipt.length != SPEED_BYTES)
         return false;
-    if (!ring_append(&holder->log_ring, contents(((Lot *)holder->lots.bytes)->updates)))
+    if (!log_and_let_out(self, holder))
         return false;
     holder->bytes_per_s = speed_after(find_link(self, holder->link), receipt);
-    Lot *lots = (Lot *)holder->lots.bytes, oldest = lots[0];
-    memmove(lots, lots + 1, --holder->lot_count * sizeof(Lot));
-    swap(&oldest.digests, &holder->receipted_digests);
-    lots[holder->lot_count] = oldest;
-    holder->lag_ticks = Py_MAX(holder->lag_ticks, oldest.ticks);
-    loop_let_out(self->loop, contents(oldest.records), (Origin *)oldest.origins.bytes);
-    self->activity |= MOVED;
     return true;
 }
 

@@ -87,8 +87,8 @@ PyObject *offload_holder(Datapath *self, PyObject *arguments) {
     Pacing *pacing = &holder.pacing;
     PyObject *copies, *subscribers, *rings, *log_ring;
     Frame records, origins;
-    PARSE("L(HH)pp(KKK)O!O!O!y#y#d(dddddI)O", &holder.number, &holder.link, &holder.tag, &holder.goes_back,
-          &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
+    PARSE("L(HH)ppp(KKK)O!O!O!y#y#d(dddddI)O", &holder.number, &holder.link, &holder.tag, &holder.is_lone,
+          &holder.goes_back, &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
           &PyList_Type, &subscribers, &PyList_Type, &rings, &records.bytes, &records.length, &origins.bytes,
           &origins.length, &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
           &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks, &log_ring);

@@ -80,8 +80,9 @@ bool serve_stream(Datapath *self, Link *link, Frame body) {
             relay->goes_back == head.goes_back)
             return pass_on(self, relay, head, rest);
     FOR_EACH(Holder, holder, self->holders)
-        if (holder->link == number && holder->tag == head.tag && holder->generation == head.generation &&
-            holder->goes_back == !head.goes_back && holder->is_running == head.is_receipt)
+        if (!holder->is_lone && holder->link == number && holder->tag == head.tag &&
+            holder->generation == head.generation && holder->goes_back == !head.goes_back &&
+            holder->is_running == head.is_receipt)
             return head.is_receipt ? take_receipt(self, holder, rest) : take_writes(self, holder, rest);
     return false;
 }

@@ -55,6 +55,7 @@ typedef struct {
     i64 number;
     u16 link, tag;
     int goes_back, is_running; /* `goes_back` is true of what this holder sends. */
+    int is_lone;               /* It has no follower but its log, so `link` and `tag` mean nothing. */
     u64 generation, round, serial;
     Buffer copies, subscribers, lots, scratch;
     Buffer rings;             /* A `Py_buffer` for each kind of digest: the word that counts those made. */

@@ -103,7 +103,7 @@ class Copy:
     def freeze(self, *, is_final: bool) -> Callable[[], SavedCopy]:
         """Copy all of it now. Return a function that packs the copy, and that any thread may call."""
         head = Snapshot(self.stamp, marks=self.marks, is_fuzzy=self._is_fuzzy)
-        membership = self.membership.ended() if is_final else self.membership
+        membership = self.membership.after_a_crash(is_log_whole=True) if is_final else self.membership
         pack, orders, recovered_in = self.cells.freeze(), self.orders.freeze(), self.recovered_in
         return lambda: SavedCopy(
             structs.replace(head, pages=pack(), orders=orders()), membership, recovered_in

@@ -156,6 +156,8 @@ class Custody:
         for holder in holders | self.offload.take_unpublished():
             if not holder.is_offloaded:
                 holder.publish()
+                if holder.is_lone:
+                    self.offload.note_steady_step(holder)
         for run in ran:
             for kind in run.digests:
                 kind.take_new(withhold=False)

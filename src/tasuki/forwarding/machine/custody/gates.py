@@ -4,6 +4,7 @@ A holder may crash, or be replaced while it is cut off or paused. So packets, th
 answers wait at a *gate*, in *lots* that each have one stamp. A lot leaves only on a receipt for its stamp,
 from the other holder or the arbiter, or for later cells that this node has made of it. Otherwise it is
 dropped, as if it had been on the link that died, and its digests count as lost. This is an output commit.
+A holder with no standby lets a lot out once its own log has the writes.
 
 The timers here affect only how many packets are lost: while receipts are overdue, packets are held without
 being run.

@@ -9,6 +9,8 @@
    whose receipts open its gate.
 4. It stops as soon as it hears of a later term, and sends no receipt once its term is over.
 
+An owner with no standby is *lone*. Its log is its follower: its gate opens as soon as an export is logged.
+
 Which routes are thought broken decides only who asks for the vote, and whether packets are held or buffered.
 
 Meters' buckets and stashes are not worth stopping a packet for. A segment with nothing else has no gate and
@@ -84,7 +86,7 @@ class Holder:
         self.bytes_per_s = math.inf  # The speed of the slowest link to its follower, by the last receipt.
         self._node, self._gates, self._transfers = node, gates, transfers
         self._needs_votes = any(copy.is_the_tenants for copy in copies)
-        self.gate = Gate(list(runs)) if self._needs_votes and ends and runs else None
+        self.gate = Gate(list(runs)) if self._needs_votes and runs else None
         self._round = 0
         self._written = UNUSED
         self._has_an_heir = False
@@ -106,13 +108,17 @@ class Holder:
         return self.role in (Role.RUNNING, Role.UNPAIRED)
 
     @property
+    def is_lone(self) -> bool:
+        return not self.ends
+
+    @property
     def is_the_only_user(self) -> bool:
         """Whether no other generation on this node names its registers."""
         return have_one_user(self.copies)
 
     @property
     def awaits_first_receipt(self) -> bool:
-        if self.gate is None:
+        if self.gate is None or self.is_lone:
             return self._needs_votes and self.generation.routes.needs_standbys
         return self.is_running and self.receipt.term != self.stamp.term
 
@@ -123,7 +129,7 @@ class Holder:
     @property
     def _end_to_the_arbiter(self) -> End | None:
         """The witness's end, while the arbiter is to follow this holder's writes and is in reach."""
-        if self.role is not Role.UNPAIRED or self.gate is None:
+        if self.role is not Role.UNPAIRED or self.gate is None or self.is_lone:
             return None
         return None if (witness := self.ends[-1]).reach is Reach.NOWHERE else witness
 
@@ -135,8 +141,7 @@ class Holder:
     @property
     def standing(self) -> Standing:
         is_decisive = self._has_won or self._has_the_last_word or not self._needs_votes
-        is_ungated = self.is_running and self.gate is None
-        return Standing(self._round, self.is_running, self.role is Role.OVER, is_decisive, is_ungated)
+        return Standing(self._round, self.is_running, self.role is Role.OVER, is_decisive)
 
     @property
     def pair(self) -> Pair:
@@ -158,7 +163,7 @@ class Holder:
     @property
     def duty(self) -> Duty:
         """What is to become of its packets now."""
-        if self.role is Role.UNPAIRED and (self.gate is None or self._end_to_the_arbiter):
+        if self.role is Role.UNPAIRED and (self.gate is None or self.is_lone or self._end_to_the_arbiter):
             return Duty.RUN
         if self.is_replaced or self._waits_in_vain or any(pair.is_stuck for pair in self._partners()):
             return Duty.BUFFER
@@ -193,7 +198,7 @@ class Holder:
 
     @property
     def _has_won(self) -> bool:
-        has_no_standby = self.is_owner and not self.ends
+        has_no_standby = self.is_owner and self.is_lone
         return has_no_standby or (self.vote.round, self.vote.winner) == (self._round, self._node)
 
     @property
@@ -454,13 +459,22 @@ class Holder:
         if self.role is Role.RUNNING:
             self._unreceipted.append(updates)
         self._transfers.feed_later_holders(updates, self.generation.number)
-        if self.gate:
+        if self.gate and not self.is_lone:
             self._note_unreceipted(updates)
             self.gate.bytes_per_s = min([self.bytes_per_s, *(end.bytes_per_s for end in ends)])
             self._gates.add_lot(self.gate, stamp, sum(len(each.cells) for each in updates), on_outcome)
-        elif on_outcome:
+            return
+        if self.gate:
+            self._gates.add_lot(self.gate, stamp, 0, None)
+            self.let_out_if_lone()
+        if on_outcome:
             has_the_only_copy = any(copy.unreceipted_at for copy in self.copies)
             on_outcome(not (has_the_only_copy and self.awaits_first_receipt))
+
+    def let_out_if_lone(self) -> None:
+        """Every lot of a lone holder has been logged, and awaits nothing more."""
+        if self.gate and self.is_lone:
+            self._gates.let_out(self.gate, self._written)
 
     def _note_unreceipted(self, updates: Sequence[Update]) -> None:
         for copy, update in zip(self.copies, updates, strict=True):
@@ -508,7 +522,7 @@ class Holder:
             self.role is Role.UNPAIRED
         ):  # A fast path has one follower, and the other holder may be catching up.
             end = None if end else self._end_to_the_arbiter
-        if end is None or not self._is_steady:
+        if not ((end or (self.is_lone and self.gate)) and self._is_steady):
             return None
         fed, *of_others = (self._transfers.subscribed_to(c.id, self.generation.number) for c in self.copies)
         if any(each != fed for each in of_others) or any(each.is_loading for each in fed):
@@ -517,15 +531,15 @@ class Holder:
         records, origins = self._gates.take_unstamped(self.gate) if self.gate else (b"", b"")
         return SteadyHolder(
             number=self.number,
-            way=end.way(goes_back=end.goes_back),
-            goes_back=end.goes_back,
+            way=end.way(goes_back=end.goes_back) if end else None,
+            goes_back=bool(end and end.goes_back),
             is_running=self.is_running,
             stamp=self.stamp,
             copies=[copy.for_fast_path() for copy in self.copies],
             records=records,
             origins=origins,
-            bytes_per_s=min(self.bytes_per_s, end.bytes_per_s),
-            is_shared=not self.is_the_only_user,
+            bytes_per_s=min(self.bytes_per_s, end.bytes_per_s) if end else math.inf,
+            is_shared=not self.is_the_only_user if end else bool(fed),
             digest_counts=[kind.count for kind in self.gate.runs[0].digests] if self.gate else (),
             subscribers=[
                 Subscriber(each.generation.number, each.goes_back, each.way(goes_back=each.goes_back))
@@ -539,7 +553,12 @@ class Holder:
         before, self.is_offloaded = self.stamp, False
         for copy in self.copies:
             copy.stamp = before._replace(serial=reclaimed.serial)
-        if self.is_running:
+        if self.gate and self.is_lone:
+            self._written = self.stamp
+            for export in reclaimed.exports:
+                log_of(self.copies).append(tuple(export.updates))
+            self._gates.restore(self.gate, reclaimed)
+        elif self.is_running:
             self._written, self.bytes_per_s = self.stamp, reclaimed.bytes_per_s
             self.receipt = before._replace(serial=reclaimed.serial - len(reclaimed.exports))
             self._unreceipted = [list(export.updates) for export in reclaimed.exports]

@@ -28,20 +28,12 @@ class Membership(msgspec.Struct, frozen=True):
     is_dropped: bool = False
 
     def after_a_crash(self, *, is_log_whole: bool) -> "Membership":
-        """Return what is true once the process has ended. A holder with no gate is ahead of its log."""
-        standings = {
-            number: _ended(each, may_lack_writes=each.is_ungated or not is_log_whole)
-            for number, each in self.standings.items()
-        }
+        """Return what is true once the process has ended."""
+        standings = {n: _ended(each, may_lack_writes=not is_log_whole) for n, each in self.standings.items()}
         votes = {
             n: replace(each, is_final=True) for n, each in self.votes.items() if is_log_whole or each.is_final
         }
         return Membership(self.register, standings, votes)
-
-    def ended(self) -> "Membership":
-        """Return what is true if the process ends now, with every write logged."""
-        standings = {number: _ended(each, may_lack_writes=False) for number, each in self.standings.items()}
-        return Membership(self.register, standings, self.votes).after_a_crash(is_log_whole=True)
 
 
 def _ended(standing: Standing, *, may_lack_writes: bool) -> Standing:

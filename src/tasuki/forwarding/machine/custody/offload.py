@@ -3,6 +3,7 @@
 A holder spends nearly all its life repeating one step. The running holder exports its writes under the next
 serial, and lets a lot out on its receipt. The follower, which is the other holder or the arbiter, applies the
 next writes, and sends the receipt. Neither step changes a role, a term or a route, so neither needs a review.
+A lone holder's step is to log its export, and let the lot out at once.
 
     **The machine reclaims a deployment's holders before it reads their stamps or changes any of them.**
 
@@ -57,6 +58,9 @@ class Offload:
                 self._unpublished[holder], self._traffic.books.unstamped = None, True
         # Otherwise packets that the gate releases next could overtake the packets in outlets.
         self._traffic.sort_output()
+        for holder in holders:
+            if isinstance(holder, Holder):
+                holder.let_out_if_lone()
 
     def reclaim_register(self, register_id: str) -> None:
         for holder in list(self._holders):
