@@ -5,10 +5,13 @@ import os
 import shutil
 import stat
 
+import msgspec
 import pytest
 
+from tasuki.emulator.engine import append_to_ring
 from tasuki.emulator.node.register_log import core, files
 from tasuki.errors import ConflictError
+from tasuki.forwarding.machine.custody.log import Membership
 from tasuki.forwarding.snapshots import OrderId
 from tests.emulator.node.test_orders import write
 from tests.support.graphs import COUNT, alone, stateful
@@ -116,6 +119,23 @@ async def test_a_damaged_log_is_known_to_lack_writes(counting, tmp_path):
     rig = await counting()
     await write(rig.nodes["b"], 1, 5)
     assert not (await after_a_crash(rig, "b", damage))[1]
+
+
+def test_no_damage_to_the_ring_is_replayed_or_goes_unnoticed(tmp_path):
+    name, records = bytes(files.NAME_BYTES), [Membership(f"register {number}") for number in range(3)]
+    files.LogFile.draft(tmp_path, name, 0, ()).take_the_place()
+    ring, ends = files.ring_on_disk(tmp_path, name, 0), []
+    for record in records:
+        append_to_ring(ring, msgspec.msgpack.encode(record))
+        ends.append(files.end_of(ring))
+    assert files.read(tmp_path) == ((), records, True)
+    first = len(ring) - files.RING_BYTES
+    flips = [(at, ring[at] ^ 1 << at % 8) for at in (*range(24), *range(first, first + ends[-1]))]
+    for at, damaged in [*flips, (0, ends[0])]:
+        sound, ring[at] = ring[at], damaged
+        _, found, is_whole = files.read(tmp_path)
+        assert found == (records if is_whole else records[: len(found)])
+        ring[at] = sound
 
 
 @pytest.mark.parametrize("is_mended", [False, True])

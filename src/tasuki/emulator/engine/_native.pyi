@@ -198,8 +198,9 @@ def apply_cells(values: mmap, marks: memoryview, value_bytes: int, records: byte
     """Returns False, and changes nothing, if the records do not fit."""
 
 def append_to_ring(ring: mmap, record: bytes, /) -> bool:
-    """Appends the record's length and the record, or returns False if there is no room."""
+    """Appends the record's length, its checksum and the record, or returns False if there is no room."""
 
+def record_checksum(position: int, record: bytes | memoryview, /) -> int: ...
 def read_ring(ring: mmap | bytes, /) -> tuple[int, bytes]:
     """Returns the position of the bytes that have not been taken, and those bytes."""
 

@@ -265,6 +265,7 @@ static PyModuleDef definition = {
         {"apply_cells", apply_cells, METH_VARARGS, NULL},
         {"collect_cells", collect_cells, METH_VARARGS, NULL},
         {"append_to_ring", append_to_ring, METH_VARARGS, NULL},
+        {"record_checksum", record_checksum, METH_VARARGS, NULL},
         {"read_ring", read_ring, METH_VARARGS, NULL},
         {"take_from_ring", take_from_ring, METH_VARARGS, NULL},
         {"touch_ring", touch_ring, METH_VARARGS, NULL},

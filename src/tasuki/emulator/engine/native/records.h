@@ -146,6 +146,7 @@ PyObject *apply_cells(PyObject *module, PyObject *arguments);
 
 /* ring.c */
 PyObject *append_to_ring(PyObject *module, PyObject *arguments);
+PyObject *record_checksum(PyObject *module, PyObject *arguments);
 PyObject *read_ring(PyObject *module, PyObject *arguments);
 PyObject *take_from_ring(PyObject *module, PyObject *arguments);
 PyObject *touch_ring(PyObject *module, PyObject *arguments);

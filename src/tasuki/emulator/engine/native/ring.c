@@ -2,6 +2,7 @@
 #include "ring.h"
 
 enum { PAGE_BYTES = 4096 };
+static const u64 GOLDEN_RATIO = 0x9E3779B97F4A7C15;
 
 static size_t room_of(Py_buffer *ring) {
     return ring->len - RING_HEAD_BYTES;
@@ -22,6 +23,21 @@ static void copy_in(Py_buffer *ring, u64 position, const u8 *bytes, size_t lengt
     memcpy(byte_at(ring, 0), bytes + first, length - first);
 }
 
+/* Each step can be undone, so damage to one word always shows. The position tells a record from an older lap's. */
+static u64 checksum(u64 position, Frame record) {
+    u64 sum = ~position * GOLDEN_RATIO + record.length;
+    for (size_t at = 0; at < record.length; at += sizeof(u64)) {
+        u64 word = 0;
+        if (record.length - at >= sizeof word)
+            memcpy(&word, record.bytes + at, sizeof word);
+        else
+            memcpy(&word, record.bytes + at, record.length - at);
+        sum = (sum ^ le64toh(word)) * GOLDEN_RATIO;
+        sum ^= sum >> 32;
+    }
+    return sum;
+}
+
 bool is_ring(Py_buffer *ring) {
     if (ring->len <= RING_HEAD_BYTES || (uintptr_t)ring->buf % sizeof(u64))
         return PyErr_Format(PyExc_ValueError, "a ring must be aligned, and longer than its head");
@@ -32,12 +48,14 @@ bool ring_append(Py_buffer *ring, Frame record) {
     RingHead *head = ring->buf;
     if (!head)
         return true;
-    u64 start = head->appended, end = start + RING_LENGTH_BYTES + record.length;
+    u64 start = head->appended, end = start + sizeof(RecordHead) + record.length;
     if (end - __atomic_load_n(&head->taken, __ATOMIC_ACQUIRE) > room_of(ring))
         return false;
-    copy_in(ring, start, (u8 *)&(u32){htole32(record.length)}, RING_LENGTH_BYTES);
-    copy_in(ring, start + RING_LENGTH_BYTES, record.bytes, record.length);
+    RecordHead first = {htole32(record.length), htole64(checksum(start, record))};
+    copy_in(ring, start, (u8 *)&first, sizeof first);
+    copy_in(ring, start + sizeof first, record.bytes, record.length);
     __atomic_store_n(&head->appended, end, __ATOMIC_RELEASE);
+    __atomic_store_n(&head->echo, end, __ATOMIC_RELEASE);
     return true;
 }
 
@@ -54,6 +72,14 @@ PyObject *append_to_ring(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "w*y#", &ring, &record.bytes, &record.length))
         return NULL;
     return finish(&ring, is_ring(&ring) ? PyBool_FromLong(ring_append(&ring, record)) : NULL);
+}
+
+PyObject *record_checksum(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    u64 position;
+    Py_buffer record;
+    if (!PyArg_ParseTuple(arguments, "Ky*", &position, &record))
+        return NULL;
+    return finish(&record, PyLong_FromUnsignedLongLong(checksum(position, (Frame){record.buf, record.len})));
 }
 
 PyObject *read_ring(PyObject *Py_UNUSED(module), PyObject *arguments) {

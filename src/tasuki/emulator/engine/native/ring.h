@@ -6,14 +6,21 @@
 #pragma once
 #include "records.h"
 
-/* The buffer begins with this. Both are positions in the log, and the bytes between them are in the ring. */
+/* The buffer begins with these positions in the log. The bytes from `taken` to `appended` are in the ring.
+ * `echo` is set to `appended` just after it, so an `appended` below its echo has been damaged. */
 typedef struct {
-    u64 appended, taken;
+    u64 appended, taken, echo;
 } RingHead;
 
-enum { RING_HEAD_BYTES = 4096, RING_LENGTH_BYTES = 4 };
+/* Each record comes after this, little-endian. */
+typedef struct __attribute__((packed)) {
+    u32 length;
+    u64 checksum;
+} RecordHead;
+
+enum { RING_HEAD_BYTES = 4096 };
 
 /* Needs the GIL. */
 bool is_ring(Py_buffer *);
-/* Appends the record's length, and the record. False if there is no room. Without a ring it does nothing. */
+/* Appends the record's head, and the record. False if there is no room. Without a ring it does nothing. */
 bool ring_append(Py_buffer *ring, Frame record);

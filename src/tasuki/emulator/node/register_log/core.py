@@ -87,7 +87,7 @@ class RegisterLog:
             self._begin()
         encoded = msgspec.msgpack.encode(record)
         if not append_to_ring(self.ring, encoded):
-            self._move(files.with_length(encoded))
+            self._move(files.with_head(files.end_of(self.ring), encoded))
 
     def after_sync(self, callback: Callable[[], None], /) -> None:
         self._callbacks.append(callback)

@@ -1,6 +1,6 @@
 """The files of a register log, and what a node's next process makes of them.
 
-A log is a stream of records, each after its length. A *position* counts the bytes of that stream.
+A log is a stream of records, each after its length and its checksum. A *position* counts the stream's bytes.
 
 ```
 cells        a header, a frame with a checkpoint, and frames with the stream from the checkpoint's position on
@@ -30,7 +30,7 @@ import msgspec
 import structlog
 import zstandard
 
-from tasuki.emulator.engine import read_ring, take_from_ring
+from tasuki.emulator.engine import read_ring, record_checksum, take_from_ring
 from tasuki.emulator.node.register_log import old_cells
 from tasuki.forwarding.machine.custody.log import Checkpoint, Record
 from tasuki.private_files import create_private, sync_folder
@@ -42,9 +42,9 @@ DRAFT, LAST_DRAFT, _SEAL = (f"{CELLS_FILE}.{kind}" for kind in ("draft", "last",
 RING_BYTES = 4 << 20
 _MAGIC = b"tasuki cells 1\n"
 _FRAME = struct.Struct("<QQ")  # Its position, and the length of its compressed content.
-_LENGTH = struct.Struct("<I")
-_RING_HEAD_BYTES = 4096  # As in engine/native/ring.h. The proof follows the two positions there.
-_APPENDED, _PROOF = struct.Struct("=Q"), slice(64, 96)
+_RECORD_HEAD = struct.Struct("<IQ")
+_RING_HEAD_BYTES = 4096  # As in engine/native/ring.h. The proof follows the three positions there.
+_POSITIONS, _PROOF = struct.Struct("=QQQ"), slice(64, 96)
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _FAST_LEVEL = -3
 
@@ -94,8 +94,8 @@ def frame(position: int, content: bytes) -> bytes:
     return _FRAME.pack(position, len(packed)) + packed
 
 
-def with_length(record: bytes) -> bytes:
-    return _LENGTH.pack(len(record)) + record
+def with_head(position: int, record: bytes) -> bytes:
+    return _RECORD_HEAD.pack(len(record), record_checksum(position, record)) + record
 
 
 def ring_in_memory() -> mmap.mmap:
@@ -116,7 +116,7 @@ def ring_on_disk(folder: Path, name: bytes, position: int) -> mmap.mmap:
 
 
 def end_of(ring: mmap.mmap) -> int:
-    end: int = _APPENDED.unpack_from(ring)[0]
+    end: int = _POSITIONS.unpack_from(ring)[0]
     return end
 
 
@@ -158,8 +158,8 @@ def read(folder: Path) -> tuple[Checkpoint, list[Record], bool]:
     is_whole = in_the_ring is not None and add(*in_the_ring)
     records: list[Record] = []
     try:
-        records.extend(_records(memoryview(stream)))
-    except (struct.error, msgspec.DecodeError):
+        records.extend(_records(start, memoryview(stream)))
+    except (struct.error, ValueError, msgspec.DecodeError):
         is_whole = False
     return checkpoint, records, is_whole
 
@@ -176,7 +176,9 @@ def _read_ring(folder: Path, name: bytes) -> tuple[int, bytes] | None:
     with suppress(OSError):
         ring = (folder / RING_FILE).read_bytes()
         if len(ring) == _RING_HEAD_BYTES + RING_BYTES and ring[_PROOF] == _proof(folder, name):
-            return read_ring(ring)
+            appended, taken, echo = _POSITIONS.unpack_from(ring)
+            if max(taken, echo) <= appended <= taken + RING_BYTES:
+                return read_ring(ring)
     return None
 
 
@@ -185,9 +187,13 @@ def _proof(folder: Path, name: bytes) -> bytes:
     return hashlib.sha256(name + _BOOT_ID.read_bytes() + made_ns.to_bytes(16) + inode.to_bytes(16)).digest()
 
 
-def _records(stream: memoryview) -> Iterator[Record]:
+def _records(position: int, stream: memoryview) -> Iterator[Record]:
+    """Yield the records up to the first that is cut short or damaged, and raise an error at that one."""
     decoder = msgspec.msgpack.Decoder(Record)
     while stream:
-        end = _LENGTH.size + _LENGTH.unpack_from(stream)[0]
-        yield decoder.decode(stream[_LENGTH.size : end])
-        stream = stream[end:]
+        length, checksum = _RECORD_HEAD.unpack_from(stream)
+        end = _RECORD_HEAD.size + length
+        if record_checksum(position, record := stream[_RECORD_HEAD.size : end]) != checksum:
+            raise ValueError("A record of the register log is damaged.")
+        yield decoder.decode(record)
+        position, stream = position + end, stream[end:]
