@@ -97,6 +97,7 @@ One that is *superseded in part* says at its top by what.
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
 - [The store also stands in where both holders share a domain or a machine](decisions/the-store-behind-two-holders-in-one-domain.md)
 - [One snapshot, and a log on each node](decisions/one-snapshot-and-a-log.md)
+- [A lone holder's log is its follower](decisions/a-lone-holders-log-is-its-follower.md)
 
 ### Failures
 
@@ -288,7 +289,6 @@ One that is *superseded in part* says at its top by what.
 - [On too few cores, edits and drains of a full fabric take minutes](bugs/planner/too-few-cores-for-a-full-fabric.md)
 - [A cut-off machine waits for a standby on another](bugs/registers/a-cut-off-machine-waits-for-its-standby.md)
 - [Holders that must share a domain lose a second of writes with it](bugs/registers/one-crash-undid-writes-where-no-standby-had-room.md)
-- [A holder with one copy is ahead of its log](bugs/registers/a-lone-holder-is-ahead-of-its-log.md)
 - [Packets with several passes are late after a failure](bugs/registers/packets-with-several-passes-are-late.md)
 - [Missed promises that the documents had called limits](bugs/misses-that-were-called-limits.md)
 - [Flows wait for an owner that only the leader can reach](bugs/registers/flows-wait-for-a-hidden-owner.md)

@@ -53,5 +53,5 @@ The disk is on the packets' path only if the ring is full, and once when a node 
 
 ## What is left
 
-A holder with `copies: 1` has no gate, so it logs at its next tick, up to 50 ms after a packet has left: [an open bug](../bugs/registers/a-lone-holder-is-ahead-of-its-log.md).
+A holder with `copies: 1` had no gate, and logged up to 50 ms after a packet had left. [It now has one](a-lone-holders-log-is-its-follower.md).
 A stopped cluster's backup still brings its own cells back, for [the same reason as before](registers-through-a-restore.md).

@@ -95,6 +95,16 @@ def test_killing_processes_at_one_instant_keeps_every_register(tmp_path, roles):
         eventually(lambda: not list(tmp_path.glob("state/disks/*/cells*")))
 
 
+def test_killing_every_process_keeps_a_register_with_one_copy(tmp_path):
+    with with_a_written_register(tmp_path) as (supervisor, rig):
+        rig.deploy("single", 200, mark=5, copies=1)
+        rig.send(200, FRAME)
+        eventually(lambda: rig.client.deployment("single").delivered)
+        kill_everything(supervisor, rig)
+    with running_rig(tmp_path / "state") as rig:
+        assert cells_and_losses(rig, "single") == ({3: 5}, 0)
+
+
 def kill_everything(supervisor: subprocess.Popen, rig: Rig) -> None:
     pids = [*(each.pid for each in rig.cluster.processes().values()), supervisor.pid]
     for number in (signal.SIGSTOP, signal.SIGKILL):

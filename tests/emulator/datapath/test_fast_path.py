@@ -3,19 +3,23 @@
 import contextlib
 import dataclasses
 import math
+import mmap
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from tasuki.emulator.datapath import Upcall, frames, native_datapath
 from tasuki.emulator.datapath.fast_path import NativeFastPath
-from tasuki.emulator.engine import Cells, NativeLoop
+from tasuki.emulator.engine import Cells, NativeLoop, read_ring, take_from_ring
 from tasuki.emulator.engine.buckets import BucketCells
+from tasuki.emulator.node.register_log import files
 from tasuki.forwarding import Register
 from tasuki.forwarding.fast_path import SteadyHolder, Way
-from tasuki.forwarding.machine.custody.copies import Copy
+from tasuki.forwarding.machine.custody.copies import Copies, Copy
 from tasuki.forwarding.machine.custody.gates import OVERDUE_TICKS
+from tasuki.forwarding.machine.custody.log import NoLog
 from tasuki.forwarding.machine.traffic.marks import Marks
 from tasuki.forwarding.marks import Lanes, MarkTable
 from tasuki.forwarding.messages import Receipt, Writes
@@ -25,7 +29,7 @@ from tasuki.program_clock import PROGRAM_CLOCK
 from tests.emulator.datapath.test_datapath import IN, NEXT_TAG, OUT, TAG, Bench, frame
 from tests.emulator.datapath.test_histories import moved
 from tests.emulator.datapath.wired import ALWAYS_TICKING, UNTIMED, WiredScene
-from tests.support.graphs import COUNT, stateful
+from tests.support.graphs import COUNT, alone, stateful
 
 GENERATION = 300
 
@@ -272,6 +276,56 @@ def test_steady_writes_to_the_arbiter_take_no_message_to_python(lost):
         assert (len(scene.delivered), scene.heard) == (56, {})
         assert sum(scene.nodes["c"].cells(COUNT.id).nonzero().values()) == 56
         assert scene.nodes["c"].stamp(COUNT.id) == scene.nodes["bd".replace(lost, "")].stamp(COUNT.id)
+
+
+class RingLog(NoLog):
+    """Keeps the machine's records and the datapath's in one stream."""
+
+    def __init__(self, ring_bytes):
+        self.ring, self._moved = mmap.mmap(-1, 4096 + ring_bytes), b""
+        self.appends_by_python = 0
+
+    def append(self, record):
+        self.appends_by_python += 1
+        self._moved += read_ring(self.ring)[1]
+        self._moved += files.with_head(len(self._moved), msgspec.msgpack.encode(record))
+        take_from_ring(self.ring, len(self._moved))
+
+    def count(self):
+        """Returns how many packets a next process would find counted."""
+        copies = Copies(Cells, Cells, Marks(NativeLoop(48)))
+        stream = memoryview(self._moved + read_ring(self.ring)[1])
+        copies.recover((), files._records(0, stream), is_log_whole=True)
+        return sum(copies.by_id[COUNT.id].cells.nonzero().values())
+
+
+@pytest.mark.parametrize("pacing", [None, UNTIMED, ALWAYS_TICKING], ids=["python", "native", "ticking"])
+@pytest.mark.parametrize("ring_bytes", [1 << 20, 500], ids=["roomy", "full"])
+@pytest.mark.parametrize("laziness", [0, 0.9])
+def test_a_lone_holder_logs_each_write_before_its_packet_leaves(pacing, ring_bytes, laziness):
+    logs = {"b": (log := RingLog(ring_bytes))}
+    with contextlib.closing(WiredScene(alone(1, "b"), pacing=pacing, laziness=laziness, logs=logs)) as scene:
+        for _ in range(100):
+            scene.traffic(1)
+            assert log.count() >= len(scene.delivered)
+        scene.run()
+        assert log.count() == len(scene.delivered) == 100
+        assert all(each.count == n for flow in scene.flows() for n, each in enumerate(flow, 1))
+        assert (log.appends_by_python < 10) == (pacing is not None and ring_bytes > 500)
+
+
+def test_a_lone_holders_digests_are_shown_only_once_their_writes_are_logged():
+    logs, shown = {"b": (log := RingLog(1 << 20))}, []
+    resting = UNTIMED._replace(least_rest_s=1e6)
+    with contextlib.closing(WiredScene(alone(1, "b"), has_digests=True, pacing=resting, logs=logs)) as scene:
+        for _ in range(5):
+            for _ in range(4):
+                scene.send_one()
+                scene.run()
+            scene.nodes["b"].withhold_digests()
+            shown += [int.from_bytes(each, "little") for each in scene.rings["b"][0].empty()[0]]
+            assert shown == list(range(1, log.count() + 1))
+        assert len(shown) == 20
 
 
 def test_packets_wait_unrun_once_a_receipt_is_overdue():

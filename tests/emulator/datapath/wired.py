@@ -16,6 +16,7 @@ from tasuki.emulator.engine import Cells, NativeLoop
 from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.link import Link
 from tasuki.forwarding import Delivery, HangUp, NodeMachine
+from tasuki.forwarding.machine.custody.log import NO_LOG
 from tasuki.forwarding.packets import split_records
 from tests.emulator.node.rig import Packet, counting_segment
 from tests.forwarding.test_machine import Scene
@@ -31,10 +32,11 @@ _NONBLOCKING_STREAM = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
 class WiredScene(Scene):
     """After a frame, Python's turn is put off with the chance `laziness`. `heard` counts its messages.
 
-    With no `pacing`, nothing is offloaded.
+    With no `pacing`, nothing is offloaded. `logs` has the register logs of the nodes that keep one.
     """
 
-    def __init__(self, first, seed=0, *, laziness=0.0, has_digests=False, pacing=UNTIMED):
+    def __init__(self, first, seed=0, *, laziness=0.0, has_digests=False, pacing=UNTIMED, logs=None):
+        self._logs = logs or {}
         self._pacing, self.rings = pacing, defaultdict(list)
         self.datapaths, self.links, self.heard = {}, {}, Counter()
         self._far_ends, self._laziness, self._has_digests = {}, laziness, has_digests
@@ -170,6 +172,7 @@ class WiredScene(Scene):
             new_loop=lambda _: loop,
             digests=lambda _: self.rings[name],
             fast_path=self._pacing and NativeFastPath(datapath, self._pacing),
+            log=self._logs.get(name, NO_LOG),
         )
         new_link = functools.partial(Link, machine=machine, datapath=datapath, capacity=capacity_of(1000, 1))
         self.datapaths[name] = datapath
