@@ -34,7 +34,7 @@ def test_no_write_is_lost_in_a_crash_of_the_only_switch_that_has_a_copy(tmp_path
         assert (cells_of(rig, "app"), rig.client.deployment("app").register_losses) == ({3: 7}, 0)
 
 
-def test_the_cells_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):
+def test_the_cells_of_a_deployment_with_one_copy_outlast_the_loss_of_its_disk(tmp_path):
     with running_rig(tmp_path) as rig:
         rig.deploy("app", 100, copies=1)
         rig.send(100, FRAME)
@@ -42,7 +42,7 @@ def test_the_cells_of_a_deployment_with_one_copy_outlast_a_crash(tmp_path):
         state = stored_state(rig)
         [(owner,)] = state.current(state.named("app").id).routing.holders.values()
         rig.cluster.stop(owner)
-        rig.cluster.start(owner)
+        rig.cluster.start(owner, wipe=True)
         eventually(lambda: rig.client.deployment("app").register_losses)
         eventually(lambda: cells_of(rig, "app") == {3: 7})
 
