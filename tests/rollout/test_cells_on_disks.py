@@ -127,11 +127,11 @@ def test_disks_hand_cells_over_that_the_store_has_no_room_for(shares_switches, f
     assert cluster.losses == 0
 
 
-def test_a_crash_of_a_lone_holder_is_reported_although_its_disk_is_used():
+def test_a_crash_of_a_lone_holder_loses_no_write():
     cluster = Counting(copies=1)
     crash_all(cluster)
     cluster.expect_counting_to_go_on()
-    assert cluster.losses == 1
+    assert cluster.losses == 0
 
 
 @pytest.mark.parametrize(("cut", "losses"), [([0], 0), ([1], 0), ([2], 0), ([0, 2], 1), ([1, 2], 1)])
