@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from tasuki.forwarding import Deliver, Forward, Ingress, Resume, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Purpose, Resume, Run
 from tasuki.forwarding.messages import Recall
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
@@ -378,3 +378,44 @@ def test_packets_wait_at_their_rack_while_the_only_way_to_their_register_is_sile
         scene.cut("west", "a")
     scene.run()
     assert delivered(scene) == [0]
+
+
+def with_a_standby_behind_a_relay() -> Scene:
+    """The owner b has no arbiter. Its standby d hears from it directly, and by way of c."""
+    graph = Graph(1, registers=(COUNT,))
+    deliver = graph.add("east", Deliver(2))
+    spare = graph.add("d", Run(0, 1, standby=True), {2: (deliver,)})
+    run = graph.add("b", Run(0, 1), {2: (deliver,), TO_STANDBY: (spare,)})
+    graph.add("west", Ingress(1, (1.0,)), {0: (graph.add("c", Forward(), {0: (run, spare)}),)})
+    graph.stream("bd", Purpose.WRITES)
+    graph.stream("bcd", Purpose.WITNESS)
+    return Scene(graph.routes())
+
+
+def suspect(scene: Scene, silent: str, *, by: str, is_suspect: bool = True) -> None:
+    for node in by:
+        scene.nodes[node].suspect(silent, is_suspect=is_suspect)
+        scene.pump(node)
+    scene.run()
+
+
+def test_packets_wait_at_their_rack_while_a_standby_is_cut_off_from_every_other_voter():
+    scene = with_a_standby_behind_a_relay()
+    scene.paused.add("b")
+    suspect(scene, "b", by="cd")
+    send(scene)
+    scene.run()
+    assert scene.progress(1)["west"].buffered
+    scene.resume("b")
+    suspect(scene, "b", by="cd", is_suspect=False)
+    scene.tick_all()
+    assert delivered(scene) == [0]
+
+
+def test_a_standby_that_can_reach_its_arbiter_refuses_no_packet():
+    scene = Scene(stateful(1, "b"))
+    scene.paused.add("b")
+    suspect(scene, "b", by="acd")
+    send(scene)
+    scene.run()
+    assert not scene.progress(1)["west"].buffered

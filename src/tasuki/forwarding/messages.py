@@ -140,6 +140,14 @@ class Passed(_Message, frozen=True):
     entry: int
 
 
+class Silence(_Message, frozen=True):
+    """A link of this stream, between the arbiter or the owner and the sender, is silent. Or none is now."""
+
+    generation: int
+    entry: int
+    stands: bool
+
+
 class Ending(enum.IntEnum):
     """What is known of the end of some deliveries. It only rises."""
 
@@ -287,7 +295,7 @@ class Goodbye(_Message, frozen=True):
 
 
 StreamMessage = Writes | Receipt | Status | Grant | Broken
-InBand = Close | Flush | Waited | Barrier | Passed
+InBand = Close | Flush | Waited | Barrier | Passed | Silence
 """These follow the packets on one edge."""
 EdgeMessage = (
     Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Confirm | BarrierReply | InBand

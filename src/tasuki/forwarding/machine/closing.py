@@ -4,13 +4,14 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from tasuki.forwarding.entries import TO_STANDBY, Deliver, Forward, Hop, Ingress, Resume, Run
+from tasuki.forwarding.machine import silences
 from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.deliveries import Deliveries
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
 from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
-from tasuki.forwarding.messages import Barrier, Close, Confirm, Flush, InBand, Passed, Waited
+from tasuki.forwarding.messages import Barrier, Close, Confirm, Flush, InBand, Passed, Silence, Waited
 
 # How many ticks an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
 FIRM_REFUSAL_TICKS = 40
@@ -140,6 +141,9 @@ class Closing:
                 self.barriers.hear(neighbour, vertex, word)
             case Passed():
                 self.barriers.note_passed(vertex)
+            case Silence():
+                vertex.has_heard_of_silence = word.stands
+                self.examine(generation.vertices)
 
     def flush(self, vertex: Vertex, missed: int) -> None:
         """Says that only racks which lack the generation `missed`, or a failure, keep an entry open."""
@@ -196,6 +200,8 @@ class Closing:
             self.deliveries.has_news |= isinstance(vertex.entry.action, Deliver)
             if vertex.holding:
                 self.releasing[vertex] = None
+        if vertex.entry.watched:
+            silences.review_stream(vertex, self._traffic)
         self._refuse_while_stuck(vertex)
         self.waits.review_backups(vertex)
         self._review_flush(vertex)
@@ -244,7 +250,7 @@ class Closing:
         place, and so keep their order through the rack's restart.
         """
         generation = vertex.generation
-        may_be_stuck = generation.dead or generation.refused or vertex.duty is Duty.BUFFER
+        may_be_stuck = generation.dead or generation.refused or vertex.duty is not Duty.RUN
         if generation.superseded or not (may_be_stuck or vertex.has_refused or self._traffic.links.suspects):
             return
         carries_packets = isinstance(vertex.entry.action, Forward | Run) and not vertex.entry.watched
@@ -273,12 +279,14 @@ class Closing:
         return bool(hops) and vertex.duty is not Duty.PASS and all(hop.node in suspects for hop in willing)
 
     def _may_never_run(self, vertex: Vertex) -> bool:
-        """Whether an owner awaits cells, a vote or a receipt beside a failure. It refuses until it runs."""
+        """Whether a holder awaits cells, a vote or a receipt beside a failure. It refuses meanwhile."""
         if vertex.duty is Duty.RUN:
             return self._is_overdue(vertex)
         action, generation = vertex.entry.action, vertex.generation
-        if not (isinstance(action, Run) and vertex.duty is Duty.HOLD) or action.standby or action.is_resumed:
+        if not (isinstance(action, Run) and vertex.duty is Duty.HOLD) or action.is_resumed:
             return False
+        if action.standby:
+            return silences.is_cut_off(vertex, self._traffic)
         return vertex.has_refused or not self._traffic.links.suspects.isdisjoint(generation.neighbours)
 
     def _strands_some(self, vertex: Vertex) -> bool:

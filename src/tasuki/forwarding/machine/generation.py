@@ -125,8 +125,10 @@ class Vertex:
         "gated_packets",
         "generation",
         "has_backlog",
+        "has_heard_of_silence",
         "has_refused",
         "has_softened",
+        "has_told_of_silence",
         "held",
         "holder",
         "holding",
@@ -179,6 +181,7 @@ class Vertex:
         self.waited_s = 0.0
         self.closed = False
         self.has_refused = self.has_softened = False
+        self.has_heard_of_silence = self.has_told_of_silence = False  # See `silences.py`.
         self.vni = self.port.vni if isinstance(action, Ingress) and not self.port.is_cpu else None
         self.lanes: Lanes | None = None
         if isinstance(action, Ingress) and self.ordered_groups:
