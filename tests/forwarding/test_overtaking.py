@@ -419,3 +419,28 @@ def test_a_standby_that_can_reach_its_arbiter_refuses_no_packet():
     send(scene)
     scene.run()
     assert not scene.progress(1)["west"].buffered
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_flip_strands_no_packet_behind_an_owner_whose_receipt_is_late(seed):
+    scene, second = Scene(stateful(1, "b"), seed), stateful(2, "b")
+    scene.prepare(second)
+    scene.paused.add("d")
+    send(scene)
+    scene.run()
+    for _ in range(A_WHILE_TICKS):
+        scene.tick("b")
+    scene.nodes["b"].suspect("d", is_suspect=True)
+    scene.pump("b")
+    while ("b", "a") in scene.busy_links():
+        scene.step("b", "a")
+    send(scene)
+    scene.run()
+    assert scene.progress(1)["a"].buffered
+    scene.commit("west", "tenant", (1, 2))
+    send(scene)
+    scene.run(scene.rng)
+    scene.resume("d")
+    suspect(scene, "d", by="b", is_suspect=False)
+    ticks(scene, 4)
+    assert delivered(scene) == [0, 1, 2]

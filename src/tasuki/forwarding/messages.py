@@ -62,6 +62,7 @@ class Refuse(_Message, frozen=True):
 
     If it `is_soft`, the entry still reaches some ports, and is to get packets unless another hop wants them.
     If it also `has_a_twin`, that hop may have them: any copy of its segment does the same.
+    If it `is_for_a_receipt`, a register's owner ahead only awaits one, and may still run all that comes.
     """
 
     generation: int
@@ -69,6 +70,7 @@ class Refuse(_Message, frozen=True):
     stands: bool = True
     is_soft: bool = False
     has_a_twin: bool = False
+    is_for_a_receipt: bool = False
 
 
 class Doubt(_Message, frozen=True):

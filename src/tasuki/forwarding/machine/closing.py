@@ -262,10 +262,22 @@ class Closing:
             is_stuck, is_soft = True, not self.firm_refusal_ticks.setdefault(vertex, FIRM_REFUSAL_TICKS)
         else:
             self.firm_refusal_ticks.pop(vertex, None)
-        if (is_stuck, is_soft) != (vertex.has_refused, vertex.has_softened):
-            vertex.has_refused, vertex.has_softened = is_stuck, is_soft
+        refusal = is_stuck, is_soft, is_stuck and not is_soft and self._awaits_a_receipt(vertex)
+        if refusal != (vertex.has_refused, vertex.has_softened, vertex.refuses_for_a_receipt):
+            vertex.has_refused, vertex.has_softened, vertex.refuses_for_a_receipt = refusal
             for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
                 self._traffic.send(source, vertex.refusal)
+
+    def _awaits_a_receipt(self, vertex: Vertex) -> bool:
+        """Whether an entry, or one that refuses its packets, is an owner whose receipt is overdue."""
+        refusals = filter(None, map(vertex.generation.refused.get, vertex.hops()))
+        is_late = self._is_overdue(vertex) or any(each.is_for_a_receipt for each in refusals)
+        return is_late and vertex.duty is Duty.RUN
+
+    def resumed_hops(self, generation: Generation) -> set[Hop]:
+        """Returns the hops of the entries whose buffered packets a later generation takes."""
+        resumed = (end.vertex for end in self._resuming.values() if end.vertex.generation is generation)
+        return {hop for vertex in resumed for hop in vertex.hops()}
 
     def _is_last_way_to_a_rack(self, vertex: Vertex) -> bool:
         is_relay, endpoints = isinstance(vertex.entry.action, Forward), self._traffic.links.endpoints

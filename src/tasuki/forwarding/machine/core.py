@@ -229,6 +229,8 @@ class NodeMachine(Inspection):
                 if lacks_newest:
                     self._dead_ends.learn_of_missed_routes(generation)
             self._custody.review(generation)
+        for generation in held:
+            self._rebinding.lift_refusals(generation)
         self._note_change()
 
     def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]]) -> None:

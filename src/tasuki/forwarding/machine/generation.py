@@ -142,6 +142,7 @@ class Vertex:
         "lanes",
         "leaving",
         "received_from",
+        "refuses_for_a_receipt",
         "registers",
         "runner",
         "sent_to",
@@ -180,7 +181,7 @@ class Vertex:
         self.flushed_for = 0
         self.waited_s = 0.0
         self.closed = False
-        self.has_refused = self.has_softened = False
+        self.has_refused = self.has_softened = self.refuses_for_a_receipt = False
         self.has_heard_of_silence = self.has_told_of_silence = False  # See `silences.py`.
         self.vni = self.port.vni if isinstance(action, Ingress) and not self.port.is_cpu else None
         self.lanes: Lanes | None = None
@@ -299,7 +300,8 @@ class Vertex:
         """What its sources are to know of it now."""
         action, generation = self.entry.action, self.generation
         has_a_twin = isinstance(action, Run) and action.segment in generation.routes.twinned_segments
-        return Refuse(generation.number, self.index, self.has_refused, self.has_softened, has_a_twin)
+        kind = self.has_softened, has_a_twin, self.refuses_for_a_receipt
+        return Refuse(generation.number, self.index, self.has_refused, *kind)
 
     def hops(self) -> list[Hop]:
         """Each distinct hop of every group, once."""

@@ -122,6 +122,20 @@ class Rebinding:
             for other in sorted(others - generation.dead):
                 self._traffic.send(other, Doubt(generation.number))
         self._refresh(generation)
+        self.lift_refusals(generation)
+
+    def lift_refusals(self, generation: Generation) -> None:
+        """Lets a superseded generation's packets go on to an owner that only awaits a receipt.
+
+        A superseded entry never takes its refusal back. Packets that no later generation resumes yet would
+        stay behind it, to be overtaken or to outlive their build.
+        """
+        awaiting = {hop for hop, refusal in generation.refused.items() if refusal.is_for_a_receipt}
+        if generation.superseded and awaiting:
+            self._traffic.sort_output()
+            for hop in awaiting - self._closing.resumed_hops(generation):
+                del generation.refused[hop]
+            self._refresh(generation)
 
     def _promise(self, generation: Generation, neighbour: str) -> None:
         """Sends `Rebind`, behind all that the neighbour may have missed and must know first."""
