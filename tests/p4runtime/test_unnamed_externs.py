@@ -2,11 +2,13 @@
 
 import json
 
+import pytest
+
 from tasuki import p4
+from tasuki.api import RefusedError
 from tasuki.p4.bmv2.renaming import follow_crcs
 from tasuki.p4.settings import CrcEntry
 from tests.p4runtime.test_rekeyed_counters import LOW, counts, keyed_by, row, send
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def with_unnamed_counters(*, has_twin: bool) -> dict:
@@ -68,12 +70,9 @@ def with_one_counter(table: str | None) -> dict:
     return keys
 
 
-@known_issue("Counts are stored by the counter's name, and only the last version's table is compared.")
 def test_a_removed_direct_counters_counts_do_not_go_to_a_later_namesake_on_another_table(new_switch):
     switch = new_switch(**with_one_counter("ingress.twin"))
     send(switch, 1, 1, 1)
     switch.deploy(**with_one_counter(None), accept_loss=True)
-    switch.deploy(**with_one_counter("ingress.hosts"))
-    shown = counts(switch.primary())
-    assert shown in ({1: 0}, {1: 3})
-    expect_once_mended(shown == {1: 0})
+    with pytest.raises(RefusedError, match=r"has the counts of ingress\.twin"):
+        switch.deploy(**with_one_counter("ingress.hosts"))
