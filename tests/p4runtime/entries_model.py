@@ -55,6 +55,8 @@ class Version:
     """For an undo, the rows that had been set aside and are written rows again."""
     trimmed: Table = field(default_factory=dict)
     """For an undo, the written routes as they were before it did without their offsets."""
+    returned_with_offsets: Table = field(default_factory=dict)
+    """For an undo, the routes that it brought back without their written offsets, as they were."""
     kept_file: dict[str, Table] = field(default_factory=dict)
     """The earlier files' rows that it has kept. They stand in for its own file until it serves."""
     kept_from: dict[str, Table] = field(default_factory=dict)
@@ -287,6 +289,7 @@ class Change:
         if self.serving:
             self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
         self._withdraw()
+        self.version.returned_with_offsets = {}
         self.version.were_filled = self.latest.filled if self.serving else {}
         if self.serving and self.keeps is not False and self.undone is None:
             self._uncover_writes()
@@ -337,7 +340,12 @@ class Change:
 
     def _untrimmed(self, table: str, key, row: Row | None, undone: list[Version] | None = None) -> Row | None:
         """Return a written row with the offset that an undo took from it. The serving version may have it."""
-        earlier = [each.with_offsets for each in reversed((self.undone or ()) if undone is None else undone)]
+        earlier, is_withdrawn = [], key in self.version.withdrawn[ROUTES]
+        for place, each in reversed([*enumerate(self.undone or ())]):
+            if undone is None or place < len(undone):
+                earlier += [{} if is_withdrawn else each.returned_with_offsets, each.with_offsets]
+            is_withdrawn &= key not in each.returned[ROUTES]
+            is_withdrawn |= key in each.withdrawn[ROUTES]
         if undone is None and self.serving and self.serving.shape.has_offset and self.keeps is not False:
             earlier.append(self.serving.writes(ROUTES))
         if undone is None and self.version.passes_over:
@@ -478,6 +486,8 @@ class Change:
                     if new and new.offset and (row.offset is None or were_filled.get(key) == does(row)):
                         new = new._replace(offset=version.added_offset or new.offset)
                         version.filled[key] = does(new)
+                    if new and row.offset and not new.offset and were_filled.get(key) != does(row):
+                        version.returned_with_offsets[key] = row
                     decided.add(key)
                     self.restored += does(new) != does(rows.pop(key, None))
                     rows.update({key: new} if new else {})
@@ -581,6 +591,7 @@ class Model:
         for passed_over in self.versions[len(self.versions) - version.passes_over :]:
             passed_over.set_aside = passed_over.shape, {table: {} for table in KEYS}
             passed_over.withdrawn = {table: {} for table in KEYS}
+            passed_over.returned_with_offsets = {}
             passed_over.returned = {table: set() for table in KEYS}
         if not self.held:
             self.written_while_held.clear()

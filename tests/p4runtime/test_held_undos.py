@@ -109,9 +109,6 @@ def test_a_held_version_with_priorities_makes_no_row_a_written_one(new_switch, k
     assert submit(switch, **PLAIN.keys()).discarded_rows == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the next version records a version's order."
-)
 def test_an_undo_to_a_version_that_an_undo_has_passed_over_ranks_its_rows_as_it_did(new_switch):
     first, second = rule(1, 11), rule(1, 22, mask=1)
     switch = new_switch(**PLAIN.keys(second, first))
@@ -120,3 +117,16 @@ def test_an_undo_to_a_version_that_an_undo_has_passed_over_ranks_its_rows_as_it_
     submit(switch, **PLAIN.keys(first, second, keep_entries=False))
     undo(switch, 2)
     assert undo(switch, 3) == [first, second]
+
+
+def test_each_version_keeps_its_order_through_several_undos_of_held_versions(new_switch):
+    rules = a, b, c = rule(1, 11), rule(1, 22, mask=1), rule(1, 33, mask=3)
+    switch = new_switch(**PLAIN.keys(c, b, a))
+    switch.deploy(**PLAIN.keys(*rules, keep_entries=True))
+    switch.rig.client.pause(switch.name)
+    submit(switch, **PLAIN.keys(b, a, c, keep_entries=False))
+    submit(switch, **PLAIN.keys(*rules, keep_entries=True))
+    submit(switch, **PLAIN.keys(*rules, keep_entries=False))
+    had = {2: [c, b, a], 3: [b, a, c], 4: [b, a, c], 5: [a, b, c], 6: [c, b, a], 7: [b, a, c]}
+    for version in (2, 4, 5, 2, 7, 3, 6):
+        assert undo(switch, version) == had[version], version

@@ -328,9 +328,6 @@ def test_a_row_that_came_back_without_an_argument_gets_it_with_the_next_undo(new
         assert met(switch, 1).route == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the edit that discarded it has the argument."
-)
 def test_a_row_that_came_back_without_an_argument_gets_it_in_the_version_that_discarded_it(new_switch):
     switch = new_switch(**PLAIN.keys())
     switch.deploy(**OFFSET_KEYS)
@@ -339,3 +336,44 @@ def test_a_row_that_came_back_without_an_argument_gets_it_in_the_version_that_di
     for version in (1, 3):
         undo(switch, version)
     assert met(switch, 1).route == 17
+
+
+def test_a_row_that_came_back_without_its_rates_gets_them_with_the_next_undo(new_switch):
+    switch = new_switch(**UNMETERED)
+    switch.deploy(**METERED, accept_loss=True)
+    write(switch, insert=[externs.host(1, meter_config=externs.bursts(1, 2))])
+    switch.deploy(**METERED, keep_entries=False)
+    for version, expected in ((1, False), (2, True)):
+        undo(switch, version)
+        assert rated(switch) == [expected]
+
+
+def test_a_row_that_only_a_held_undo_brought_back_leaves_no_argument_for_a_later_write(new_switch):
+    switch = new_switch(**PLAIN.keys())
+    switch.deploy(**OFFSET_KEYS)
+    write(switch, insert=[offset_route(1, 10, 7)])
+    switch.deploy(**OFFSET_KEYS, keep_entries=False)
+    switch.rig.client.pause(switch.name)
+    switch.rig.client.restore(switch.name, 1)
+    switch.rig.client.restore(switch.name, 4)
+    submit(switch, **PLAIN.keys(max_hops=20))
+    resume(switch)
+    write(switch, insert=[route(1, 10)])
+    undo(switch, 3)
+    assert met(switch, 1).route == 15
+
+
+@pytest.mark.parametrize("has_a_held_undo", [False, True])
+def test_an_undo_of_a_held_undo_takes_no_argument_from_it(new_switch, has_a_held_undo):
+    """Version 3 trims the row, 4 discards it, 5 has the parameter again, and 6 brings the row back."""
+    switch = trimmed(new_switch)
+    client = switch.rig.client
+    switch.deploy(**PLAIN.keys(), keep_entries=False)
+    switch.deploy(**OFFSET_KEYS)
+    undo(switch, 3)
+    if has_a_held_undo:
+        client.pause(switch.name)
+        client.restore(switch.name, 2)
+    client.restore(switch.name, 5)
+    resume(switch)
+    assert met(switch, 1).route == 15

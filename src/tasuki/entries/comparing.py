@@ -28,9 +28,10 @@ Differences = dict[bytes, Row | None]
 
 
 class Original(NamedTuple):
-    """A row's body as it was written to another version, and what converts that for the new version."""
+    """A row as it was written to another version, and what converts that for the new version."""
 
     follower: Follower
+    key: bytes
     body: bytes
     filled: set[str]
     """The parameters whose values nobody wrote."""
@@ -154,7 +155,7 @@ def originals_of(
                 if row and copy and copy.body == copying.body(space, own_key, row.body):
                     filled = filled_in(were_filled, key, row.body)
                     if not _can_follow(whole, space, own_key, row.body, filled):
-                        found.setdefault(own_key, Original(onward, row.body, filled))
+                        found.setdefault(own_key, Original(onward, key, row.body, filled))
                     elif number < len(needed):
                         found.setdefault(own_key, None)
     return {key: original for key, original in found.items() if original}

@@ -59,6 +59,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     """
     of_held: "SetAside | None" = None
     """For an undo of held versions, the rows of the last one that it trims, and in turn of earlier ones."""
+    of_returned: "list[SetAside]" = []
+    """For an undo, the rows that it brought back without their rates or some arguments, as they were."""
     filled: dict[Space, Filled] = {}
     """The new version's rows with arguments from its `added_params`, or those of unserved ones before it."""
     were_filled: dict[Space, Filled] = {}
@@ -80,7 +82,7 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     @property
     def is_empty(self) -> bool:
         unwritten = self.filled or self.revived or self.spared or self.completed
-        return not (self.writes or unwritten or self.withdrawn or self.ranks)
+        return not (self.writes or self.of_returned or unwritten or self.withdrawn or self.ranks)
 
     @property
     def parts(self) -> list["SetAside"]:
@@ -134,6 +136,8 @@ class Edit:
     """As in the `SetAside` of the version that it starts from, unless that serves."""
     held: Sequence[SetAside] = ()
     """For an undo that passes over held versions: see `held_writes.py`."""
+    ranked_by: Sequence[SetAside] = ()
+    """For an undo to a version that was passed over, what has its `ranks`, the earliest first."""
     revived: Mapping[Space, Differences] = field(default_factory=dict)
     """What only a held undo has given the version that it starts from."""
     spared: Noted = field(default_factory=dict)

@@ -38,7 +38,7 @@ from tasuki.entries.drift import Drift, drift_from
 from tasuki.entries.edits import Edit, Merged, Mode, Noted, Serving, SetAside
 from tasuki.entries.filling import Filled
 from tasuki.entries.items import encode
-from tasuki.entries.merging import writes_in
+from tasuki.entries.merging import ranks_in, writes_in
 from tasuki.entries.merging.reviving import still_revived
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
@@ -161,6 +161,7 @@ class _Edit:
         has_its_own_file = mode is not Mode.KEEP and file == self._own_file
         is_plain = has_its_own_file and not undone and entries.has_only_its_file(self.known, self._origin)
         is_plain &= not (self._stranded_in or self._replaced_behind_a_pause or self.heritage.restored_files)
+        is_plain &= not self._ranked_by
         reads_held_writes = mode is Mode.UNDO and self._origin != self.known.version
         reads_held_writes |= bool((held := await self._left_by_the_held_version()) and held.revived)
         if not (self.dry or is_plain or mode is Mode.REPLACE or reads_held_writes):
@@ -210,7 +211,23 @@ class _Edit:
             strands_writes=mode is not Mode.REPLACE and (strands_writes or bool(orphans)),
         )
         change = await self._with_strings_compared(change, document)
+        if last_ranks := await self._ranks_passed_over():
+            change = replace(change, last_ranks=digest(last_ranks))
+            document = replace(document, blobs={**document.blobs, change.last_ranks: last_ranks})
         return Submitted(await self._ask(document, change), discarded, drift)
+
+    async def _ranks_passed_over(self) -> bytes | None:
+        """Encode the order of the latest version's rows, if the edit does not start from that version."""
+        if self.dry or self._origin == self.known.version:
+            return None
+        try:
+            return encode(await in_steps(ranks_in(*await self._latest_with_kept_files())))
+        except NotFoundError:  # A blob is damaged, and this very edit may repair it.
+            return None
+
+    @property
+    def _ranked_by(self) -> tuple[str, ...]:
+        return () if self.submission.restores is None else self._version(self.submission.restores).ranked_by
 
     async def _drift(self, merged: Merged) -> Drift:
         written = self.leader.entries.written_spaces(self.known, self._origin) | merged.rewritten.keys()
@@ -447,6 +464,7 @@ class _Edit:
             edit,
             is_held=self.heritage.is_held,
             held=await self._held_differences(revived, held.filled if held else {}),
+            ranked_by=[SetAside.decode(await blobs.get(each)) for each in self._ranked_by],
             kept={space: files[each] for space, each in _by_space(kept).items()},
             last_kept={space: files[each] for space, each in _by_space(last_kept).items()},
         )
@@ -471,17 +489,20 @@ class _Edit:
         """For an undo, return what the versions that it passes over have differed by from their files."""
         if self._mode is not Mode.UNDO or self._origin == self.known.version:
             return []
+        copy, kept = await self._latest_with_kept_files()
+        served = (await self.leader.entries.base(self.known, self._origin)).schema
+        present = await in_steps(writes_in(copy.contents, copy.catalog.schema, copy.file, kept, served))
+        present.withdrawn, present.were_filled = revived, filled
+        earlier = self._set_aside_after(self._origin, through=self.known.version)
+        return [present, *[SetAside.decode(await self.leader.blobs.get(each)) for each in earlier]]
+
+    async def _latest_with_kept_files(self) -> tuple[Serving, dict[Space, Catalog]]:
         latest = self._version(self.known.version)
         files = {
             each: await self._files.stored(each, latest.number) for each in (latest.file, *latest.kept_files)
         }
         kept = {space: files[each] for space, each in _by_space(latest.kept_files).items()}
-        copy = await self.leader.entries.as_serving(self.known, latest.number, files[latest.file])
-        served = (await self.leader.entries.base(self.known, self._origin)).schema
-        present = await in_steps(writes_in(copy.contents, copy.catalog.schema, copy.file, kept, served))
-        present.withdrawn, present.were_filled = revived, filled
-        earlier = self._set_aside_after(self._origin, through=latest.number)
-        return [present, *[SetAside.decode(await self.leader.blobs.get(each)) for each in earlier]]
+        return await self.leader.entries.as_serving(self.known, latest.number, files[latest.file]), kept
 
     async def _serving(self) -> tuple[int, Catalog] | None:
         number = self._stranded_in or self._replaced_behind_a_pause

@@ -27,6 +27,6 @@ reviving     which rows and arguments only a held version has given, and nobody 
 ```
 """
 
-from tasuki.entries.merging.all_spaces import merge, writes_in
+from tasuki.entries.merging.all_spaces import merge, ranks_in, writes_in
 
-__all__ = ["merge", "writes_in"]
+__all__ = ["merge", "ranks_in", "writes_in"]

@@ -4,9 +4,9 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.comparing import file_rows, written_rows
+from tasuki.entries.comparing import file_rows, has_ranks, kept_order, written_rows
 from tasuki.entries.contents import MOST_BYTES, Contents
-from tasuki.entries.edits import Edit, Merged, Mode, SetAside
+from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import Space
 from tasuki.entries.merging import shortcuts
@@ -15,7 +15,7 @@ from tasuki.entries.merging.job import Job
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import without_written_arguments
 from tasuki.entries.merging.stranded import Stranded
-from tasuki.entries.merging.undoing import Undoing, stranded_in
+from tasuki.entries.merging.undoing import Undoing, stranded_in, with_returned_rows
 from tasuki.entries.packed import size_bytes_of
 from tasuki.entries.rows import Items, Steps, rows_in, spaces_of
 from tasuki.entries.schema import Schema
@@ -27,11 +27,13 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
         edit = yield from without_written_arguments(edit, latest.schema, contents, edit.serving)
     of_held = [part for each in edit.saved for part in each.parts[1:]] if edit.mode is Mode.UNDO else []
     edit = replace(edit, saved=(*edit.saved, *of_held))  # An earlier undo may have passed over versions too.
+    edit = replace(edit, undone=(yield from with_returned_rows(edit, latest.schema)))
     base: dict[Space, Items] = {}
     merged = Merged(Catalog(edit.given.schema, base), SetAside(latest.schema, {}), edit.given)
     job, stranded = Job(latest, contents, edit, merged, base), None
     if edit.serving and edit.mode is not Mode.REPLACE:
-        job.completing = Undoing([*edit.undone, (yield from stranded_in(edit.serving, job.origin))], merged)
+        undone = [*edit.undone, (yield from stranded_in(edit.serving, job.origin))]
+        job.completing = Undoing(undone, merged, edit.ranked_by)
         if edit.mode is Mode.UNDO:
             job.undoing = job.completing
         else:
@@ -72,6 +74,19 @@ def writes_in(
         if differences := (yield from written_rows(present, before, schema, space, served)):
             writes[space] = differences
     return SetAside(schema, writes)
+
+
+def ranks_in(version: Serving, kept: Mapping[Space, Catalog]) -> Steps[SetAside]:
+    """Return the `ranks` that an edit of a version would note. `kept` is as for `writes_in`."""
+    schema, ranks = version.catalog.schema, {}
+    for space in spaces_of(schema):
+        if has_ranks(schema, space):
+            present = yield from rows_in(version.contents.spaces, schema, space)
+            file = yield from file_rows(
+                kept.get(space, version.file), schema, space, needs_room=space not in kept
+            )
+            ranks[space] = yield from kept_order(present, file)
+    return SetAside(schema, {}, ranks=ranks)
 
 
 def _merge_space(job: Job, space: Space, from_serving: FromServing) -> Steps[None]:

@@ -38,7 +38,7 @@ class Job:
         self.new_spaces = dict.fromkeys(spaces_of(self.schema))
         self.served_schema = edit.serving.catalog.schema if edit.serving and edit.is_held else None
         self.follower = Follower(self.origin, self.schema, drops_arguments=edit.mode is Mode.UNDO)
-        self.undoing = self.completing = Undoing(edit.undone, merged)
+        self.undoing = self.completing = Undoing(edit.undone, merged, edit.ranked_by)
         """The writes that come back, and those that only give rows their lost arguments."""
         self.judged: dict[Space, Differences] = {}
         """The writes to each space that was merged row by row, if the origin does not serve."""

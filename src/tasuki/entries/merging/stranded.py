@@ -91,7 +91,7 @@ class Stranded:
             with contextlib.suppress(CannotFollowError):
                 own_key = self._to_latest.key(space, key, present)
                 if is_noted(self._main.edit.completed, space, own_key, present.get(own_key)):
-                    found.incomplete[own_key] = Original(self._job.follower, row.body, set()), row.rates
+                    found.incomplete[own_key] = Original(self._job.follower, key, row.body, set()), row.rates
 
     def _find_rows_beneath(
         self, found: FromServing, space: Space, writes: Differences, before: Rows, present: Rows

@@ -1,11 +1,12 @@
 """Brings back what edits have set aside.
 
 What comes back is just what went: a whole row, or only the rates or arguments of a row that stayed. It comes
-back once, and never over a later write.
+back once, and never over a later write. **What an undo leaves out of a row, that undo sets aside**, whether
+the row stayed or has just come back.
 """
 
 import contextlib
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -20,7 +21,7 @@ from tasuki.entries.comparing import (
     originals_of,
     written_rows,
 )
-from tasuki.entries.edits import Merged, Returned, Serving, SetAside
+from tasuki.entries.edits import Edit, Merged, Returned, Serving, SetAside
 from tasuki.entries.filling import filled_in, note_filled, parameter_name, parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
@@ -42,6 +43,7 @@ from tasuki.p4.key_conversion import CannotFollowError
 
 Convert = Callable[[bytes, Row | None, Container[str], Original | None, Follower], tuple[bytes, Row | None]]
 """As `Conversion.row`."""
+_Key = tuple[Space, bytes]
 
 
 class Trimming:
@@ -70,6 +72,63 @@ class Trimming:
         )
 
 
+class _LeftOut:
+    """Sets aside the rows of one space that come back into `schema` without their rates or some arguments."""
+
+    def __init__(self, own: SetAside, schema: Schema, space: Space) -> None:
+        self._own, self._schema, self._space = own, schema, space
+        self._by_origin: dict[int, tuple[Trimming, SetAside]] = {}
+
+    def note(self, origin: Schema, key: bytes, row: Row, filled: set[str]) -> None:
+        space = self._space
+        if id(origin) not in self._by_origin:
+            self._by_origin[id(origin)] = Trimming(origin, self._schema, space), SetAside(origin, {})
+        trimming, part = self._by_origin[id(origin)]
+        if not (trimming and trimming.trims(row, filled)):
+            return
+        if not part.writes:
+            self._own.of_returned.append(part)
+        part.writes.setdefault(space, {})[key] = row
+        part.trimmed.setdefault(space, {})[key] = True
+        if filled:
+            note_filled(part.were_filled.setdefault(space, {}), filled, key, row.body)
+
+
+def with_returned_rows(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
+    """Return an edit's `undone`, each undo preceded by what it left out of the rows that it brought back.
+
+    A row that was withdrawn again has never come back, so nothing was left out of it.
+    """
+    found, step, schema = list[SetAside](), items.Step(ITEMS_IN_A_STEP), edit.given.schema
+    if not any(each.of_returned for each in edit.undone):
+        return list(edit.undone)
+
+    def followed(source: Schema, keys: Mapping[Space, Iterable[bytes]]) -> Steps[dict[_Key, _Key]]:
+        follower, new_keys = Follower(source, schema), {}
+        for space in keys.keys() & set(spaces_of(schema)):
+            for key in keys[space]:
+                if step.is_full_after(None):
+                    yield
+                with contextlib.suppress(CannotFollowError):
+                    new_keys[space, key] = space, follower.key(space, key)
+        return new_keys
+
+    withdrawn = set((yield from followed(origin, edit.revived)).values())
+    for each in edit.undone:
+        for part in each.of_returned:
+            keys = (yield from followed(part.schema, part.writes)) if withdrawn else {}
+            standing = {
+                space: {key: row for key, row in rows.items() if keys.get((space, key)) not in withdrawn}
+                for space, rows in part.writes.items()
+            }
+            found.append(replace(part, writes=standing))
+        found.append(each)
+        if withdrawn and each.returned:
+            withdrawn -= set((yield from followed(each.returned.schema, each.returned.keys)).values())
+        withdrawn |= set((yield from followed(each.schema, each.withdrawn)).values())
+    return found
+
+
 def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
     """Return the stranded writes as if one edit had set them aside. That edit may be forgotten by now."""
     schema, kept = serving.catalog.schema, set(spaces_of(latest))
@@ -89,18 +148,21 @@ def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
 class Undoing:
     """Puts what the `undone` edits have set aside, the latest first, into the rows of a `merged` version."""
 
-    def __init__(self, undone: Sequence[SetAside], merged: Merged) -> None:
+    def __init__(self, undone: Sequence[SetAside], merged: Merged, ranked_by: Sequence[SetAside]) -> None:
+        self._ranked_by = ranked_by
         self._undone = [part for each in undone for part in each.parts]
         self._merged, self._schema = merged, merged.catalog.schema
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def touches(self, space: Space) -> bool:
         parts = (part for each in self._undone for part in (each.writes, each.withdrawn, each.ranks))
-        return any(space in part for part in parts)
+        return any(space in part for part in parts) or bool(
+            self._ranked_by and has_ranks(self._schema, space)
+        )
 
     def restored_order(self, space: Space, file: Rows) -> Steps[list[bytes]]:
         """Return the restored version's `kept_order`. The first edit that changed it has noted it."""
-        for each in (*reversed(self._undone), self._merged.set_aside):
+        for each in self._ranked_by or (*reversed(self._undone), self._merged.set_aside):
             if space in each.ranks:
                 keys = yield from self.followed_keys(space, each.schema, each.ranks[space], file)
                 return list(keys.values())
@@ -148,7 +210,7 @@ class Undoing:
         """Reapply the writes that fit. A row that is `written`, or is back already, gets only rates."""
         capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
         met, own, parameters = set[bytes](), self._merged.set_aside, parameters_of(self._schema, space)
-        is_ranked = has_ranks(self._schema, space)
+        is_ranked, left_out = has_ranks(self._schema, space), _LeftOut(own, self._schema, space)
         for set_aside, writes in (yield from self._owed(space, file)):
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
             trimmed, were_filled = set_aside.trimmed.get(space, {}), set_aside.were_filled.get(space, {})
@@ -177,6 +239,12 @@ class Undoing:
                     elif not (new_row and new_key not in rows and len(rows) >= capacity):
                         written.add(new_key)
                         self._put(rows, new_key, new_row)
+                        if row and original:
+                            as_written = Row(row.order, original.body)
+                            left_out.note(original.follower.origin, original.key, as_written, filled)
+                        if row:
+                            own_filled = filled_in(were_filled, key, row.body)
+                            left_out.note(set_aside.schema, key, row, own_filled)
                         if differs_from_file(new_row, file.get(new_key), is_ranked=is_ranked):
                             note_row(own.revived, space, new_key, new_row)
                             note_row(own.spared, space, new_key, new_row)

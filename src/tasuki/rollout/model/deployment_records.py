@@ -84,6 +84,8 @@ class Version:
     """The last of the forgotten versions just after it of which `forgotten_set_aside` gives an account."""
     forgotten_set_aside: tuple[tuple[int, str], ...] = ()
     """The number and the `set_aside` of each of those versions that had one, which an undo to it needs."""
+    ranked_by: tuple[str, ...] = ()
+    """If it was passed over, the blobs that have the order of its rows, the earliest first."""
 
     @property
     def submitted(self) -> str:
@@ -92,9 +94,8 @@ class Version:
     @property
     def blobs(self) -> set[str]:
         documents = self.document, self.submitted, self.file, *self.kept_files
-        return {*documents, *self.set_aside_by_number.values(), self.given_presets or "", *self.row_texts} - {
-            ""
-        }
+        for_undos = *self.set_aside_by_number.values(), *self.ranked_by, self.given_presets or ""
+        return {*documents, *for_undos, *self.row_texts} - {""}
 
     @property
     def set_aside_by_number(self) -> dict[int, str]:
@@ -120,6 +121,8 @@ class EntriesChange:
     kept_files: KeptFiles = field(default_factory=dict)
     strands_writes: bool = False
     disputed: DisputedNumbers = ()
+    last_ranks: str = ""
+    """If it passes over versions, the blob with the order of the last one's rows."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -57,13 +57,17 @@ def number_after(deployment: Deployment, version: Version) -> int:
     return (deployment.reverted_version if is_before_a_restore else version.number) + 1
 
 
-def pass_over(state: State, deployment: str, origin: int) -> list[Version]:
+def pass_over(state: State, deployment: str, origin: int, last_ranks: str) -> list[Version]:
     """Record in a draft that the latest version starts from `origin`, and return the versions in between.
 
-    Those have discarded no row after all, so an undo must bring none back.
+    Those have discarded no row after all, so an undo must bring none back. **Each keeps the record of
+    its rows' order**, which the versions after it have noted, and `last_ranks` for the last of them.
     """
     since = [each for each in _kept(state, deployment) if each.number >= origin]
     for version, following in pairwise(since):
+        if last_ranks and version.number > origin and not version.ranked_by:
+            later = set_aside_after(state, deployment, version.number, through=since[-2].number)
+            version = replace(version, ranked_by=(*reversed(later), last_ranks))
         state.versions[version_key(deployment, version.number)] = replace(
             version,
             set_aside=version.set_aside if version.number == origin else "",

@@ -202,7 +202,8 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
 
 def _without_the_saved_config(situation: Situation, edit: Edit, heritage: Heritage) -> State:
     """Finish an edit that replaces a saved config, or undoes held versions. An edit keeps set counts."""
-    epochs = {each.counter_epoch for each in pass_over(situation.state, edit.deployment, heritage.entries_of)}
+    passed_over = pass_over(situation.state, edit.deployment, heritage.entries_of, edit.entries.last_ranks)
+    epochs = {each.counter_epoch for each in passed_over}
     if edit.clears_arrays or edit.restores:  # An undo ends the saved config's counters with that config.
         return situation.state
     saved = sorted(epoch for epoch in epochs if epoch > heritage.counter_epoch)
