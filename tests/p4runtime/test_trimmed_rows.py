@@ -377,3 +377,18 @@ def test_an_undo_of_a_held_undo_takes_no_argument_from_it(new_switch, has_a_held
     client.restore(switch.name, 5)
     resume(switch)
     assert met(switch, 1).route == 15
+
+
+@pytest.mark.parametrize(("version", "expected"), [(5, 15), (7, 17)])
+def test_an_argument_of_an_undone_held_undo_comes_back_only_with_that_version(new_switch, version, expected):
+    switch = trimmed(new_switch)
+    client = switch.rig.client
+    switch.deploy(**PLAIN.keys(), keep_entries=False)
+    switch.deploy(**OFFSET_KEYS)
+    undo(switch, 3)
+    client.pause(switch.name)
+    for each in (2, 6, 6):
+        client.restore(switch.name, each)
+    resume(switch)
+    undo(switch, version)
+    assert met(switch, 1).route == expected

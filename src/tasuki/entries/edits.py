@@ -59,6 +59,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     """
     of_held: "SetAside | None" = None
     """For an undo of held versions, the rows of the last one that it trims, and in turn of earlier ones."""
+    is_given_back: bool = False
+    """For a part of `of_held`, whether only a held undo had given its rows what they lose."""
     of_returned: "list[SetAside]" = []
     """For an undo, the rows that it brought back without their rates or some arguments, as they were."""
     filled: dict[Space, Filled] = {}

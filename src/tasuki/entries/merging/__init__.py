@@ -19,6 +19,7 @@ conversion   a row as the new version would have it
 ranking      the order of rows of equal priority
 layout       the merged rows as a base and a log
 undoing      bringing back what edits have set aside
+trimming     the rates and arguments that rows have done without
 
 stranded     the writes that the version which serves has, and a held one lacks
 discards     how many of those the new version lacks too

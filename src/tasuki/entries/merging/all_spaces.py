@@ -15,7 +15,8 @@ from tasuki.entries.merging.job import Job
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import without_written_arguments
 from tasuki.entries.merging.stranded import Stranded
-from tasuki.entries.merging.undoing import Undoing, stranded_in, with_returned_rows
+from tasuki.entries.merging.trimming import given_back_and_written, undone_parts
+from tasuki.entries.merging.undoing import Undoing, stranded_in
 from tasuki.entries.packed import size_bytes_of
 from tasuki.entries.rows import Items, Steps, rows_in, spaces_of
 from tasuki.entries.schema import Schema
@@ -25,9 +26,10 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
     """Merge an edit into the `contents` of the latest version, which do not change."""
     if edit.serving:
         edit = yield from without_written_arguments(edit, latest.schema, contents, edit.serving)
-    of_held = [part for each in edit.saved for part in each.parts[1:]] if edit.mode is Mode.UNDO else []
-    edit = replace(edit, saved=(*edit.saved, *of_held))  # An earlier undo may have passed over versions too.
-    edit = replace(edit, undone=(yield from with_returned_rows(edit, latest.schema)))
+    of_held = list[SetAside]()
+    if edit.mode is Mode.UNDO:
+        saved, of_held = yield from _rows_of_held_versions(edit, latest.schema, contents)
+        edit = replace(edit, saved=saved, undone=(yield from undone_parts(edit, latest.schema)))
     base: dict[Space, Items] = {}
     merged = Merged(Catalog(edit.given.schema, base), SetAside(latest.schema, {}), edit.given)
     job, stranded = Job(latest, contents, edit, merged, base), None
@@ -46,8 +48,7 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
             yield from _merge_space(job, space, (yield from stranded.beside_the_latest(space)))
         elif not (yield from stranded.merge_alone(space)) and space in job.new_spaces:
             yield from _merge_space(job, space, FromServing())
-    if edit.saved and edit.mode is Mode.UNDO:
-        yield from job.undoing.keep_arguments_of([edit.saved[0], *of_held])
+    yield from job.undoing.keep_arguments_of(of_held)
     if edit.serving and edit.is_held and not merged.misfits:
         direct = job.straight_from(edit.serving, merged)
         for space in direct.old_spaces:
@@ -87,6 +88,19 @@ def ranks_in(version: Serving, kept: Mapping[Space, Catalog]) -> Steps[SetAside]
             )
             ranks[space] = yield from kept_order(present, file)
     return SetAside(schema, {}, ranks=ranks)
+
+
+def _rows_of_held_versions(
+    edit: Edit, serving: Schema, contents: Contents
+) -> Steps[tuple[list[SetAside], list[SetAside]]]:
+    """Return the written rows of the versions that an undo passes over, and the rows that it sets aside."""
+    written, last = list[SetAside](), list[SetAside]()
+    for each in edit.saved:
+        given_back, own = yield from given_back_and_written(each, edit, serving, contents)
+        written.append(own)
+        last = last or [own, given_back]
+    earlier = [part for each in edit.saved for part in each.parts[1:]]  # Of an earlier undo of held versions.
+    return [*written, *(part for part in earlier if not part.is_given_back)], [*last, *earlier]
 
 
 def _merge_space(job: Job, space: Space, from_serving: FromServing) -> Steps[None]:

@@ -25,7 +25,7 @@ from tasuki.entries.merging.held_writes import keys_written_while_held
 from tasuki.entries.merging.job import MOST_MISFITS_NAMED, Job
 from tasuki.entries.merging.layout import Followed
 from tasuki.entries.merging.reviving import is_noted, note_row
-from tasuki.entries.merging.undoing import Trimming
+from tasuki.entries.merging.trimming import Trimming
 from tasuki.entries.rows import Row, Rows, Steps, are_alike, is_a_meter, item_spaces, rates_table, rows_in
 from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 

@@ -1,12 +1,11 @@
 """Brings back what edits have set aside.
 
 What comes back is just what went: a whole row, or only the rates or arguments of a row that stayed. It comes
-back once, and never over a later write. **What an undo leaves out of a row, that undo sets aside**, whether
-the row stayed or has just come back.
+back once, and never over a later write.
 """
 
 import contextlib
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -21,20 +20,19 @@ from tasuki.entries.comparing import (
     originals_of,
     written_rows,
 )
-from tasuki.entries.edits import Edit, Merged, Returned, Serving, SetAside
-from tasuki.entries.filling import filled_in, note_filled, parameter_name, parameters_of
+from tasuki.entries.edits import Merged, Returned, Serving, SetAside
+from tasuki.entries.filling import filled_in, note_filled, parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
 from tasuki.entries.merging.reviving import note_row
+from tasuki.entries.merging.trimming import LeftOut, Trimming
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
-    SESSIONS,
     Row,
     Rows,
     Steps,
     are_alike,
     item_spaces,
-    rates_table,
     rows_in,
     spaces_of,
 )
@@ -43,90 +41,6 @@ from tasuki.p4.key_conversion import CannotFollowError
 
 Convert = Callable[[bytes, Row | None, Container[str], Original | None, Follower], tuple[bytes, Row | None]]
 """As `Conversion.row`."""
-_Key = tuple[Space, bytes]
-
-
-class Trimming:
-    """What the rows of a space that both versions have would lose on their way from `origin` to `schema`."""
-
-    def __init__(self, origin: Schema, schema: Schema, space: Space) -> None:
-        self._takes_rates = bool(rates_table(origin, space) and not rates_table(schema, space))
-        self._takes_rates |= bool(Follower(origin, schema).why_rates_are_lost(space))
-        old, new = ({} if space == SESSIONS else each.actions_of(space) for each in (origin, schema))
-        self._lost_parameters = {
-            action: {parameter_name(action, name) for name in lost}
-            for action in old.keys() & new.keys()
-            if (lost := {each.name for each in old[action]} - {each.name for each in new[action]})
-        }
-
-    def __bool__(self) -> bool:
-        return self._takes_rates or bool(self._lost_parameters)
-
-    def trims(self, row: Row, filled: Container[str] = ()) -> bool:
-        """To do without a `filled` argument, which nobody wrote, is no loss."""
-        if row.rates and self._takes_rates:
-            return True
-        calls = items.unpack_calls(items.decode_body(row.body).calls) if self._lost_parameters else ()
-        return any(
-            name not in filled for call in calls for name in self._lost_parameters.get(call.action, ())
-        )
-
-
-class _LeftOut:
-    """Sets aside the rows of one space that come back into `schema` without their rates or some arguments."""
-
-    def __init__(self, own: SetAside, schema: Schema, space: Space) -> None:
-        self._own, self._schema, self._space = own, schema, space
-        self._by_origin: dict[int, tuple[Trimming, SetAside]] = {}
-
-    def note(self, origin: Schema, key: bytes, row: Row, filled: set[str]) -> None:
-        space = self._space
-        if id(origin) not in self._by_origin:
-            self._by_origin[id(origin)] = Trimming(origin, self._schema, space), SetAside(origin, {})
-        trimming, part = self._by_origin[id(origin)]
-        if not (trimming and trimming.trims(row, filled)):
-            return
-        if not part.writes:
-            self._own.of_returned.append(part)
-        part.writes.setdefault(space, {})[key] = row
-        part.trimmed.setdefault(space, {})[key] = True
-        if filled:
-            note_filled(part.were_filled.setdefault(space, {}), filled, key, row.body)
-
-
-def with_returned_rows(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
-    """Return an edit's `undone`, each undo preceded by what it left out of the rows that it brought back.
-
-    A row that was withdrawn again has never come back, so nothing was left out of it.
-    """
-    found, step, schema = list[SetAside](), items.Step(ITEMS_IN_A_STEP), edit.given.schema
-    if not any(each.of_returned for each in edit.undone):
-        return list(edit.undone)
-
-    def followed(source: Schema, keys: Mapping[Space, Iterable[bytes]]) -> Steps[dict[_Key, _Key]]:
-        follower, new_keys = Follower(source, schema), {}
-        for space in keys.keys() & set(spaces_of(schema)):
-            for key in keys[space]:
-                if step.is_full_after(None):
-                    yield
-                with contextlib.suppress(CannotFollowError):
-                    new_keys[space, key] = space, follower.key(space, key)
-        return new_keys
-
-    withdrawn = set((yield from followed(origin, edit.revived)).values())
-    for each in edit.undone:
-        for part in each.of_returned:
-            keys = (yield from followed(part.schema, part.writes)) if withdrawn else {}
-            standing = {
-                space: {key: row for key, row in rows.items() if keys.get((space, key)) not in withdrawn}
-                for space, rows in part.writes.items()
-            }
-            found.append(replace(part, writes=standing))
-        found.append(each)
-        if withdrawn and each.returned:
-            withdrawn -= set((yield from followed(each.returned.schema, each.returned.keys)).values())
-        withdrawn |= set((yield from followed(each.schema, each.withdrawn)).values())
-    return found
 
 
 def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
@@ -149,8 +63,7 @@ class Undoing:
     """Puts what the `undone` edits have set aside, the latest first, into the rows of a `merged` version."""
 
     def __init__(self, undone: Sequence[SetAside], merged: Merged, ranked_by: Sequence[SetAside]) -> None:
-        self._ranked_by = ranked_by
-        self._undone = [part for each in undone for part in each.parts]
+        self._undone, self._ranked_by = undone, ranked_by
         self._merged, self._schema = merged, merged.catalog.schema
         self._step = items.Step(ITEMS_IN_A_STEP)
 
@@ -175,7 +88,7 @@ class Undoing:
         """
         last, seen = self._merged.set_aside, set[tuple[Space, bytes]]()
         for each in held:
-            kept = SetAside(each.schema, {}, were_filled=each.were_filled)
+            kept = SetAside(each.schema, {}, were_filled=each.were_filled, is_given_back=each.is_given_back)
             for space in each.writes.keys() & set(spaces_of(self._schema)):
                 trimming, filled = Trimming(each.schema, self._schema, space), each.were_filled.get(space, {})
                 for key, row in each.writes[space].items() if trimming else ():
@@ -210,7 +123,7 @@ class Undoing:
         """Reapply the writes that fit. A row that is `written`, or is back already, gets only rates."""
         capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
         met, own, parameters = set[bytes](), self._merged.set_aside, parameters_of(self._schema, space)
-        is_ranked, left_out = has_ranks(self._schema, space), _LeftOut(own, self._schema, space)
+        is_ranked, left_out = has_ranks(self._schema, space), LeftOut(own, self._schema, space)
         for set_aside, writes in (yield from self._owed(space, file)):
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
             trimmed, were_filled = set_aside.trimmed.get(space, {}), set_aside.were_filled.get(space, {})
