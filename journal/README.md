@@ -258,8 +258,6 @@ One that is *superseded in part* says at its top by what.
 
 [docs/known-issues.md](../docs/reference/known-issues.md) says what each means for a user.
 
-- [A row that returned without an argument can miss it in the next undo](bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md)
-- [A held version that was undone forgets the order of its rows](bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md)
 - [A rack that restarts unheard in a stop leaves a false gap](bugs/counts/an-unheard-restart-in-a-stop-leaves-a-false-gap.md)
 - [A slow step of the planner holds sweeps back](bugs/buffering/a-slow-step-holds-sweeps-back.md)
 - [A crash loses the counts that nobody has read](bugs/counts/a-crash-loses-unread-counts.md)

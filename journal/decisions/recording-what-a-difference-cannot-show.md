@@ -59,9 +59,27 @@ The models were made strict: `held_versions` excuses no argument, and also compa
 | A second undo of held versions dropped the arguments that the first had kept for them. | `one_switch` |
 | An undo to a held undo changed the order of revived rows. | the promise check's ledger |
 
-Six more differences were faults of `one_switch`'s model, which mirrors the merge rule by rule. The model that never hears of held versions is the better judge. One difference from it [is open](../bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md).
+Six more differences were faults of `one_switch`'s model, which mirrors the merge rule by rule. The model that never hears of held versions is the better judge.
+
+## What an undo destroyed
+
+Two faults outlasted those rules: [a returned row missed its argument](../bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md), and [an undone held version forgot its order](../bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md).
+Both broke one invariant: **a step that takes a fact away must record it, since a later undo may reach back only as far as that step.** Edits kept it, and undos did not.
+
+| an undo took away | and now records it in |
+|---|---|
+| the arguments and rates of a row that it brought back | `SetAside.of_returned` |
+| the notes of the held versions' orders, when it cleared what they had set aside | `Version.ranked_by`, which names those blobs, and one with the last held version's order |
+
+Seed 501 showed a third fault, which the first fix would only have hidden. An undo of held versions took all their arguments for written ones, even those that a held undo had given back.
+The notes of written arguments tell the two apart. A given-back argument is kept only for an undo to one of those held versions.
+
+| other option | why not |
+|---|---|
+| Each version stores its own order when it is made. | It adds a blob to every edit, and the versions of 0.6.0 would still need the notes. |
+| Refuse an undo to a version that was passed over, or past an undo that brought rows back. | The second is an ordinary undo, with no pause. Recording the facts breaks nobody. |
 
 ## What it did not do
 
-The merge is no shorter. Its 885 lines are now eight files by job in `entries/merging/`, with one object for each space, but `SetAside` has one field more.
-The order of rows is [still inferred](../bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md). A value set that several held versions discard is counted only by the first.
+The merge is no shorter. Its 885 lines are now several files by job in `entries/merging/`, with one object for each space, but `SetAside` has one field more.
+A version that 0.6.0 passed over has no record of its order. A value set that several held versions discard is counted only by the first.
