@@ -72,7 +72,8 @@ Both broke one invariant: **a step that takes a fact away must record it, since 
 | the notes of the held versions' orders, when it cleared what they had set aside | `Version.ranked_by`, which names those blobs, and one with the last held version's order |
 
 Seed 501 showed a third fault, which the first fix would only have hidden. An undo of held versions took all their arguments for written ones, even those that a held undo had given back.
-The notes of written arguments tell the two apart. A given-back argument is kept only for an undo to one of those held versions.
+The first fix knew those by the fingerprints that a held undo leaves, and seed 7005 then found an argument from a held *file*. So the question is turned round: an argument is written only if its write left a note.
+Any other is kept only for an undo to one of those held versions. Fingerprints still decide for rates, for rows that name members, and for versions that 0.6.0 held, since none has notes.
 
 | other option | why not |
 |---|---|

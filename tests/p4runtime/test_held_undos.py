@@ -130,3 +130,17 @@ def test_each_version_keeps_its_order_through_several_undos_of_held_versions(new
     had = {2: [c, b, a], 3: [b, a, c], 4: [b, a, c], 5: [a, b, c], 6: [c, b, a], 7: [b, a, c]}
     for version in (2, 4, 5, 2, 7, 3, 6):
         assert undo(switch, version) == had[version], version
+
+
+def test_an_argument_from_a_held_versions_file_makes_no_row_a_written_one(new_switch):
+    ranked = route(1, 11) | {"match": {"a": 1}, "priority": 1}
+    ranked["action_params"]["offset"] = 6
+    switch = new_switch(**PLAIN.keys(route(1, 12)))
+    switch.deploy(**PLAIN.keys(route(1, 11)))
+    write(switch, delete=[route(1)], insert=[route(1, 11)])
+    switch.rig.client.pause(switch.name)
+    shape = Shape(has_second_key=True, has_offset=True)
+    submit(switch, **shape.keys(ranked, added_params={"route": {"offset": 6}}))
+    undo(switch, 2)
+    resume(switch)
+    assert undo(switch, 1) == [route(1, 12)]

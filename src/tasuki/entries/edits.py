@@ -59,8 +59,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     """
     of_held: "SetAside | None" = None
     """For an undo of held versions, the rows of the last one that it trims, and in turn of earlier ones."""
-    is_given_back: bool = False
-    """For a part of `of_held`, whether only a held undo had given its rows what they lose."""
+    is_unwritten: bool = False
+    """For a part of `of_held`, whether nobody has written what its rows lose."""
     of_returned: "list[SetAside]" = []
     """For an undo, the rows that it brought back without their rates or some arguments, as they were."""
     filled: dict[Space, Filled] = {}
@@ -138,6 +138,8 @@ class Edit:
     """As in the `SetAside` of the version that it starts from, unless that serves."""
     held: Sequence[SetAside] = ()
     """For an undo that passes over held versions: see `held_writes.py`."""
+    has_notes: bool = True
+    """Whether all the arguments that were written to those versions have notes, which 0.6.0 did not make."""
     ranked_by: Sequence[SetAside] = ()
     """For an undo to a version that was passed over, what has its `ranks`, the earliest first."""
     revived: Mapping[Space, Differences] = field(default_factory=dict)

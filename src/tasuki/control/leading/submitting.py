@@ -447,6 +447,7 @@ class _Edit:
         files = dict(zip(others, found, strict=True))
         set_aside = [SetAside.decode(await blobs.get(each)) for each in undone]
         following = history.number_after(self.known, self._version(self._origin))
+        first_held = self.leader.state.versions.get(version_key(self.known.id, following), latest)
         passed_over = self._set_aside_after(following, through=self.known.version)
         saved = [SetAside.decode(await blobs.get(each)) for each in passed_over]
         next_file = given if has_its_own else files[file]
@@ -464,6 +465,7 @@ class _Edit:
             edit,
             is_held=self.heritage.is_held,
             held=await self._held_differences(revived, held.filled if held else {}),
+            has_notes=first_held.notes_arguments,
             ranked_by=[SetAside.decode(await blobs.get(each)) for each in self._ranked_by],
             kept={space: files[each] for space, each in _by_space(kept).items()},
             last_kept={space: files[each] for space, each in _by_space(last_kept).items()},

@@ -15,7 +15,7 @@ from tasuki.entries.merging.job import Job
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import without_written_arguments
 from tasuki.entries.merging.stranded import Stranded
-from tasuki.entries.merging.trimming import given_back_and_written, undone_parts
+from tasuki.entries.merging.trimming import undone_parts, unwritten_and_written
 from tasuki.entries.merging.undoing import Undoing, stranded_in
 from tasuki.entries.packed import size_bytes_of
 from tasuki.entries.rows import Items, Steps, rows_in, spaces_of
@@ -96,11 +96,11 @@ def _rows_of_held_versions(
     """Return the written rows of the versions that an undo passes over, and the rows that it sets aside."""
     written, last = list[SetAside](), list[SetAside]()
     for each in edit.saved:
-        given_back, own = yield from given_back_and_written(each, edit, serving, contents)
+        unwritten, own = yield from unwritten_and_written(each, edit, serving, contents)
         written.append(own)
-        last = last or [own, given_back]
+        last = last or [own, unwritten]
     earlier = [part for each in edit.saved for part in each.parts[1:]]  # Of an earlier undo of held versions.
-    return [*written, *(part for part in earlier if not part.is_given_back)], [*last, *earlier]
+    return [*written, *(part for part in earlier if not part.is_unwritten)], [*last, *earlier]
 
 
 def _merge_space(job: Job, space: Space, from_serving: FromServing) -> Steps[None]:

@@ -1,7 +1,7 @@
 """Keeps account of the rates and arguments that rows do without in a version that has no place for them.
 
 **What an undo leaves out of a row, that undo sets aside**, whether the row stayed or has just come back. What
-only a held undo gave back belongs to that version alone: no undo to another version finds it.
+a held version has and nobody wrote belongs to that version alone: no undo to another version finds it.
 """
 
 import contextlib
@@ -18,7 +18,7 @@ from tasuki.entries.items import Space
 from tasuki.entries.merging.reviving import fingerprint_of
 from tasuki.entries.rows import ITEMS_IN_A_STEP, SESSIONS, Row, Steps, rates_table, spaces_of
 from tasuki.entries.schema import Schema
-from tasuki.entries.written_arguments import notes_of
+from tasuki.entries.written_arguments import Arguments, arguments_in, notes_of, read_note
 from tasuki.p4.key_conversion import CannotFollowError
 
 _Key = tuple[Space, bytes]
@@ -88,7 +88,7 @@ def undone_parts(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
             gone = {key for key, new_key in keys.items() if new_key in withdrawn}
             parts.append(_split(part, gone)[1] if gone else part)
         has_passed_it_over = bool(edit.ranked_by) and each is edit.undone[-1]
-        parts += (part for part in each.parts if has_passed_it_over or not part.is_given_back)
+        parts += (part for part in each.parts if has_passed_it_over or not part.is_unwritten)
         if withdrawn and (returned := each.returned):
             withdrawn -= set((yield from _followed(returned.schema, returned.keys, schema)).values())
         if has_returned_rows:
@@ -96,28 +96,40 @@ def undone_parts(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
     return parts
 
 
-def given_back_and_written(
+def unwritten_and_written(
     saved: SetAside, edit: Edit, serving: Schema, contents: Contents
 ) -> Steps[tuple[SetAside, SetAside]]:
-    """Divide a held version's rows into those that are as a held undo gave them, and the others.
+    """Divide a held version's rows into those that a file or an undo has completed, and the written ones.
 
-    A write of the very same arguments has left a note in the `contents` of the version that serves.
+    Each argument that was written has a note in the `contents` of the version that serves. A row that has
+    rates, names a member or is older than the notes counts as written, unless it is as a held undo gave it.
     """
     follower, step, unwritten = Follower(saved.schema, serving), items.Step(ITEMS_IN_A_STEP), set[_Key]()
     for space, rows in saved.writes.items():
         given, notes = set[bytes](), contents.spaces.get(notes_of(space), {})
         for each in edit.held:
             given.update(each.completed.get(space, {}).values(), each.revived.get(space, {}).values())
-        for key, row in rows.items() if given else ():
+        for key, row in rows.items() if serving.can_hold(space) else ():
             if step.is_full_after(row.body if row else None):
                 yield
+            if row is None:
+                continue
+            needs_a_note = edit.has_notes and not (row.rates or items.sources_in(row.body))
+            if not (needs_a_note or fingerprint_of(row) in given):
+                continue
             with contextlib.suppress(CannotFollowError):
-                if row and fingerprint_of(row) in given and follower.key(space, key, notes) not in notes:
+                note = notes.get(follower.key(space, key, notes))
+                if not (note and _is_as_noted(saved.schema, space, row, read_note(note))):
                     unwritten.add((space, key))
     if not unwritten:
         return SetAside(saved.schema, {}), saved
-    given_back, written = _split(saved, unwritten)
-    return replace(given_back, is_given_back=True), written
+    own, written = _split(saved, unwritten)
+    return replace(own, is_unwritten=True), written
+
+
+def _is_as_noted(schema: Schema, space: Space, row: Row, written: Arguments) -> bool:
+    own = arguments_in(schema, space, items.value_of(0, row.body), written)
+    return all(own[name] == written[name] for name in own)
 
 
 def _split(whole: SetAside, keys: Container[_Key]) -> tuple[SetAside, SetAside]:

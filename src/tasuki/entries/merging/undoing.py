@@ -88,7 +88,7 @@ class Undoing:
         """
         last, seen = self._merged.set_aside, set[tuple[Space, bytes]]()
         for each in held:
-            kept = SetAside(each.schema, {}, were_filled=each.were_filled, is_given_back=each.is_given_back)
+            kept = SetAside(each.schema, {}, were_filled=each.were_filled, is_unwritten=each.is_unwritten)
             for space in each.writes.keys() & set(spaces_of(self._schema)):
                 trimming, filled = Trimming(each.schema, self._schema, space), each.were_filled.get(space, {})
                 for key, row in each.writes[space].items() if trimming else ():

@@ -84,6 +84,8 @@ class Version:
     """The last of the forgotten versions just after it of which `forgotten_set_aside` gives an account."""
     forgotten_set_aside: tuple[tuple[int, str], ...] = ()
     """The number and the `set_aside` of each of those versions that had one, which an undo to it needs."""
+    notes_arguments: bool = False
+    """Whether every write to it has left its notes: see `entries/written_arguments.py`."""
     ranked_by: tuple[str, ...] = ()
     """If it was passed over, the blobs that have the order of its rows, the earliest first."""
 

@@ -298,6 +298,7 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int) -
         kept_files=edit.entries.kept_files,
         strands_writes=edit.entries.strands_writes,
         disputed=edit.entries.disputed,
+        notes_arguments=True,
     )
     if edit.rejects:
         undone = version_key(edit.deployment, follows)
