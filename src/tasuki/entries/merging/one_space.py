@@ -88,19 +88,25 @@ class SpaceMerge:
         from_serving = self._from_serving
         return any((self._originals, self._written_while_held, from_serving.writes, from_serving.beneath))
 
-    def _uncover_writes(self, present: Rows, before: Rows) -> Steps[None]:
-        """A file that has not served makes no write its own. The serving file stands in for it there."""
+    def _uncover_writes(self, present: Rows, before: Rows) -> Steps[list[bytes]]:
+        """A file that has not served makes no write its own. The serving file stands in for it there.
+
+        Return the keys of those writes. The held version has set them aside, and now they have returned.
+        """
+        uncovered = []
         for key, (written, beneath) in self._from_serving.beneath.items():
             if self._job.step.is_full_after(None):
                 yield
             if not are_alike(present.get(key), before.get(key)):
                 continue
+            uncovered.append(key)
             if written and written.order >= FIRST_WRITTEN_ORDER > present[key].order:
                 present[key] = replace(present[key], order=written.order)
             if beneath:
                 before[key] = beneath
             else:
                 before.pop(key, None)
+        return uncovered
 
     def _take_back_what_an_undo_completed(self, present: Rows) -> Steps[Rows]:
         """Return the rows that have lost their rates by that, as they were."""
@@ -124,7 +130,7 @@ class SpaceMerge:
             as_read = (yield from rows_in(job.contents.spaces, job.origin, space)) if withdrawn else present
             if order := (yield from kept_order(as_read, before)):
                 self._own.ranks[space] = order
-        yield from self._uncover_writes(present, before)
+        uncovered = yield from self._uncover_writes(present, before)
         unrated = yield from self._take_back_what_an_undo_completed(present)
         writes = yield from written_rows(present, before, job.origin, space, job.served_schema)
         writes |= {key: present.get(key) for key in (*self._originals, *self._written_while_held)}
@@ -147,6 +153,8 @@ class SpaceMerge:
             written = {key for key, _ in followed.values()}
             yield from job.undoing.bring_back(space, rows, file, written, conversion.row)
         yield from self._add_writes_that_serve(rows, file)
+        returned = (followed[key][0] for key in uncovered if key in followed)
+        yield from job.undoing.note_returned(space, returned, rows, file)
         yield from self._set_aside(conversion, writes, followed, rows)
         if unrated and rates_table(job.schema, space):  # A later undo is to give those rates back after all.
             self._own.writes.setdefault(space, {}).update(unrated)
