@@ -191,6 +191,8 @@ class Change:
     written_offsets: dict[object, int] = field(default_factory=dict)
     last_file: dict[str, Table] | None = None
     """The latest version's, before the serving file has stood in for any of its rows."""
+    uncovered: set[tuple[str, object]] = field(default_factory=set)
+    """The table and the key of each write that a held file had made its own, and that returns."""
     judged: dict[str, Writes] = field(default_factory=dict)
     """The latest version's writes, once the change is made."""
 
@@ -214,6 +216,7 @@ class Change:
                 ]
                 file = latest.file[table]
                 if follows and does(new[0]) == does(latest.tables[table].get(key)) == does(file.get(key)):
+                    self.uncovered.add((table, key))
                     if row and row.order >= FIRST_INSERTED > latest.tables[table][key].order:
                         latest.tables[table][key] = new[0]
                     latest.file[table] = {k: each for k, each in (file | {key: new[1]}).items() if each}
@@ -433,6 +436,11 @@ class Change:
             if not is_undo:
                 raise RefusedError
             del rows[max(rows.keys() - file.keys(), key=lambda key: rows[key].order)]
+        for key in followed:
+            if (table, key) in self.uncovered and _is_written(
+                rows.get(key), file.get(key), version.is_ranked(table)
+            ):
+                returned.add(key)
         self._bring_back(table, rows, set(followed))
         version.returned[table] |= returned
         version.tables[table] = rows if self.keeps else self._ranked(table, rows)
