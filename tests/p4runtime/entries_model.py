@@ -436,11 +436,7 @@ class Change:
             if not is_undo:
                 raise RefusedError
             del rows[max(rows.keys() - file.keys(), key=lambda key: rows[key].order)]
-        for key in followed:
-            if (table, key) in self.uncovered and _is_written(
-                rows.get(key), file.get(key), version.is_ranked(table)
-            ):
-                returned.add(key)
+        returned |= self._uncovered_writes(table, followed, rows)
         self._bring_back(table, rows, set(followed))
         version.returned[table] |= returned
         version.tables[table] = rows if self.keeps else self._ranked(table, rows)
@@ -453,6 +449,11 @@ class Change:
             if not stays or key not in followed or key not in still_written:
                 aside[key] = row
         return aside
+
+    def _uncovered_writes(self, table: str, followed: Writes, rows: Table) -> set:
+        file, is_ranked = self.version.file[table], self.version.is_ranked(table)
+        keys = (key for key in followed if (table, key) in self.uncovered)
+        return {key for key in keys if _is_written(rows.get(key), file.get(key), is_ranked)}
 
     def _keep_what_serves(self, table: str, rows: Table) -> set:
         """A file that never served has discarded no write, and has made none its own."""
