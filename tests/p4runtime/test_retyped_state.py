@@ -1,5 +1,7 @@
 """Retyped state around pauses, undos and `accept_loss`. `test_meanings.py` has plain edits."""
 
+import copy
+import json
 import re
 
 import pytest
@@ -10,6 +12,7 @@ from tests.p4runtime.test_heritage import losses
 from tests.p4runtime.test_keeping import submit, undo, write
 from tests.p4runtime.test_meanings import MARK, RATES, ROW_KEY, Lab, Stored
 from tests.support.p4runtime import MODIFY
+from tests.support.programs import valued
 from tests.support.programs.retyped import BARE, CODES, PLAIN, SOURCE, VALUED, WITH_P4INFO, Variant, edited
 
 
@@ -211,3 +214,39 @@ def test_a_file_is_not_left_as_it_was_under_other_types(new_switch, edit, entrie
     assert losses(switch, **edited(edit).keys(), entries=entries) == [("data_loss", subject)]
     assert submit(switch, **edited("appended").keys(), entries=entries).version == 2
     assert submit(switch, **edited(edit).keys(), entries=entries, accept_loss=True).version == 3
+
+
+def test_a_removed_direct_counter_comes_back_only_to_its_own_table(new_switch):
+    def counting(table: str | None, size: int = 8) -> dict:
+        program = copy.deepcopy(PLAIN.keys()["program"])
+        counters = [each for each in program["counter_arrays"] if each["name"] not in ("Lab.one", "Lab.two")]
+        (one,) = (each for each in program["counter_arrays"] if each["name"] == "Lab.one")
+        program["counter_arrays"] = counters + [one | {"binding": table}] * bool(table)
+        for each in program["pipelines"][0]["tables"]:
+            if each["name"] in ("Lab.by_verdict", "Lab.by_delta"):
+                each |= {"with_counters": each["name"] == table, "max_size": size}
+        return {"program": program, "p4info": None, "entries": {}}
+
+    switch = new_switch(**counting("Lab.by_verdict"))
+    switch.deploy(**counting(None))
+    switch.deploy(**counting(None, size=9))
+    assert losses(switch, **counting("Lab.by_delta")) == [("data_loss", "Lab.one")]
+    switch.deploy(**counting("Lab.by_verdict"))
+    undo(switch, 2)
+    assert losses(switch, **counting("Lab.by_delta")) == [("data_loss", "Lab.one")]
+    switch.deploy(**counting("Lab.by_delta"), accept_loss=True)
+    switch.deploy(**counting("Lab.by_delta", size=9))
+
+
+def test_values_that_change_places_in_bare_json_are_refused_until_the_source_settles_it(new_switch):
+    def keys(version: str, *, is_bare: bool) -> dict:
+        return {"program": json.loads(valued.program(version, is_bare=is_bare)), "p4info": None}
+
+    switch = new_switch(**keys("first", is_bare=True))
+    row = {"table": "In.t", "match": {"k": 1}, "action_name": "In.mark", "action_params": {"b": 7}}
+    write(switch, insert=[row])
+    assert losses(switch, **keys("swapped", is_bare=True)) == [("data_loss", "In.t")]
+    switch.deploy(**keys("appended", is_bare=True))
+    for version in ("appended", "swapped"):
+        switch.deploy(**keys(version, is_bare=False))
+    assert switch.rig.client.entries(switch.name).table_entries == [row | {"match": {"k": 2}}]

@@ -6,6 +6,7 @@
 |---|---|
 | an enum in both versions | follows its member's name, and is lost if that member is gone |
 | perhaps an enum | is lost if it would have to change, or be lost, under any enum that it may be |
+| given members that have no names | is lost if it is one of them, and some code now gives it other numbers |
 | an enum without values in only one version | is lost |
 | signed in either version | keeps its value, and is lost if the new type lacks that value |
 | perhaps signed, and of another width | is lost if it has the narrower type's top bit, or a higher one |
@@ -18,7 +19,10 @@ same constants in it.
 from collections.abc import Iterator, Mapping
 from functools import cached_property
 
-from tasuki.p4.types.description import ERROR, Enum, Types, ValueType
+from msgspec.structs import replace
+
+from tasuki.digests import digest
+from tasuki.p4.types.description import ERROR, Enum, Types, UnnamedMembers, ValueType
 from tasuki.records import Record
 
 _ASK_FOR_THE_SOURCE = (
@@ -34,6 +38,8 @@ class Recoding(Record, frozen=True, omit_defaults=True, dict=True):
     each with its member's name, if it has one. They are lost only `for_doubt` if the holder may be no enum.
     `retyped` says why no number can follow. `signs` says whether the old and the new type are signed, with
     None for a sign that is unknown, and is given with `bits` only if the signs matter.
+    A recoding must differ from its reverse, or a table's keys would look unchanged. Where no member's name
+    sees to that, `origin` has a digest of the old members.
     """
 
     moved: tuple[tuple[int, int, str], ...] = ()
@@ -42,6 +48,7 @@ class Recoding(Record, frozen=True, omit_defaults=True, dict=True):
     retyped: str = ""
     bits: tuple[int, int] = (0, 0)
     signs: tuple[bool | None, bool | None] = (False, False)
+    origin: str = ""
 
     @cached_property
     def changed_members(self) -> dict[int, str]:
@@ -113,9 +120,11 @@ def recoding_between(
     members = _UNCHANGED
     if before.enums or after.enums:
         members = _of_members(old, new, before, after, keeps_unknown_members)
+    if members == _UNCHANGED and before.unnamed and after.unnamed:
+        members = _of_unnamed_members(before.unnamed, after.unnamed)
     if (signs := _signs(before, after, bits)) is None:
         return None if members == _UNCHANGED else members
-    return Recoding(members.moved, members.lost, members.for_doubt, members.retyped, bits, signs)
+    return replace(members, bits=bits, signs=signs)
 
 
 def why_rates_are_lost(old: Types, new: Types, meter: str, new_meter: str) -> str | None:
@@ -170,6 +179,23 @@ def _of_members(old: Types, new: Types, before: ValueType, after: ValueType, kee
         if name not in new.enums and not old.enums[name].has_values:  # JSON hides an enum that gets values.
             lost = {number: member for member, number in old.enums[name].numbers().items()} | lost
     return Recoding(lost=tuple(sorted(lost.items())), for_doubt=True) if lost else _UNCHANGED
+
+
+def _of_unnamed_members(before: UnnamedMembers, after: UnnamedMembers) -> Recoding:
+    """Assignments may be added or removed, and reordered under an enum whose quotes are the same."""
+    old, new = dict(before.by_action), dict(after.by_action)
+
+    def agrees(action: str) -> bool:
+        shorter, longer = sorted((old[action], new[action]), key=len)
+        rest = iter(longer)
+        is_reordered = before.declaration == after.declaration and sorted(shorter) == sorted(longer)
+        return is_reordered or all(number in rest for number in shorter)
+
+    if (before.is_listed and after.is_listed) or all(map(agrees, old.keys() & new.keys())):
+        return _UNCHANGED
+    numbers = {int(digits, 16) for each in (*old.values(), *new.values()) for digits in each}
+    lost = tuple((number, "") for number in sorted(numbers))
+    return Recoding(lost=lost, for_doubt=True, origin=digest(repr(before.by_action).encode())[:16])
 
 
 def _is_numbered_by_p4c(value: ValueType, types: Types) -> bool:
