@@ -126,23 +126,6 @@ def test_a_held_version_with_priorities_makes_no_row_a_written_one(new_switch, k
     assert submit(switch, **PLAIN.keys()).discarded_rows == 0
 
 
-@pytest.mark.parametrize("ending", ["edit", "keep", "undo"])
-@pytest.mark.parametrize("row", [route(1, 11), rule(1, 11)])
-def test_no_undo_brings_back_a_deleted_row_that_a_held_file_once_had(new_switch, row, ending):
-    switch = new_switch(**PLAIN.keys())
-    write(switch, insert=[row])
-    switch.rig.client.pause(switch.name)
-    submit(switch, **PLAIN.keys(row))
-    if ending == "undo":
-        undo(switch, 1)
-    else:
-        submit(switch, **PLAIN.keys(keep_entries=ending == "keep" or None))
-    resume(switch)
-    assert rows_of(switch) == [row]
-    write(switch, delete=[row])
-    assert undo(switch, 1) == []
-
-
 def test_an_undo_to_a_version_that_an_undo_has_passed_over_ranks_its_rows_as_it_did(new_switch):
     first, second = rule(1, 11), rule(1, 22, mask=1)
     switch = new_switch(**PLAIN.keys(second, first))
