@@ -75,6 +75,15 @@ Seed 501 showed a third fault, which the first fix would only have hidden. An un
 The first fix knew those by the fingerprints that a held undo leaves, and seed 7005 then found an argument from a held *file*. So the question is turned round: an argument is written only if its write left a note.
 Any other is kept only for an undo to one of those held versions. Fingerprints still decide for rates, for rows that name members, and for versions that 0.6.0 held, since none has notes.
 
+The runs were seeds 7000 to 7023. A third each were `held_versions` for 25 rounds, the same with only a parameter and two keys edited, and `one_switch` for 250 steps.
+
+| code | runs | failed |
+|---|---|---|
+| before | 24 | 2, seeds 7002 and 7005 |
+| after | 20, as time allowed | 0 |
+
+Seed 7005 guided a fix, so it is no fresh evidence. So few runs cannot show that no fault is left.
+
 | other option | why not |
 |---|---|
 | Each version stores its own order when it is made. | It adds a blob to every edit, and the versions of 0.6.0 would still need the notes. |
