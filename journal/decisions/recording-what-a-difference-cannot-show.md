@@ -59,9 +59,37 @@ The models were made strict: `held_versions` excuses no argument, and also compa
 | A second undo of held versions dropped the arguments that the first had kept for them. | `one_switch` |
 | An undo to a held undo changed the order of revived rows. | the promise check's ledger |
 
-Six more differences were faults of `one_switch`'s model, which mirrors the merge rule by rule. The model that never hears of held versions is the better judge. One difference from it [is open](../bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md).
+Six more differences were faults of `one_switch`'s model, which mirrors the merge rule by rule. The model that never hears of held versions is the better judge.
+
+## What an undo destroyed
+
+Two faults outlasted those rules: [a returned row missed its argument](../bugs/entries-and-cells/a-returned-row-can-miss-its-argument.md), and [an undone held version forgot its order](../bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md).
+Both broke one invariant: **a step that takes a fact away must record it, since a later undo may reach back only as far as that step.** Edits kept it, and undos did not.
+
+| an undo took away | and now records it in |
+|---|---|
+| the arguments and rates of a row that it brought back | `SetAside.of_returned` |
+| the notes of the held versions' orders, when it cleared what they had set aside | `Version.ranked_by`, which names those blobs, and one with the last held version's order |
+
+Seed 501 showed a third fault, which the first fix would only have hidden. An undo of held versions took all their arguments for written ones, even those that a held undo had given back.
+The first fix knew those by the fingerprints that a held undo leaves, and seed 7005 then found an argument from a held *file*. So the question is turned round: an argument is written only if its write left a note.
+Any other is kept only for an undo to one of those held versions. Fingerprints still decide for rates, for rows that name members, and for versions that 0.6.0 held, since none has notes.
+
+The runs were seeds 7000 to 7023. A third each were `held_versions` for 25 rounds, the same with only a parameter and two keys edited, and `one_switch` for 250 steps.
+
+| code | runs | failed |
+|---|---|---|
+| before | 24 | 2, seeds 7002 and 7005 |
+| after | 20, as time allowed | 0 |
+
+Seed 7005 guided a fix, so it is no fresh evidence. So few runs cannot show that no fault is left.
+
+| other option | why not |
+|---|---|
+| Each version stores its own order when it is made. | It adds a blob to every edit, and the versions of 0.6.0 would still need the notes. |
+| Refuse an undo to a version that was passed over, or past an undo that brought rows back. | The second is an ordinary undo, with no pause. Recording the facts breaks nobody. |
 
 ## What it did not do
 
-The merge is no shorter. Its 885 lines are now eight files by job in `entries/merging/`, with one object for each space, but `SetAside` has one field more.
-The order of rows is [still inferred](../bugs/entries-and-cells/an-undone-held-version-forgets-its-order.md). A value set that several held versions discard is counted only by the first.
+The merge is no shorter. Its 885 lines are now several files by job in `entries/merging/`, with one object for each space, but `SetAside` has one field more.
+A version that 0.6.0 passed over has no record of its order. A value set that several held versions discard is counted only by the first.

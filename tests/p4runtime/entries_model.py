@@ -55,6 +55,8 @@ class Version:
     """For an undo, the rows that had been set aside and are written rows again."""
     trimmed: Table = field(default_factory=dict)
     """For an undo, the written routes as they were before it did without their offsets."""
+    returned_with_offsets: Table = field(default_factory=dict)
+    """For an undo, the routes that it brought back without their written offsets, as they were."""
     kept_file: dict[str, Table] = field(default_factory=dict)
     """The earlier files' rows that it has kept. They stand in for its own file until it serves."""
     kept_from: dict[str, Table] = field(default_factory=dict)
@@ -189,6 +191,8 @@ class Change:
     written_offsets: dict[object, int] = field(default_factory=dict)
     last_file: dict[str, Table] | None = None
     """The latest version's, before the serving file has stood in for any of its rows."""
+    uncovered: set[tuple[str, object]] = field(default_factory=set)
+    """The table and the key of each write that a held file had made its own, and that returns."""
     judged: dict[str, Writes] = field(default_factory=dict)
     """The latest version's writes, once the change is made."""
 
@@ -212,6 +216,7 @@ class Change:
                 ]
                 file = latest.file[table]
                 if follows and does(new[0]) == does(latest.tables[table].get(key)) == does(file.get(key)):
+                    self.uncovered.add((table, key))
                     if row and row.order >= FIRST_INSERTED > latest.tables[table][key].order:
                         latest.tables[table][key] = new[0]
                     latest.file[table] = {k: each for k, each in (file | {key: new[1]}).items() if each}
@@ -287,6 +292,7 @@ class Change:
         if self.serving:
             self.latest = replace(self.latest, file=self.latest.file | self.latest.kept_file)
         self._withdraw()
+        self.version.returned_with_offsets = {}
         self.version.were_filled = self.latest.filled if self.serving else {}
         if self.serving and self.keeps is not False and self.undone is None:
             self._uncover_writes()
@@ -337,7 +343,12 @@ class Change:
 
     def _untrimmed(self, table: str, key, row: Row | None, undone: list[Version] | None = None) -> Row | None:
         """Return a written row with the offset that an undo took from it. The serving version may have it."""
-        earlier = [each.with_offsets for each in reversed((self.undone or ()) if undone is None else undone)]
+        earlier, is_withdrawn = [], key in self.version.withdrawn[ROUTES]
+        for place, each in reversed([*enumerate(self.undone or ())]):
+            if undone is None or place < len(undone):
+                earlier += [{} if is_withdrawn else each.returned_with_offsets, each.with_offsets]
+            is_withdrawn &= key not in each.returned[ROUTES]
+            is_withdrawn |= key in each.withdrawn[ROUTES]
         if undone is None and self.serving and self.serving.shape.has_offset and self.keeps is not False:
             earlier.append(self.serving.writes(ROUTES))
         if undone is None and self.version.passes_over:
@@ -425,6 +436,7 @@ class Change:
             if not is_undo:
                 raise RefusedError
             del rows[max(rows.keys() - file.keys(), key=lambda key: rows[key].order)]
+        returned |= self._uncovered_writes(table, followed, rows)
         self._bring_back(table, rows, set(followed))
         version.returned[table] |= returned
         version.tables[table] = rows if self.keeps else self._ranked(table, rows)
@@ -437,6 +449,11 @@ class Change:
             if not stays or key not in followed or key not in still_written:
                 aside[key] = row
         return aside
+
+    def _uncovered_writes(self, table: str, followed: Writes, rows: Table) -> set:
+        file, is_ranked = self.version.file[table], self.version.is_ranked(table)
+        keys = (key for key in followed if (table, key) in self.uncovered)
+        return {key for key in keys if _is_written(rows.get(key), file.get(key), is_ranked)}
 
     def _keep_what_serves(self, table: str, rows: Table) -> set:
         """A file that never served has discarded no write, and has made none its own."""
@@ -478,6 +495,8 @@ class Change:
                     if new and new.offset and (row.offset is None or were_filled.get(key) == does(row)):
                         new = new._replace(offset=version.added_offset or new.offset)
                         version.filled[key] = does(new)
+                    if new and row.offset and not new.offset and were_filled.get(key) != does(row):
+                        version.returned_with_offsets[key] = row
                     decided.add(key)
                     self.restored += does(new) != does(rows.pop(key, None))
                     rows.update({key: new} if new else {})
@@ -581,6 +600,7 @@ class Model:
         for passed_over in self.versions[len(self.versions) - version.passes_over :]:
             passed_over.set_aside = passed_over.shape, {table: {} for table in KEYS}
             passed_over.withdrawn = {table: {} for table in KEYS}
+            passed_over.returned_with_offsets = {}
             passed_over.returned = {table: set() for table in KEYS}
         if not self.held:
             self.written_while_held.clear()

@@ -19,6 +19,7 @@ conversion   a row as the new version would have it
 ranking      the order of rows of equal priority
 layout       the merged rows as a base and a log
 undoing      bringing back what edits have set aside
+trimming     the rates and arguments that rows have done without
 
 stranded     the writes that the version which serves has, and a held one lacks
 discards     how many of those the new version lacks too
@@ -27,6 +28,6 @@ reviving     which rows and arguments only a held version has given, and nobody 
 ```
 """
 
-from tasuki.entries.merging.all_spaces import merge, writes_in
+from tasuki.entries.merging.all_spaces import merge, ranks_in, writes_in
 
-__all__ = ["merge", "writes_in"]
+__all__ = ["merge", "ranks_in", "writes_in"]

@@ -4,9 +4,9 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from tasuki.entries.catalog import Catalog
-from tasuki.entries.comparing import file_rows, written_rows
+from tasuki.entries.comparing import file_rows, has_ranks, kept_order, written_rows
 from tasuki.entries.contents import MOST_BYTES, Contents
-from tasuki.entries.edits import Edit, Merged, Mode, SetAside
+from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
 from tasuki.entries.groups import MOST_GROUPS_BYTES, TOO_MANY_GROUPS
 from tasuki.entries.items import Space
 from tasuki.entries.merging import shortcuts
@@ -15,6 +15,7 @@ from tasuki.entries.merging.job import Job
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import without_written_arguments
 from tasuki.entries.merging.stranded import Stranded
+from tasuki.entries.merging.trimming import undone_parts, unwritten_and_written
 from tasuki.entries.merging.undoing import Undoing, stranded_in
 from tasuki.entries.packed import size_bytes_of
 from tasuki.entries.rows import Items, Steps, rows_in, spaces_of
@@ -25,13 +26,16 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
     """Merge an edit into the `contents` of the latest version, which do not change."""
     if edit.serving:
         edit = yield from without_written_arguments(edit, latest.schema, contents, edit.serving)
-    of_held = [part for each in edit.saved for part in each.parts[1:]] if edit.mode is Mode.UNDO else []
-    edit = replace(edit, saved=(*edit.saved, *of_held))  # An earlier undo may have passed over versions too.
+    of_held = list[SetAside]()
+    if edit.mode is Mode.UNDO:
+        saved, of_held = yield from _rows_of_held_versions(edit, latest.schema, contents)
+        edit = replace(edit, saved=saved, undone=(yield from undone_parts(edit, latest.schema)))
     base: dict[Space, Items] = {}
     merged = Merged(Catalog(edit.given.schema, base), SetAside(latest.schema, {}), edit.given)
     job, stranded = Job(latest, contents, edit, merged, base), None
     if edit.serving and edit.mode is not Mode.REPLACE:
-        job.completing = Undoing([*edit.undone, (yield from stranded_in(edit.serving, job.origin))], merged)
+        undone = [*edit.undone, (yield from stranded_in(edit.serving, job.origin))]
+        job.completing = Undoing(undone, merged, edit.ranked_by)
         if edit.mode is Mode.UNDO:
             job.undoing = job.completing
         else:
@@ -44,8 +48,7 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
             yield from _merge_space(job, space, (yield from stranded.beside_the_latest(space)))
         elif not (yield from stranded.merge_alone(space)) and space in job.new_spaces:
             yield from _merge_space(job, space, FromServing())
-    if edit.saved and edit.mode is Mode.UNDO:
-        yield from job.undoing.keep_arguments_of([edit.saved[0], *of_held])
+    yield from job.undoing.keep_arguments_of(of_held)
     if edit.serving and edit.is_held and not merged.misfits:
         direct = job.straight_from(edit.serving, merged)
         for space in direct.old_spaces:
@@ -72,6 +75,32 @@ def writes_in(
         if differences := (yield from written_rows(present, before, schema, space, served)):
             writes[space] = differences
     return SetAside(schema, writes)
+
+
+def ranks_in(version: Serving, kept: Mapping[Space, Catalog]) -> Steps[SetAside]:
+    """Return the `ranks` that an edit of a version would note. `kept` is as for `writes_in`."""
+    schema, ranks = version.catalog.schema, {}
+    for space in spaces_of(schema):
+        if has_ranks(schema, space):
+            present = yield from rows_in(version.contents.spaces, schema, space)
+            file = yield from file_rows(
+                kept.get(space, version.file), schema, space, needs_room=space not in kept
+            )
+            ranks[space] = yield from kept_order(present, file)
+    return SetAside(schema, {}, ranks=ranks)
+
+
+def _rows_of_held_versions(
+    edit: Edit, serving: Schema, contents: Contents
+) -> Steps[tuple[list[SetAside], list[SetAside]]]:
+    """Return the written rows of the versions that an undo passes over, and the rows that it sets aside."""
+    written, last = list[SetAside](), list[SetAside]()
+    for each in edit.saved:
+        unwritten, own = yield from unwritten_and_written(each, edit, serving, contents)
+        written.append(own)
+        last = last or [own, unwritten]
+    earlier = [part for each in edit.saved for part in each.parts[1:]]  # Of an earlier undo of held versions.
+    return [*written, *(part for part in earlier if not part.is_unwritten)], [*last, *earlier]
 
 
 def _merge_space(job: Job, space: Space, from_serving: FromServing) -> Steps[None]:

@@ -21,19 +21,18 @@ from tasuki.entries.comparing import (
     written_rows,
 )
 from tasuki.entries.edits import Merged, Returned, Serving, SetAside
-from tasuki.entries.filling import filled_in, note_filled, parameter_name, parameters_of
+from tasuki.entries.filling import filled_in, note_filled, parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import FIRST_WRITTEN_ORDER, Space
 from tasuki.entries.merging.reviving import note_row
+from tasuki.entries.merging.trimming import LeftOut, Trimming
 from tasuki.entries.rows import (
     ITEMS_IN_A_STEP,
-    SESSIONS,
     Row,
     Rows,
     Steps,
     are_alike,
     item_spaces,
-    rates_table,
     rows_in,
     spaces_of,
 )
@@ -42,32 +41,6 @@ from tasuki.p4.key_conversion import CannotFollowError
 
 Convert = Callable[[bytes, Row | None, Container[str], Original | None, Follower], tuple[bytes, Row | None]]
 """As `Conversion.row`."""
-
-
-class Trimming:
-    """What the rows of a space that both versions have would lose on their way from `origin` to `schema`."""
-
-    def __init__(self, origin: Schema, schema: Schema, space: Space) -> None:
-        self._takes_rates = bool(rates_table(origin, space) and not rates_table(schema, space))
-        self._takes_rates |= bool(Follower(origin, schema).why_rates_are_lost(space))
-        old, new = ({} if space == SESSIONS else each.actions_of(space) for each in (origin, schema))
-        self._lost_parameters = {
-            action: {parameter_name(action, name) for name in lost}
-            for action in old.keys() & new.keys()
-            if (lost := {each.name for each in old[action]} - {each.name for each in new[action]})
-        }
-
-    def __bool__(self) -> bool:
-        return self._takes_rates or bool(self._lost_parameters)
-
-    def trims(self, row: Row, filled: Container[str] = ()) -> bool:
-        """To do without a `filled` argument, which nobody wrote, is no loss."""
-        if row.rates and self._takes_rates:
-            return True
-        calls = items.unpack_calls(items.decode_body(row.body).calls) if self._lost_parameters else ()
-        return any(
-            name not in filled for call in calls for name in self._lost_parameters.get(call.action, ())
-        )
 
 
 def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
@@ -89,18 +62,20 @@ def stranded_in(serving: Serving, latest: Schema) -> Steps[SetAside]:
 class Undoing:
     """Puts what the `undone` edits have set aside, the latest first, into the rows of a `merged` version."""
 
-    def __init__(self, undone: Sequence[SetAside], merged: Merged) -> None:
-        self._undone = [part for each in undone for part in each.parts]
+    def __init__(self, undone: Sequence[SetAside], merged: Merged, ranked_by: Sequence[SetAside]) -> None:
+        self._undone, self._ranked_by = undone, ranked_by
         self._merged, self._schema = merged, merged.catalog.schema
         self._step = items.Step(ITEMS_IN_A_STEP)
 
     def touches(self, space: Space) -> bool:
         parts = (part for each in self._undone for part in (each.writes, each.withdrawn, each.ranks))
-        return any(space in part for part in parts)
+        return any(space in part for part in parts) or bool(
+            self._ranked_by and has_ranks(self._schema, space)
+        )
 
     def restored_order(self, space: Space, file: Rows) -> Steps[list[bytes]]:
         """Return the restored version's `kept_order`. The first edit that changed it has noted it."""
-        for each in (*reversed(self._undone), self._merged.set_aside):
+        for each in self._ranked_by or (*reversed(self._undone), self._merged.set_aside):
             if space in each.ranks:
                 keys = yield from self.followed_keys(space, each.schema, each.ranks[space], file)
                 return list(keys.values())
@@ -113,7 +88,7 @@ class Undoing:
         """
         last, seen = self._merged.set_aside, set[tuple[Space, bytes]]()
         for each in held:
-            kept = SetAside(each.schema, {}, were_filled=each.were_filled)
+            kept = SetAside(each.schema, {}, were_filled=each.were_filled, is_unwritten=each.is_unwritten)
             for space in each.writes.keys() & set(spaces_of(self._schema)):
                 trimming, filled = Trimming(each.schema, self._schema, space), each.were_filled.get(space, {})
                 for key, row in each.writes[space].items() if trimming else ():
@@ -148,7 +123,7 @@ class Undoing:
         """Reapply the writes that fit. A row that is `written`, or is back already, gets only rates."""
         capacity = self._schema.capacity(item_spaces(self._schema, space)[0])
         met, own, parameters = set[bytes](), self._merged.set_aside, parameters_of(self._schema, space)
-        is_ranked = has_ranks(self._schema, space)
+        is_ranked, left_out = has_ranks(self._schema, space), LeftOut(own, self._schema, space)
         for set_aside, writes in (yield from self._owed(space, file)):
             follower = Follower(set_aside.schema, self._schema, drops_arguments=True)
             trimmed, were_filled = set_aside.trimmed.get(space, {}), set_aside.were_filled.get(space, {})
@@ -177,6 +152,12 @@ class Undoing:
                     elif not (new_row and new_key not in rows and len(rows) >= capacity):
                         written.add(new_key)
                         self._put(rows, new_key, new_row)
+                        if row and original:
+                            as_written = Row(row.order, original.body)
+                            left_out.note(original.follower.origin, original.key, as_written, filled)
+                        if row:
+                            own_filled = filled_in(were_filled, key, row.body)
+                            left_out.note(set_aside.schema, key, row, own_filled)
                         if differs_from_file(new_row, file.get(new_key), is_ranked=is_ranked):
                             note_row(own.revived, space, new_key, new_row)
                             note_row(own.spared, space, new_key, new_row)
