@@ -134,8 +134,9 @@ class Node:
         if link is Link.UP:
             self.noted.append(("cut",))
             for entry in self.entries.values():
-                self._forget_leaves(entry, _on(peer, entry.hops))
                 entry.vacated -= _on(peer, entry.sources)
+                if self._planted is Planted.A_CUT_ENDS_A_LEAVE:
+                    self._forget_leaves(entry, _on(peer, entry.hops))
         if link not in (Link.AWAY, Link.GONE):
             self.links[peer] = Link.DOWN
 

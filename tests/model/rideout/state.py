@@ -32,6 +32,7 @@ class Planted(enum.Enum):
     FORGETS_THE_COMMIT = enum.auto()
     FORGETS_ITS_COUNTS = enum.auto()
     DEAF_WHILE_LEAVING = enum.auto()
+    A_CUT_ENDS_A_LEAVE = enum.auto()
     A_CUT_VACATES = enum.auto()
     VACATED_OUTLASTS_A_PROMISE = enum.auto()
     IGNORES_A_LATE_REBIND = enum.auto()

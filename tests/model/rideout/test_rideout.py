@@ -27,6 +27,13 @@ EMPTIED = (
         "a hears from o suspended",
     ),
 )
+S_SEALED = (
+    "s is told to leave",
+    "a hears from s",
+    "i hears from a",
+    "a hears from i",
+    "s hears from a vacated",
+)
 BACK = (*EMPTIED, "a is reprogrammed", "a takes its tags back")
 REBOUND_TO_I = (
     *BACK,
@@ -66,6 +73,11 @@ def test_walks_through_outages_commits_and_failures_keep_the_promises(routes, ou
     assert not outcome.violation, outcome
 
 
+def test_a_flow_stays_on_its_backup_if_a_cut_hides_that_a_switch_has_sealed():
+    outcome = search(advance(RideOut(TWO_IN_A_ROW, "s", **ONE_CUT), *S_SEALED, "a cut s"))
+    assert not outcome.violation, outcome
+
+
 def test_no_steps_go_round_in_a_circle():
     """The other tests judge the states at rest, and so rely on the nodes' coming to rest."""
     model = RideOut(BYPASS, "a", packets=1, withdrawals=1)
@@ -101,6 +113,7 @@ PLANTED = {
     Planted.LAST_RESORT_ON_RETURN: (world.STALLED, LONG_BACKUP, "as", {}, BACK),
     Planted.FORGETS_ITS_COUNTS: (world.MISCOUNTED, BYPASS, "a", {}, ()),
     Planted.DEAF_WHILE_LEAVING: (world.NEVER_EMPTY, BYPASS, "a", ONE_CUT, ()),
+    Planted.A_CUT_ENDS_A_LEAVE: (world.NEEDS_A_LEADER, TWO_IN_A_ROW, "s", ONE_CUT, S_SEALED),
     Planted.A_CUT_VACATES: (
         *(world.NEEDS_A_LEADER, LONG_BACKUP, "as", ONE_CUT),
         (*BACK, "i admits", "s is told to leave", "b cut s", "s hears from b"),
