@@ -87,6 +87,7 @@ One that is *superseded in part* says at its top by what.
 - [A holder goes on by the arbiter's vote, and does not wait for a leader](decisions/fail-over-with-and-without-a-leader.md)
 - [Marks: order at a register, with no clock](decisions/marks.md)
 - [Order at a port after a failure](decisions/order-after-a-failure.md)
+- [Refusals that came too late, or never ended](decisions/refusals-that-come-late-or-never-end.md)
 - [Order at a port that moves, or whose rack restarts](decisions/order-at-a-port.md)
 - [Late packets: keep them from being overtaken across generations](decisions/late-packets.md)
 - [Order by flow, and where order and no loss cannot both hold](decisions/order-by-flow.md)
@@ -230,6 +231,7 @@ One that is *superseded in part* says at its top by what.
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
+- [Fresh seeds after order at a port](runs/fresh-seeds-after-order-at-a-port.md)
 
 ## Bugs
 
