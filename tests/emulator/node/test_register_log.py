@@ -5,14 +5,16 @@ import os
 import shutil
 import stat
 
+import msgspec
 import pytest
 
+from tasuki.emulator.engine import append_to_ring
 from tasuki.emulator.node.register_log import core, files
 from tasuki.errors import ConflictError
+from tasuki.forwarding.machine.custody.log import Membership
 from tasuki.forwarding.snapshots import OrderId
 from tests.emulator.node.test_orders import write
 from tests.support.graphs import COUNT, alone, stateful
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import until
 
 HOLDERS = "bd"
@@ -119,6 +121,23 @@ async def test_a_damaged_log_is_known_to_lack_writes(counting, tmp_path):
     assert not (await after_a_crash(rig, "b", damage))[1]
 
 
+def test_no_damage_to_the_ring_is_replayed_or_goes_unnoticed(tmp_path):
+    name, records = bytes(files.NAME_BYTES), [Membership(f"register {number}") for number in range(3)]
+    files.LogFile.draft(tmp_path, name, 0, ()).take_the_place()
+    ring, ends = files.ring_on_disk(tmp_path, name, 0), []
+    for record in records:
+        append_to_ring(ring, msgspec.msgpack.encode(record))
+        ends.append(files.end_of(ring))
+    assert files.read(tmp_path) == ((), records, True)
+    first = len(ring) - files.RING_BYTES
+    flips = [(at, ring[at] ^ 1 << at % 8) for at in (*range(24), *range(first, first + ends[-1]))]
+    for at, damaged in [*flips, (0, ends[0])]:
+        sound, ring[at] = ring[at], damaged
+        _, found, is_whole = files.read(tmp_path)
+        assert found == (records if is_whole else records[: len(found)])
+        ring[at] = sound
+
+
 @pytest.mark.parametrize("is_mended", [False, True])
 async def test_a_full_disk_stops_no_packet_and_no_write_is_answered(counting, monkeypatch, is_mended):
     def refuse(descriptor: int, data: bytes, write=os.write) -> int:
@@ -141,9 +160,12 @@ async def test_a_full_disk_stops_no_packet_and_no_write_is_answered(counting, mo
     assert await after_a_crash(rig, "b") == (40, True)
 
 
-@known_issue("A holder with no gate logs its writes at its next tick, after their packets have left.")
-async def test_a_holder_with_no_standby_has_every_shown_write_after_a_crash(start_rig, tmp_path):
+@pytest.mark.parametrize("ring_bytes", [files.RING_BYTES, 500, 20], ids=["roomy", "full", "too small"])
+async def test_a_holder_with_no_standby_has_every_shown_write_after_a_crash(
+    start_rig, tmp_path, monkeypatch, ring_bytes
+):
+    monkeypatch.setattr(files, "RING_BYTES", ring_bytes)
     rig = await start_rig(disks=tmp_path)
     await rig.flip(alone(1, "b", deliver_to=rig.deliver_to))
-    await counted(rig, 20)
-    expect_once_mended(await after_a_crash(rig, "b") == (20, True))
+    await counted(rig, 100)
+    assert await after_a_crash(rig, "b") == (100, True)
