@@ -120,13 +120,15 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
 def _with_last_counts(situation: Situation, node: str, report: NodeReport) -> Tally:
     """Complete the tally of a boot that has ended. Add later boots that were never heard to the totals.
 
-    A restore counts the packets of the routes that it ends by itself, and so takes only the counters.
+    A restore counts the packets of the routes that it ends by itself. So it takes only the counters, unless
+    it still awaits this rack's final counts.
     """
     state = situation.state
     if ended := last_counts.unheard(state.tallies[node], report):
         take_last_counters(state, node, ended[0])
     tally = state.tallies[node]
-    if tally.stand_ins or not ended:
+    stand_ins = map(state.generations.get, tally.stand_ins.values())
+    if not (ended and all(each and node in each.unheard for each in stand_ins)):
         return structs.replace(tally, recovered_boots=())
     for never_heard in ended[1:]:
         _count_lost_strays(state, node, never_heard.strays)

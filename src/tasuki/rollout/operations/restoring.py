@@ -183,8 +183,11 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
         if deployment.target is None:
             continue
         if gone:
-            _book_unreported_entries(situation.state, ended, gone)
-            why = f"The last counts of {in_words(gone)} were lost in a restore."
+            uncounted = {rack for rack in gone if not _has_left_its_counts(situation, rack)}
+            _book_unreported_entries(situation.state, ended, uncounted)
+            why = f"A restore came while {in_words(gone)} had no process."
+            if uncounted:
+                why = f"The last counts of {in_words(uncounted)} were lost in a restore."
             accounts.report_count_gap(situation, deployment.id, why)
         lost = 0 if any(map(situation.up, ended.unheard)) else _unexplained_packets(situation, deployment.id)
         settlement.fear_losses(situation.state, deployment.id, lost, crashed=gone)
@@ -194,6 +197,12 @@ def _has_lost_its_counts(situation: Situation, rack: str, before: State) -> bool
     if rack in situation.observed.dead or rack not in situation.fabric.endpoints:
         return True
     return rack in before.tallies and before.tallies[rack].boot != situation.state.tallies[rack].boot
+
+
+def _has_left_its_counts(situation: Situation, rack: str) -> bool:
+    """Say whether a rack that has just restarted has reported the last counts of its earlier process."""
+    tally = situation.state.tallies.get(rack, Tally())
+    return rack not in situation.observed.dead and bool(tally.recovered_boots)
 
 
 def _has_dropped_routes_before(situation: Situation, rack: str, ended: Generation) -> bool:
