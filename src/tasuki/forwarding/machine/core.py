@@ -178,7 +178,9 @@ class NodeMachine(Inspection):
             self._once_admitted.append((number, dict(generation.admitted)))
         generation.runners.clear()
         generation.digests.clear()
-        # The vertices point back at the generation, and would keep its banks until a collection.
+        # Vertices and gates point back at their owners, and would keep the banks until a collection.
+        for vertex in generation.vertices:
+            vertex.gate = None
         generation.vertices.clear()
         self._note_change()
 
