@@ -1,6 +1,7 @@
 """A whole cluster under checked traffic, through edits and a drain. It exits 1 unless no packet suffered.
 
 python -m benchmarks.packets.line_rate WORKLOAD --pps 1000000 --seconds 300 --edits 100 --drain random
+python -m benchmarks.packets.line_rate WORKLOAD --seconds 60 --edits 20 --drain random --breakdown
 python -m benchmarks.packets.line_rate WORKLOAD --ramp 500000 1000000 1500000
 python -m benchmarks.packets.line_rate WORKLOAD --pps 1500000 --flows 1000000 --fill 1000
 python -m benchmarks.packets.line_rate WORKLOAD --tenant lb-00 --declared 2000000 --edits 0
@@ -21,6 +22,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from benchmarks.packets import breakdown
 from tasuki import api
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Account, EditOutcome, Exercise
@@ -37,8 +39,8 @@ class Meter:
     """The cores that each role has used since the last reading."""
 
     def __init__(self, cluster: RunningCluster, traffic: Traffic) -> None:
-        self._roles = {process.pid: str(process.role) for process in cluster.processes().values()}
-        self._roles |= dict.fromkeys(traffic.pids, "generator")
+        self.roles = {process.pid: str(process.role) for process in cluster.processes().values()}
+        self.roles |= dict.fromkeys(traffic.pids, "generator")
         self._ticks: dict[tuple[int, str], int] = {}
         self._earlier = self._read()
 
@@ -52,7 +54,7 @@ class Meter:
 
     def _read(self) -> tuple[float, Counter[str]]:
         ticks: Counter[str] = Counter()
-        for pid, role in self._roles.items():
+        for pid, role in self.roles.items():
             with contextlib.suppress(OSError):  # It has been killed.
                 self._ticks[pid, role] = cpu_ticks(pid)
                 if role in ("switch", "endpoint"):
@@ -144,15 +146,30 @@ def drain(exercise: Exercise, case: Path, after_s: float, hold_s: float) -> str:
     time.sleep(after_s)
     started = time.monotonic()
     exercise.client.drain("line-rate", api.MaintenanceRequest.model_validate_json(case.read_bytes()))
-    while (answer := exercise.client.maintenance("line-rate")).state == "draining":
-        if time.monotonic() > started + DRAIN_PATIENCE_S:
+    left_s: dict[str, float] = {}
+    while True:
+        answer, taken_s = exercise.client.maintenance("line-rate"), time.monotonic() - started
+        left_s = dict.fromkeys(answer.drained, taken_s) | left_s
+        if answer.state != "draining" or taken_s > DRAIN_PATIENCE_S:
             break
         time.sleep(0.25)
-    outcome = f"{answer.state}, {len(answer.drained)} switches out after {time.monotonic() - started:.1f} s"
+    departures = breakdown.describe_departures(list(left_s.values()))
+    outcome = f"{answer.state}, {len(answer.drained)} switches out after {taken_s:.1f} s ({departures})"
     print("drain:", outcome, flush=True)
     time.sleep(hold_s)
     exercise.client.undrain("line-rate")
     return outcome
+
+
+def watch_threads(meter: Meter, seconds: float) -> list[str]:
+    """Describes each third of the run. A drain begins with the second."""
+    start, lines = time.monotonic(), []
+    earlier = breakdown.sample(meter.roles)
+    for third in (1, 2, 3):
+        time.sleep(max(0, start + seconds * third / 3 - time.monotonic()))
+        before, earlier = earlier, breakdown.sample(meter.roles)
+        lines.append(breakdown.describe_threads(f"third {third}", before, earlier))
+    return lines
 
 
 def kill(cluster: RunningCluster, exercise: Exercise, victim: str, after_s: float) -> None:
@@ -177,7 +194,8 @@ def hold(
         by_deployment[version.name].append(
             (start + options.seconds * (number + 1) / (len(edits) + 2), version)
         )
-    with ThreadPoolExecutor(len(by_deployment) + len(options.kill) + 1) as pool:
+    with ThreadPoolExecutor(len(by_deployment) + len(options.kill) + 2) as pool:
+        watching = options.breakdown and pool.submit(watch_threads, meter, options.seconds)
         editing = [pool.submit(edit_on_time, exercise, traffic, timed) for timed in by_deployment.values()]
         case = options.workload / "maintenance" / f"{options.drain}.json"
         draining = options.drain and pool.submit(
@@ -191,7 +209,12 @@ def hold(
     for future in killing:
         future.result()
     outcomes = [outcome for future in editing for outcome in future.result()]
-    return [*describe_edits(exercise, outcomes), *([f"drain: {draining.result()}"] if draining else [])]
+    return [
+        *(watching.result() if watching else ()),
+        *breakdown.describe_phases(exercise.client, by_deployment),
+        *describe_edits(exercise, outcomes),
+        *([f"drain: {draining.result()}"] if draining else ()),
+    ]
 
 
 def describe_edits(exercise: Exercise, outcomes: list[EditOutcome]) -> list[str]:
@@ -282,6 +305,7 @@ def main() -> None:
         choices=["switch", "leader"],
         help="in turn; the switch is the busiest",
     )
+    parser.add_argument("--breakdown", action="store_true", help="say what each kind of thread did")
     parser.add_argument("--store", choices=["sqlite", "etcd"], default="sqlite")
     parser.add_argument("--processes", type=int, help="of the generator")
     parser.add_argument("--state", type=Path, help="keep the cluster's folder and logs here")

@@ -1,0 +1,94 @@
+"""Where a run's time goes: by kind of thread, by an edit's phase, and by a drain's switch."""
+
+import os
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from benchmarks.main_job.summary import quantile
+from tasuki.client import Client
+
+_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+_LEAST_SHOWN_CORES = 0.05
+_NODES = ("switch", "endpoint")
+
+
+class Spent(NamedTuple):
+    """One thread's seconds so far. The kernel's are mostly sending, receiving and waking."""
+
+    kind: str
+    computing_s: float
+    kernel_s: float
+    awaiting_a_core_s: float
+
+
+class Sample(NamedTuple):
+    at_s: float
+    threads: Mapping[str, Spent]
+    disk_s: float
+    """How long any thread of the machine has waited for a disk."""
+
+
+def sample(roles: Mapping[int, str]) -> Sample:
+    """Read the threads of these processes, and of their children, whose role is `role+`."""
+    threads = dict(thread for pid, role in roles.items() for thread in _threads(pid, role, roles))
+    waited_us = Path("/proc/pressure/io").read_text().split()[4].removeprefix("total=")
+    return Sample(time.monotonic(), threads, int(waited_us) / 1e6)
+
+
+def _threads(pid: int, role: str, known: Mapping[int, str]) -> Iterator[tuple[str, Spent]]:
+    with suppress(OSError):  # The process has ended.
+        for folder in Path(f"/proc/{pid}/task").iterdir():
+            thread = folder.name
+            name, _, rest = (folder / "stat").read_text().rpartition(")")
+            user, kernel, reaped_user, reaped_kernel = map(int, rest.split()[11:15])
+            kind = role
+            if role in _NODES:
+                kind = f"{role} datapath" if name.endswith("(datapath") else "nodes' Python"
+            waited_s = int((folder / "schedstat").read_text().split()[1]) / 1e9
+            yield thread, Spent(kind, user / _TICKS_PER_S, kernel / _TICKS_PER_S, waited_s)
+            if thread == str(pid):
+                children = role.removesuffix("+") + "+"
+                yield f"{pid}+", Spent(children, reaped_user / _TICKS_PER_S, reaped_kernel / _TICKS_PER_S, 0)
+                for child in set(map(int, (folder / "children").read_text().split())) - known.keys():
+                    yield from _threads(child, children, known)
+
+
+def describe_threads(title: str, before: Sample, after: Sample) -> str:
+    """For each kind of thread: the cores that computed, those in the kernel, and the threads awaiting one."""
+    window_s, sums = after.at_s - before.at_s, defaultdict[str, Counter[int]](Counter)
+    for thread, (kind, *now_s) in after.threads.items():
+        _, *then_s = before.threads.get(thread, (kind, 0, 0, 0))
+        for column, (now, then) in enumerate(zip(now_s, then_s, strict=True)):
+            sums[kind][column] += (now - then) / window_s
+    shown = [
+        f"{kind} {cores[0]:.1f}/{cores[1]:.1f}/{cores[2]:.1f}"
+        for kind, cores in sorted(sums.items())
+        if cores.total() >= _LEAST_SHOWN_CORES
+    ]
+    disk = (after.disk_s - before.disk_s) / window_s
+    return f"{title}, {window_s:.0f} s, user/kernel/queued: {', '.join(shown)}; disk {disk:.0%}"
+
+
+def describe_phases(client: Client, deployments: Iterable[str]) -> Iterator[str]:
+    """The phases of the edits that reprogrammed a switch, as the leader recorded them."""
+    edits = [
+        version.phases_s
+        for name in deployments
+        for version in client.versions(name)
+        if version.version > 1 and "flip" in version.phases_s and version.phases_s["reprogram"]
+    ]
+    if edits:
+        spreads = (f"{phase} {_spread([1000 * edit[phase] for edit in edits], 0)}" for phase in edits[0])
+        yield f"{len(edits)} edits of tables, ms p50/p90/last: {', '.join(spreads)}"
+
+
+def describe_departures(left_s: Sequence[float]) -> str:
+    return f"s p50/p90/last {_spread(left_s, 1)}" if left_s else "none left"
+
+
+def _spread(values: Sequence[float], digits: int) -> str:
+    return "/".join(f"{quantile(values, share):.{digits}f}" for share in (0.5, 0.9, 1))
