@@ -79,7 +79,7 @@ def describe_phases(client: Client, deployments: Iterable[str]) -> Iterator[str]
         version.phases_s
         for name in deployments
         for version in client.versions(name)
-        if version.version > 1 and "flip" in version.phases_s and version.phases_s["reprogram"]
+        if version.number > 1 and "flip" in version.phases_s and version.phases_s["reprogram"]
     ]
     if edits:
         spreads = (f"{phase} {_spread([1000 * edit[phase] for edit in edits], 0)}" for phase in edits[0])
