@@ -73,7 +73,9 @@ Both broke one invariant: **a step that takes a fact away must record it, since 
 
 Seed 501 showed a third fault, which the first fix would only have hidden. An undo of held versions took all their arguments for written ones, even those that a held undo had given back.
 The first fix knew those by the fingerprints that a held undo leaves, and seed 7005 then found an argument from a held *file*. So the question is turned round: an argument is written only if its write left a note.
-Any other is kept only for an undo to one of those held versions. Fingerprints still decide for rates, for rows that name members, and for versions that 0.6.0 held, since none has notes.
+Any other is kept only for an undo to one of those held versions. Rows with rates, and rows that name members, were at first left to the fingerprints, since they have no notes of their own. A write of only the rates then made a held file's argument a written one: 9 went live in place of 5.
+They need no exception. Rates can be written only if the serving version has their meter, so that version has them all, and a member has its own note. No fault was found for members.
+What 0.6.0 held has no notes at all. Such a row is set aside as `is_doubted`, and an undo that would put its argument live in another version is refused.
 
 The runs were seeds 7000 to 7023. A third each were `held_versions` for 25 rounds, the same with only a parameter and two keys edited, and `one_switch` for 250 steps.
 

@@ -35,6 +35,8 @@ class Original(NamedTuple):
     body: bytes
     filled: set[str]
     """The parameters whose values nobody wrote."""
+    is_doubted: bool = False
+    """Whether its other arguments may be from a held file, and not from a write."""
 
 
 class EarlierRows(NamedTuple):
@@ -43,6 +45,7 @@ class EarlierRows(NamedTuple):
     schema: Schema
     writes: Differences
     filled: Filled
+    is_doubted: bool = False
 
 
 def file_rows(file: Catalog, schema: Schema, space: Space, *, needs_room: bool = True) -> Steps[Rows]:
@@ -143,7 +146,7 @@ def originals_of(
     """
     found: dict[bytes, Original | None] = {}
     step = items.Step(ITEMS_IN_A_STEP)
-    for number, (schema, writes, were_filled) in enumerate((*needed, *optional)):
+    for number, (schema, writes, were_filled, is_doubted) in enumerate((*needed, *optional)):
         copying, whole = Follower(schema, edit.origin, drops_arguments=True), Follower(schema, edit.origin)
         onward = Follower(schema, edit.schema, drops_arguments=number >= len(needed))
         for key, row in writes.items():
@@ -155,7 +158,7 @@ def originals_of(
                 if row and copy and copy.body == copying.body(space, own_key, row.body):
                     filled = filled_in(were_filled, key, row.body)
                     if not _can_follow(whole, space, own_key, row.body, filled):
-                        found.setdefault(own_key, Original(onward, key, row.body, filled))
+                        found.setdefault(own_key, Original(onward, key, row.body, filled, is_doubted))
                     elif number < len(needed):
                         found.setdefault(own_key, None)
     return {key: original for key, original in found.items() if original}

@@ -61,6 +61,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
     """For an undo of held versions, the rows of the last one that it trims, and in turn of earlier ones."""
     is_unwritten: bool = False
     """For a part of `of_held`, whether nobody has written what its rows lose."""
+    is_doubted: bool = False
+    """For a part of `of_held`, whether that is unknown, since 0.6.0 held the version and made no notes."""
     of_returned: "list[SetAside]" = []
     """For an undo, the rows that it brought back without their rates or some arguments, as they were."""
     filled: dict[Space, Filled] = {}
@@ -91,7 +93,8 @@ class SetAside(msgspec.Struct, omit_defaults=True):
         return [self, *(self.of_held.parts if self.of_held else ())]
 
     def rows_of(self, space: Space) -> EarlierRows:
-        return EarlierRows(self.schema, self.writes.get(space, {}), self.were_filled.get(space, {}))
+        writes, filled = self.writes.get(space, {}), self.were_filled.get(space, {})
+        return EarlierRows(self.schema, writes, filled, self.is_doubted)
 
     @classmethod
     def decode(cls, blob: bytes) -> "SetAside":

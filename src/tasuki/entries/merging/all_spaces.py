@@ -15,7 +15,7 @@ from tasuki.entries.merging.job import Job
 from tasuki.entries.merging.one_space import FromServing, SpaceMerge
 from tasuki.entries.merging.reviving import without_written_arguments
 from tasuki.entries.merging.stranded import Stranded
-from tasuki.entries.merging.trimming import undone_parts, unwritten_and_written
+from tasuki.entries.merging.trimming import by_author, undone_parts
 from tasuki.entries.merging.undoing import Undoing, stranded_in
 from tasuki.entries.packed import size_bytes_of
 from tasuki.entries.rows import Items, Steps, rows_in, spaces_of
@@ -96,9 +96,9 @@ def _rows_of_held_versions(
     """Return the written rows of the versions that an undo passes over, and the rows that it sets aside."""
     written, last = list[SetAside](), list[SetAside]()
     for each in edit.saved:
-        unwritten, own = yield from unwritten_and_written(each, edit, serving, contents)
-        written.append(own)
-        last = last or [own, unwritten]
+        parts = yield from by_author(each, edit, serving, contents)
+        written += (part for part in parts if not part.is_unwritten)
+        last = last or parts
     earlier = [part for each in edit.saved for part in each.parts[1:]]  # Of an earlier undo of held versions.
     return [*written, *(part for part in earlier if not part.is_unwritten)], [*last, *earlier]
 

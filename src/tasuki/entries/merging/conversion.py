@@ -9,11 +9,15 @@ from msgspec.structs import replace
 
 from tasuki.entries import items
 from tasuki.entries.comparing import Original
+from tasuki.entries.documents import describe
+from tasuki.entries.filling import parameters_of
 from tasuki.entries.following import Follower
 from tasuki.entries.items import Space
 from tasuki.entries.merging.job import Job
-from tasuki.entries.rows import Row, Rows, are_alike
+from tasuki.entries.rows import Row, Rows, are_alike, item_spaces
+from tasuki.entries.schema import Schema
 from tasuki.entries.updates import Rejection
+from tasuki.entries.written_arguments import arguments_in
 from tasuki.p4.key_conversion import CannotFollowError, MeaningLostError
 
 
@@ -59,6 +63,8 @@ class Conversion:
             if new_key not in file:
                 raise CannotFollowError("the program no longer has it")
             return new_key, replace(file[new_key], rates=row.rates, cell=row.cell)
+        if original and original.is_doubted:
+            self._refuse_doubted_arguments(original, follower.origin)
         follower, written = (original.follower, original.body) if original else (follower, row.body)
         body = follower.body(space, new_key, written, filled)
         if items.sources_in(body):
@@ -68,6 +74,14 @@ class Conversion:
                 raise MeaningLostError(why) if why else CannotFollowError(resolved.message)
             body = resolved
         return new_key, row if body is row.body else replace(row, body=body)
+
+    def _refuse_doubted_arguments(self, original: Original, origin: Schema) -> None:
+        job, space, held = self.job, self.space, original.follower.origin
+        taken = parameters_of(job.schema, space) - parameters_of(origin, space) - original.filled
+        if arguments_in(held, space, items.value_of(0, original.body), taken):
+            entity = items.unpack(item_spaces(held, space)[0], original.key, original.body, held.tables)
+            why = "it was held by a release that did not record whether a write or a file gave its arguments"
+            job.note_misfit(f"{describe(entity, held)}: {why}")
 
     def file_has_changed(self, key: bytes) -> bool:
         """Say whether the new file has another row than the last one, for a key of the origin."""

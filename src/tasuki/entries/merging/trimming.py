@@ -88,7 +88,10 @@ def undone_parts(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
             gone = {key for key, new_key in keys.items() if new_key in withdrawn}
             parts.append(_split(part, gone)[1] if gone else part)
         has_passed_it_over = bool(edit.ranked_by) and each is edit.undone[-1]
-        parts += (part for part in each.parts if has_passed_it_over or not part.is_unwritten)
+        if has_passed_it_over:  # The restored version has the arguments that it had, whoever gave them.
+            parts += (replace(part, is_doubted=False) for part in each.parts)
+        else:
+            parts += (part for part in each.parts if not part.is_unwritten)
         if withdrawn and (returned := each.returned):
             withdrawn -= set((yield from _followed(returned.schema, returned.keys, schema)).values())
         if has_returned_rows:
@@ -96,15 +99,14 @@ def undone_parts(edit: Edit, origin: Schema) -> Steps[list[SetAside]]:
     return parts
 
 
-def unwritten_and_written(
-    saved: SetAside, edit: Edit, serving: Schema, contents: Contents
-) -> Steps[tuple[SetAside, SetAside]]:
-    """Divide a held version's rows into those that a file or an undo has completed, and the written ones.
+def by_author(saved: SetAside, edit: Edit, serving: Schema, contents: Contents) -> Steps[list[SetAside]]:
+    """Divide a held version's rows into the written ones, and those that a file or an undo has completed.
 
-    Each argument that was written has a note in the `contents` of the version that serves. A row that has
-    rates, names a member or is older than the notes counts as written, unless it is as a held undo gave it.
+    Each argument that was written has a note in the `contents` of the version that serves, which also has all
+    written rates. A row that is older than the notes may be either, unless it is as a held undo gave it.
     """
-    follower, step, unwritten = Follower(saved.schema, serving), items.Step(ITEMS_IN_A_STEP), set[_Key]()
+    follower, step = Follower(saved.schema, serving), items.Step(ITEMS_IN_A_STEP)
+    unwritten, doubted = set[_Key](), set[_Key]()
     for space, rows in saved.writes.items():
         given, notes = set[bytes](), contents.spaces.get(notes_of(space), {})
         for each in edit.held:
@@ -112,19 +114,17 @@ def unwritten_and_written(
         for key, row in rows.items() if serving.can_hold(space) else ():
             if step.is_full_after(row.body if row else None):
                 yield
-            if row is None:
-                continue
-            needs_a_note = edit.has_notes and not (row.rates or items.sources_in(row.body))
-            if not (needs_a_note or fingerprint_of(row) in given):
-                continue
             with contextlib.suppress(CannotFollowError):
                 note = notes.get(follower.key(space, key, notes))
-                if not (note and _is_as_noted(saved.schema, space, row, read_note(note))):
-                    unwritten.add((space, key))
-    if not unwritten:
-        return SetAside(saved.schema, {}), saved
-    own, written = _split(saved, unwritten)
-    return replace(own, is_unwritten=True), written
+                if row and not (note and _is_as_noted(saved.schema, space, row, read_note(note))):
+                    (unwritten if edit.has_notes or fingerprint_of(row) in given else doubted).add(
+                        (space, key)
+                    )
+    if not (unwritten or doubted):
+        return [saved]
+    of_no_writer, rest = _split(saved, unwritten)
+    of_either, written = _split(rest, doubted)
+    return [written, replace(of_either, is_doubted=True), replace(of_no_writer, is_unwritten=True)]
 
 
 def _is_as_noted(schema: Schema, space: Space, row: Row, written: Arguments) -> bool:

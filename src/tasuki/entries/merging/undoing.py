@@ -88,7 +88,8 @@ class Undoing:
         """
         last, seen = self._merged.set_aside, set[tuple[Space, bytes]]()
         for each in held:
-            kept = SetAside(each.schema, {}, were_filled=each.were_filled, is_unwritten=each.is_unwritten)
+            kept = SetAside(each.schema, {}, were_filled=each.were_filled)
+            kept.is_unwritten, kept.is_doubted = each.is_unwritten, each.is_doubted
             for space in each.writes.keys() & set(spaces_of(self._schema)):
                 trimming, filled = Trimming(each.schema, self._schema, space), each.were_filled.get(space, {})
                 for key, row in each.writes[space].items() if trimming else ():
