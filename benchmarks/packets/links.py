@@ -28,7 +28,7 @@ import uvloop
 
 from tasuki.emulator.engine import connected_socket, listening_socket, receive_datagrams, send_datagrams
 from tasuki.emulator.node import Node
-from tasuki.emulator.node.load import MachineLoad
+from tasuki.emulator.node.hosts import Hosts
 from tasuki.fabric import Fabric, Port
 from tasuki.forwarding import Deliver, Entry, Forward, Hop, Ingress, NodeRoutes
 from tasuki.forwarding.packets import RECORD_HEADER, VXLAN_HEADER_BYTES, record
@@ -175,7 +175,7 @@ def main() -> None:
     parser.add_argument("--batch-ms", type=float)
     args = parser.parse_args()
     if args.batch_ms is not None:
-        MachineLoad.batch_interval_s = lambda *_: args.batch_ms / 1e3
+        Hosts._batch_interval_s = lambda *_: args.batch_ms / 1e3
     configure_logging("links")
     fabric, rng = clos(pods=args.pods, racks=14, planes=8, spines=15, mbps=10_000), random.Random(1)
     walks = [random_walk(fabric, rng) for _ in range(args.routes)]

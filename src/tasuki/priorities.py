@@ -10,13 +10,16 @@ a few cores altogether. That takes no privilege, and leaves the control plane a 
 """
 
 import contextlib
+import math
 import os
+from pathlib import Path
 
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 # One core in this many is kept from the nodes, up to the most that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
+_CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")
 
 _kept_cores: set[int] = set()
 
@@ -44,6 +47,16 @@ def become_host() -> None:
     with contextlib.suppress(PermissionError):
         os.nice(-_NODES_BEHIND_BY)
     os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
+
+
+def available_cores() -> int:
+    """Counts the cores that this process may use. A container may be given less time than it can see."""
+    cores = len(os.sched_getaffinity(0))
+    try:
+        quota, period = _CPU_QUOTA.read_text().split()
+        return min(cores, math.ceil(int(quota) / int(period)))
+    except (OSError, ValueError):
+        return cores
 
 
 def cores_for_nodes(cores: set[int]) -> set[int]:

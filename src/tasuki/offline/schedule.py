@@ -23,7 +23,7 @@ from tasuki.fabric import Refusal
 from tasuki.offline.jobs import Compiled, Job, run_job
 from tasuki.offline.plan import Plan, PlannedDeployment
 from tasuki.offline.tenant import Tenant
-from tasuki.offline.workers import Workers, available_cores
+from tasuki.offline.workers import Workers
 from tasuki.offline.workload import Deployment, Workload
 from tasuki.place import (
     Bookings,
@@ -43,6 +43,7 @@ from tasuki.place import (
 )
 from tasuki.place.hosts import Site, idle_share_is_low
 from tasuki.place.scraps import hosts_wanted, plan_carving
+from tasuki.priorities import available_cores
 from tasuki.split import Solver
 
 _ONLY_PASS = 0.7

@@ -6,34 +6,20 @@ each worker has a pipe of its own.
 """
 
 import gc
-import math
 import multiprocessing
-import os
 import signal
 from collections.abc import Iterator
 from contextlib import suppress
 from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
-from pathlib import Path
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Reason, Refusal
 from tasuki.offline.jobs import Done, Job, run_job
 
-_CPU_QUOTA = Path("/sys/fs/cgroup/cpu.max")
 _DIED = Refusal(
     (Reason("internal_error", "The process that was splitting died, perhaps for lack of memory."),)
 )
-
-
-def available_cores() -> int:
-    """Counts the cores that this process may use. A container may be given less time than it can see."""
-    cores = len(os.sched_getaffinity(0))
-    try:
-        quota, period = _CPU_QUOTA.read_text().split()
-        return min(cores, math.ceil(int(quota) / int(period)))
-    except (OSError, ValueError):
-        return cores
 
 
 class Workers:

@@ -10,7 +10,8 @@ import pytest
 
 from tasuki.emulator.datapath import Rate
 from tasuki.emulator.engine import Cells, NativeLoop, connected_socket, send_datagrams
-from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
+from tasuki.emulator.node.batching import LONGEST_BATCH_S
+from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.overload import Overload, heaviest, send_notices
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Policer, policer_of
 from tasuki.forwarding import NodeMachine, Phase
@@ -183,10 +184,10 @@ def test_a_limit_returns_to_just_under_what_was_carried_once_the_queue_has_gone(
 def test_batches_are_at_their_longest_for_a_while_after_a_node_has_starved():
     load = MachineLoad(0)
     load.note_starved(STEP_S, 0)
-    assert load.batch_interval_s(1e6, 0) < LONGEST_BATCH_S
+    assert load.least_batch_interval_s(0) < LONGEST_BATCH_S
     load.note_starved(1, 0)
-    assert load.batch_interval_s(1e6, 1) == LONGEST_BATCH_S
-    assert load.batch_interval_s(1e6, 10) < LONGEST_BATCH_S
+    assert load.least_batch_interval_s(1) == LONGEST_BATCH_S
+    assert load.least_batch_interval_s(10) < LONGEST_BATCH_S
 
 
 def test_a_port_that_sends_just_its_demand_earns_its_burst_back_within_a_minute():

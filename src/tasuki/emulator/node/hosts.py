@@ -20,22 +20,26 @@ import msgspec
 
 from tasuki.emulator.datapath import Datapath, TrafficClass
 from tasuki.emulator.engine import connected_socket, spread_datagrams
+from tasuki.emulator.node.batching import LONGEST_BATCH_S, MACHINE_RATES
 from tasuki.emulator.node.grown import GrownAnswerer
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
-from tasuki.emulator.node.load import LONGEST_BATCH_S, MachineLoad
+from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer_of
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
 from tasuki.forwarding.node import SHED_EXCESS, UNKNOWN_FATE, UNREAD_TRAINS
 from tasuki.forwarding.packets import record, split_records, vxlan_header
+from tasuki.priorities import available_cores
 from tasuki.wire.directory import DefaultSenders, Directory
 from tasuki.wire.keyring import edition_of
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
 from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
+# A rate that has doubled and passed this is looked at again soon, since other endpoints' may be rising too.
+_SURGE_PPS = 200
 # Every endpoint hears that cores are short. One with no excess to limit must not spend more of them on that.
 _UNINVOLVED_REST_S = 0.4
 _LOOK_AT_SENDERS_EVERY_S = 0.25
@@ -70,6 +74,7 @@ class Hosts:
         if addresses.vxlan is None:
             raise NotFoundError(f"{name} has no address for hosts.")
         self._directory, self._load = directory, load
+        self._device_id, self._cores, self._pps = addresses.device_id, available_cores(), 0.0
         self._machine, self._datapath, self._turn = machine, datapath, turn
         self._intake = Intake(addresses.vxlan, addresses.process_probe, name, directory.default_senders)
         self._has_left = False
@@ -234,8 +239,11 @@ class Hosts:
     def note_traffic(self) -> None:
         """Packets have come. After a lull that may be a surge, so the load is looked at soon."""
         if time.monotonic() - self._measured_at > _LULL_S and not self._next_look:
-            self._next_look = self._loop.call_later(_FIRST_LOOK_S, self._look)
+            self._look_soon()
             self.collect_counts()
+
+    def _look_soon(self) -> None:
+        self._next_look = self._next_look or self._loop.call_later(_FIRST_LOOK_S, self._look)
 
     def _look(self) -> None:
         with self._turn():
@@ -256,11 +264,18 @@ class Hosts:
             for limit, packets in zip(policer.limits, self._admitted.get(vni, (0, 0)), strict=True):
                 limit.admitted_pps = packets / window_s
         left = self._intake.follow_rates({vni: packets / window_s for vni, packets in self._offered.items()})
+        self._post_rates([sum(packets) / window_s for packets in self._admitted.values()], now)
         self._measured_at, self._admitted, self._offered = now, {}, Counter()
         self._watch_intake()
         for sock in left:
             self._datapath.empty_intake(sock.fileno())
         self._look_while_guarded()
+
+    def _post_rates(self, ports_pps: list[float], now: float) -> None:
+        MACHINE_RATES.post(self._device_id, ports_pps, now)
+        earlier_pps, self._pps = self._pps, sum(ports_pps)
+        if self._pps > max(2 * earlier_pps, _SURGE_PPS):
+            self._look_soon()
 
     def _step(self) -> None:
         """Moves the ports' limits. Steps go on while notices come, or any port has a limit."""
@@ -304,18 +319,21 @@ class Hosts:
         self._datapath.set_policer(vni, policer.packets, policer.bytes_, within.rate, beyond.rate)
 
     def _watch_intake(self) -> None:
-        """Has the datapath read each socket, in batches that suit the machine's load and the port's rate.
+        """Has the datapath read each socket, in batches that suit the machine's rate and its load.
 
         All ports of a deployment get one phase, so that their batches merge where their routes meet.
         """
-        now = time.monotonic()
+        interval_s = self._batch_interval_s(time.monotonic())
         for sock, vni, elder in self._intake.sources():
             policer = None if vni is None else self._policers.get(vni)
-            pps = sum(limit.admitted_pps for limit in policer.limits) if policer else 0
             deployment = policer.deployment if policer else NO_DEPLOYMENT
             phase_s = zlib.crc32(deployment.encode()) / (1 << 32) * LONGEST_BATCH_S
-            interval_s = self._load.batch_interval_s(pps, now) if self._load else 0
             self._datapath.set_intake(sock.fileno(), interval_s, phase_s, elder.fileno() if elder else -1)
+
+    def _batch_interval_s(self, now: float) -> float:
+        if not self._load:
+            return 0
+        return max(MACHINE_RATES.batch_interval_s(self._cores, now), self._load.least_batch_interval_s(now))
 
 
 def _send(port: Port, records: bytes) -> int:

@@ -1,22 +1,16 @@
-"""How busy the machine is, and how long an endpoint therefore lets a batch gather.
-
-Waking a node costs as much as a hundred packets, and a batch stays together from hop to hop. So packets are
-batched once, where they enter, and only while the machine that all nodes share is short of cores.
-"""
+"""How busy the machine is, whoever makes it so."""
 
 import os
 from pathlib import Path
 from typing import NamedTuple
 
-LONGEST_BATCH_S = 0.04
-# The load from which each interval is used. Each is a multiple of the next, so that the instants at which
-# two endpoints read fall together even if they judge the load differently.
-_BATCH_INTERVALS_S = ((0.75, 0.02), (0.55, 0.01), (0.4, 0.005), (0.25, 0.0025))
-# An owner's exports are batched by load too, since each export wakes Python on the whole route to its
+from tasuki.emulator.node.batching import LONGEST_BATCH_S
+
+# The packet rate does not show other programs on the machine, or a tenant's program that is unusually dear.
+_CROWDED, _CROWDED_BATCH_S = 0.75, 0.02
+# An owner's exports are batched by load, since each export wakes Python on the whole route to its
 # standby.
 _EXPORT_INTERVALS_S = ((0.55, 0.05), (0.3, 0.025), (0, 0.01))
-# A batch of this many pays for its wake-ups, so a longer interval would only add delay.
-_AMPLE_PACKETS, _AMPLE_FROM_S = 256, 0.02
 # How long batches stay at their longest after a node has fallen behind for lack of a core.
 _STARVED_FOR_S = 2.0
 # A queue that stands for less than this is most often the burst after a flip.
@@ -72,15 +66,12 @@ class MachineLoad:
         if stood_s >= _STARVED_FROM_S:
             self._starved_until = now + _STARVED_FOR_S
 
-    def batch_interval_s(self, port_pps: float, now: float) -> float:
+    def least_batch_interval_s(self, now: float) -> float:
+        """Returns the interval that a machine short of cores needs, however few packets it carries."""
         self._measure(now)
         if now < self._starved_until:
             return LONGEST_BATCH_S
-        for least_load, interval_s in _BATCH_INTERVALS_S:
-            is_needless = interval_s >= _AMPLE_FROM_S and port_pps * interval_s >= _AMPLE_PACKETS
-            if self._recent_peak >= least_load and not is_needless:
-                return interval_s
-        return 0
+        return _CROWDED_BATCH_S if self._recent_peak >= _CROWDED else 0
 
     def export_interval_s(self, now: float) -> float:
         self._measure(now)
