@@ -431,7 +431,7 @@ class Driver:
         if holdings.accepts(config):
             if pipeline := holdings.pipeline_to_load(config):
                 process.reprogram(DeviceConfig(config.boot, config.revision, pipeline, {}), self._world.now_s)
-                holdings.note_loaded(config, pipeline)
+                holdings.note_loaded(config, pipeline, process.inventory().unloaded)
                 return
             contents = {key.digest: b"" for key in holdings.banks_to_add(wanted)}
             for order in holdings.cells_to_restore(wanted):

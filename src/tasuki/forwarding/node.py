@@ -227,6 +227,12 @@ class NodeConfig:
     """By VNI, the number of each change of owner that the endpoint has not confirmed."""
     closed: frozenset[int] = frozenset()
     """For an endpoint, those of the committed generations that have closed on every node in reach."""
+    leaving: Mapping[int, int] = field(default_factory=dict)
+    """The generations that are to do without this switch, each with the number of that order, above 0.
+
+    The switch returns to a generation that is no longer listed. A generation that it has left is the one kind
+    of committed generation that it installs again after a reprogramming. See `machine/leaving.py`.
+    """
 
 
 class Phase(enum.IntEnum):
@@ -277,6 +283,12 @@ class Progress:
     received_from_severed: Mapping[str, int] = field(default_factory=dict)
     unlogged: frozenset[str] = frozenset()
     """The `confirmed` registers whose cells this holder's disk has refused."""
+    left_for: int = 0
+    """The order in `NodeConfig.leaving` for which this switch is empty. No packet comes while that stands."""
+    is_unloaded: bool = False
+    """The switch has left, has been reprogrammed since, and has yet to install its share again."""
+    away: Mapping[str, int] = field(default_factory=dict)
+    """Like `severed`, for links that are suspended since one end has left. They are not `cut`."""
 
     @property
     def down(self) -> frozenset[str]:
@@ -287,7 +299,8 @@ class Progress:
     def troubles(self) -> object:
         """All that the planner must look at again when it changes, besides the phase."""
         registers = self.took_over, self.lacking, self.confirmed, self.recovered, self.is_catching_up
-        return self.cut, self.cut and self.down, self.buffered, registers, self.unlogged
+        outage = self.left_for, self.is_unloaded
+        return self.cut, self.cut and self.down, self.buffered, registers, self.unlogged, outage
 
 
 class LastCounts(msgspec.Struct, frozen=True):

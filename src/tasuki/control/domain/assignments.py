@@ -223,6 +223,7 @@ class Assignments:
             ports=config.ports,
             transfers=config.transfers,
             closed=config.closed,
+            leaving=config.leaving,
             is_urgent=is_urgent,
             can_wait=not (is_urgent or added) and _is_routine(sent, config, [earlier[n] for n in removed]),
         )

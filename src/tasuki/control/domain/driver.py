@@ -211,7 +211,7 @@ class Driver:
             programs = await blobs.get(segment.program for segment in pipeline.segments)
             loading = DeviceConfig(config.boot, config.revision, pipeline, programs)
             holdings.prepared_banks = await self._reprogram(client, loading)
-            holdings.note_loaded(config, pipeline)
+            holdings.note_loaded(config, pipeline, (await client.inventory()).unloaded)
             if self._config_changed.is_set():  # Routes have come during the outage, and are awaited.
                 return
         contents = await blobs.get(key.digest for key in holdings.banks_to_add(wanted))

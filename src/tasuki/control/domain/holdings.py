@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
+from typing import Any
 
 from tasuki.control.domain.messages import Configure, PackedRoutes
 from tasuki.forwarding import Pipeline
@@ -51,8 +52,9 @@ class Holdings:
         pipeline = config.reprogram
         return pipeline if pipeline is not None and pipeline.number != self._held.pipeline else None
 
-    def note_loaded(self, config: Configure, pipeline: Pipeline) -> None:
-        self._held = Inventory(config.boot, config.revision, pipeline.number, frozenset(), frozenset())
+    def note_loaded(self, config: Configure, pipeline: Pipeline, unloaded: frozenset[int]) -> None:
+        nothing: frozenset[Any] = frozenset()
+        self._held = Inventory(config.boot, config.revision, pipeline.number, nothing, nothing, unloaded)
         self._commits_written = {}
 
     def banks_to_add(self, wanted: Wanted) -> frozenset[BankKey]:
@@ -87,6 +89,7 @@ class Holdings:
             ports=config.ports,
             transfers=config.transfers,
             closed=config.closed,
+            leaving=config.leaving,
             is_urgent=config.is_urgent,
         )
 
@@ -102,12 +105,13 @@ class Holdings:
         return banks_of_all({**self._to_install(wanted), **{n: wanted.routes[n] for n in staying}})
 
     def _to_install(self, wanted: Wanted) -> Routes:
-        """Leave out the committed generations that the node lacks: it has missed their start."""
+        """Leave out the committed generations whose start the node has missed."""
         lacking = (wanted.routes[number] for number in sorted(wanted.routes.keys() - self._held.generations))
         return {
             each.generation: each
             for each in lacking
             if each.generation not in wanted.commits.get(each.deployment, ())
+            or each.generation in self._held.unloaded
         }
 
 

@@ -90,6 +90,7 @@ class Configure(_Message, frozen=True):
     ports: Mapping[int, str] = {}
     transfers: Mapping[int, int] = {}
     closed: frozenset[int] = frozenset()
+    leaving: Mapping[int, int] = {}
     can_wait: bool = False
     is_urgent: bool = True
 

@@ -44,6 +44,7 @@ class Extern(enum.IntEnum):
     PORT = 0x8B
     TRANSFER = 0x8F
     CLOSED = 0x93
+    LEAVING = 0x94
 
     @property
     def instance_id(self) -> int:
@@ -74,6 +75,8 @@ class Inventory:
     pipeline: int
     generations: frozenset[int]
     banks: frozenset[BankKey]
+    unloaded: frozenset[int] = frozenset()
+    """The generations that it had left when it was reprogrammed. Its next change installs or ends them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,6 +104,7 @@ class Change:
     ports: Mapping[int, str] = field(default_factory=dict)
     transfers: Mapping[int, int] = field(default_factory=dict)
     closed: frozenset[int] = frozenset()
+    leaving: Mapping[int, int] = field(default_factory=dict)
     is_urgent: bool = True
 
 
@@ -376,6 +380,7 @@ def encode_change(change: Change) -> list[p4r.Update]:
         *((modify, Extern.PORT, pack(port)) for port in change.ports.items()),
         *((modify, Extern.TRANSFER, pack(transfer)) for transfer in change.transfers.items()),
         *((modify, Extern.CLOSED, pack(generation)) for generation in change.closed),
+        *((modify, Extern.LEAVING, pack(order)) for order in change.leaving.items()),
     ]
     return [p4r.Update(type=verb, entity=extern.entity(value)) for verb, extern, value in steps]
 
@@ -410,6 +415,7 @@ def decode_change(updates: Iterable[p4r.Update]) -> Change:
         ports=dict(take(p4r.Update.MODIFY, Extern.PORT, tuple[int, str])),
         transfers=dict(take(p4r.Update.MODIFY, Extern.TRANSFER, tuple[int, int])),
         closed=frozenset(take(p4r.Update.MODIFY, Extern.CLOSED, int)),
+        leaving=dict(take(p4r.Update.MODIFY, Extern.LEAVING, tuple[int, int])),
     )
     if values:
         raise InputError("Only routes, banks, commits and senders can be written. Entries go in a bank.")
