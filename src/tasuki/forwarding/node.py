@@ -382,6 +382,10 @@ class NodeReport(msgspec.Struct, frozen=True):
     """The earlier boots whose queues this one has: they were left to it, or it recovered them."""
     waiting: Mapping[str, int] = {}
     """By deployment, the packets that have entered, and are buffered or held here."""
+    slow_path_packets: Mapping[str, int] = {}
+    """The packets that the datapath has handed to Python since boot, by what they waited for."""
+    slow_path_turns: int = 0
+    """How often Python has taken the datapath's lock since boot."""
     clock_s: float | None = None
     """When the report was made, by the node's own steady clock."""
     uptime_s: float = 0.0

@@ -18,6 +18,8 @@ import pytest
 from tasuki import p4
 from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath
 from tasuki.emulator.engine import Segment, connected_socket, listening_socket, send_datagrams
+from tasuki.forwarding import NO_DEPLOYMENT
+from tasuki.forwarding.messages import Ping
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     EXCESS,
@@ -51,7 +53,7 @@ class Bench:
     """Packets from link `IN`, and from a host, go to link `OUT`, whose credit is never refilled."""
 
     def __init__(self, new_datapath, *, fence_s=1000, credit_bytes=1e9, reserve_bytes=0):
-        self.datapath, self.loop, self.fast_path = new_datapath(48, fence_s)
+        self.datapath, self.loop, self.outboxes, self.fast_path = new_datapath(48, fence_s)
         self.datapath.lock()
         self.sockets, self.near_ends, self.far_ends = contextlib.ExitStack(), {}, {}
         for link in (IN, OUT, BACKUP, LAST_BACKUP):
@@ -148,10 +150,10 @@ def test_packets_do_not_wait_behind_register_writes(new_bench):
 
 def test_nothing_is_sent_past_an_outbox(new_bench):
     bench = new_bench()
-    bench.datapath.set_queue(OUT, True, 0)
+    bench.outboxes.put_message(OUT, NO_DEPLOYMENT, 0, Ping())
     bench.feed(packets(b"late"))
-    assert bench.sent() == []
-    assert [records for _, records, _ in bench.loop.take()] == [record(NEXT_TAG, b"late")]
+    (_, first), second = bench.frames_on(OUT)
+    assert (frames.decode_message(first), second) == (Ping(), (frames.PACKETS, record(NEXT_TAG, b"late")))
 
 
 def test_packets_for_a_quiet_neighbour_wait_for_the_answer_to_a_probe(new_bench):
@@ -243,33 +245,38 @@ def test_packets_take_a_backup_before_python_hears_of_a_dead_link(new_bench, dea
     assert sorted(bench.upcalls()) == [(Upcall.ENDED, link, b"") for link in sorted(dead)]
 
 
-def test_packets_that_waited_for_a_probe_take_the_backup_if_they_fit_it(new_bench):
+def test_packets_that_would_overtake_an_outbox_stay_for_python(new_bench):
     bench = new_bench(fence_s=2)
     time.sleep(0.4)
-    bench.feed(packets(b"held", bytes(101)))
-    counts = counts_of(bench.loop)
+    bench.feed(packets(b"held"))
     bench.far_ends[OUT].close()
-    bench.datapath.poll()
     bench.feed(frame(frames.ALIVE), BACKUP)
-    assert bench.sent(BACKUP) == [(30, b"held")]
-    counts.update(counts_of(bench.loop))
-    assert +counts == {
+    bench.feed(packets(b"later"))
+    assert bench.sent(BACKUP) == []
+    assert [piece.records for piece in bench.outboxes.take_pieces(OUT)] == [
+        record(NEXT_TAG, b"held"),
+        record(NEXT_TAG, b"later"),
+    ]
+
+
+def test_packets_with_no_live_backup_stay_for_python(new_bench):
+    bench = new_bench()
+    for link in (OUT, BACKUP, LAST_BACKUP):
+        bench.far_ends[link].close()
+    bench.feed(packets(b"stays"))
+    assert [piece.records for piece in bench.outboxes.take_pieces(OUT)] == [record(NEXT_TAG, b"stays")]
+
+
+def test_packets_take_the_backup_only_if_they_fit_it(new_bench):
+    bench = new_bench()
+    bench.far_ends[OUT].close()
+    bench.feed(packets(b"small", bytes(101)))
+    assert bench.sent(BACKUP) == [(30, b"small")]
+    assert +counts_of(bench.loop) == {
         (TAG, Event.ARRIVED + IN): 2,
         (TAG, Event.DEPARTED + BACKUP): 1,
         (TAG, Event.TOO_BIG): 1,
     }
-
-
-@pytest.mark.parametrize(("dead", "queued_bytes"), [([OUT], 64), ([OUT, BACKUP, LAST_BACKUP], 0)])
-def test_packets_stay_for_python_behind_an_outbox_or_with_no_live_backup(new_bench, dead, queued_bytes):
-    bench = new_bench()
-    bench.datapath.set_queue(OUT, bool(queued_bytes), queued_bytes)
-    for link in dead:
-        bench.far_ends[link].close()
-    bench.feed(packets(b"stays"))
-    assert [(outlet, records) for outlet, records, _ in bench.loop.take()] == [
-        (OUT, record(NEXT_TAG, b"stays"))
-    ]
 
 
 def test_excess_leaves_the_reserve_to_packets_within_their_demand(new_bench):
@@ -426,7 +433,7 @@ def test_both_datapaths_parse_any_stream_alike_however_it_is_fragmented(seed):
 
 
 def test_the_native_loop_refuses_python_while_the_thread_may_use_it():
-    datapath, loop, _ = native_datapath(48, 1)
+    datapath, loop, *_ = native_datapath(48, 1)
     with pytest.raises(RuntimeError, match="lock"):
         loop.take()
     with pytest.raises(RuntimeError, match="lock"):

@@ -77,9 +77,7 @@ def test_a_relay_passes_writes_on_and_receipts_back_with_the_slowest_speed(bench
 
 def test_a_relay_never_passes_writes_that_python_holds(bench):
     bench.fast_path.add_relay(GENERATION, False, Way(IN, TAG), Way(OUT, NEXT_TAG))
-    for is_queued in (True, False):
-        bench.datapath.set_queue(OUT, is_queued, 0)
-        bench.feed(encoded(some_writes()))
+    bench.feed(encoded(some_writes(GENERATION - 1)) + encoded(some_writes()))
     assert (len(left_to_python(bench)), messages_on(bench, OUT)) == (2, [])
     bench.feed(frame(frames.MESSAGE, b"status") + encoded(some_writes()))
     assert not messages_on(bench, OUT)
@@ -409,7 +407,6 @@ def test_packets_that_python_releases_do_not_overtake_packets_that_the_datapath_
         scene.run()
         scene.paused.clear()
         scene.queues["a", "b"].insert(-1, encoded(some_writes()))  # The last receipt follows it to Python.
-        scene.datapaths["b"].set_queue(scene.links["b"]["east"].number, True, 0)
         scene.run()
         assert [packet.count for _, packet in scene.delivered] == [1, 2, 3, 4]
 

@@ -12,6 +12,7 @@ from collections import Counter, defaultdict, deque
 
 from tasuki.emulator.datapath import Upcall, frames
 from tasuki.emulator.datapath.fast_path import NativeFastPath, Pacing
+from tasuki.emulator.datapath.outboxes import NativeOutboxes
 from tasuki.emulator.engine import Cells, NativeLoop
 from tasuki.emulator.node.capacity import capacity_of
 from tasuki.emulator.node.link import Link
@@ -140,7 +141,8 @@ class WiredScene(Scene):
             if (here, there) not in self._far_ends:
                 near, self._far_ends[here, there] = socket.socketpair(type=_NONBLOCKING_STREAM)
                 self.links[here][there].begin(near)
-        self.links[name][neighbour].flush(self.nodes[name].waiting[neighbour])
+        if self.datapaths[name].flush():
+            self.nodes[name].note_sent()
 
     def _unplug(self, a, b):
         for here, there in ((a, b), (b, a)):
@@ -172,6 +174,7 @@ class WiredScene(Scene):
             new_loop=lambda _: loop,
             digests=lambda _: self.rings[name],
             fast_path=self._pacing and NativeFastPath(datapath, self._pacing),
+            outboxes=NativeOutboxes(datapath),
             log=self._logs.get(name, NO_LOG),
         )
         new_link = functools.partial(Link, machine=machine, datapath=datapath, capacity=capacity_of(1000, 1))

@@ -25,7 +25,7 @@ def worst_complaints(outbox, tenths, *, arriving):
         for _ in range(round(arriving * (tenth + 1)) - round(arriving * tenth)):
             outbox.put("large", TENTH_OF_A_SECOND)
         outbox.take(1)
-        for deployment, severity, stood_s in backlog.look(outbox, CAPACITY, tenth / 10):
+        for deployment, severity, stood_s in backlog.look(outbox.sizes_bytes(), CAPACITY, tenth / 10):
             worst[deployment, severity] = max(stood_s, worst.get((deployment, severity), 0))
     return worst
 
@@ -60,7 +60,9 @@ def test_the_queue_of_a_lasting_overload_is_worked_off_and_the_link_stays_full(t
         for _ in range(int(pieces)):
             outbox.put("large", piece)
         carried += len(outbox.take(capacity.bytes_per_s / 10))
-        stood_s = {each.severity: each.stood_s for each in backlog.look(outbox, capacity, tenth / 10)}
+        stood_s = {
+            each.severity: each.stood_s for each in backlog.look(outbox.sizes_bytes(), capacity, tenth / 10)
+        }
         policer.step(stood_s.get(Severity.STANDING, 0), is_full=Severity.FULL in stood_s)
     assert outbox.size_bytes / capacity.bytes_per_s < 1.5 * DEEP_QUEUE_S
     assert carried == 18_000
@@ -81,7 +83,9 @@ def queue_behind_one_port(sent_pieces, released_pieces=lambda _: 0):
         for _ in range(pieces + released_pieces(tenth)):
             outbox.put("large", piece)
         outbox.take(capacity.bytes_per_s / 10)
-        heard = Counter({each.severity: each.stood_s for each in backlog.look(outbox, capacity, tenth / 10)})
+        heard = Counter(
+            {each.severity: each.stood_s for each in backlog.look(outbox.sizes_bytes(), capacity, tenth / 10)}
+        )
         policer.step(heard[Severity.STANDING], flood_bytes_per_s=heard[Severity.FLOOD])
         deepest_s = max(deepest_s, outbox.size_bytes / capacity.bytes_per_s)
     return deepest_s, shed
@@ -101,7 +105,9 @@ def test_a_stalls_backlog_that_comes_faster_than_the_port_sends_costs_no_packet(
 def test_only_the_deployments_that_fill_a_links_memory_are_stopped():
     outbox = queue_of(FULL_BYTES / CAPACITY.bytes_per_s + 1)
     outbox.put("small", TENTH_OF_A_SECOND)
-    assert [complaint[:2] for complaint in Backlog().look(outbox, CAPACITY, 0)] == [("large", Severity.FULL)]
+    assert [complaint[:2] for complaint in Backlog().look(outbox.sizes_bytes(), CAPACITY, 0)] == [
+        ("large", Severity.FULL)
+    ]
 
 
 def test_a_deployment_that_is_stopped_lets_in_little_more():

@@ -46,7 +46,7 @@ def shed_from_s_by_its_sender(queue):
         link = LinkState(served_bytes, is_socket_full=True)
         if any(
             each.severity is Severity.STANDING
-            for each in backlog.look(outbox, capacity_of(1e4, 1), now, link)
+            for each in backlog.look(outbox.sizes_bytes(), capacity_of(1e4, 1), now, link)
         ):
             return now
     return None
@@ -113,7 +113,9 @@ def test_a_queue_behind_a_snapshot_that_the_link_is_paying_off_is_draining():
     for second in range(8):
         outbox.put("large", TENTH_OF_A_SECOND)
         link = LinkState(debt_bytes=(8 - second) * CAPACITY.bytes_per_s)
-        assert {each.severity for each in backlog.look(outbox, CAPACITY, second, link)} <= {Severity.EXCESS}
+        assert {each.severity for each in backlog.look(outbox.sizes_bytes(), CAPACITY, second, link)} <= {
+            Severity.EXCESS
+        }
 
 
 async def test_an_endpoint_that_runs_late_sheds_nothing_that_came_within_its_limit(start_rig):

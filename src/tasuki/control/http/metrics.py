@@ -4,7 +4,7 @@ import heapq
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import get_args
 
@@ -14,7 +14,7 @@ from prometheus_client.registry import Collector
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from tasuki import api
-from tasuki.forwarding.node import LOST_DIGESTS
+from tasuki.forwarding.node import LOST_DIGESTS, NodeReport
 
 _SECONDS_BUCKETS = (0.001, 0.005, 0.025, 0.1, 0.5, 1, 2.5, 5, 10, 30)
 _FULLEST_LINKS = 20
@@ -235,6 +235,17 @@ def _of_failures(cluster: api.Cluster) -> Iterator[Metric]:
     for machine in cluster.machines_down:
         machines.add_metric((machine.name, machine.state), 1)
     yield machines
+
+
+def of_slow_paths(reports: Collection[NodeReport]) -> Iterator[Metric]:
+    """Build the metrics of what nodes do in Python. They are gauges, since a node's restart lowers them."""
+    packets: Counter[str] = Counter()
+    for report in reports:
+        packets.update(report.slow_path_packets)
+    meaning = "Packets that the running nodes' datapaths have handed to Python, by the reason."
+    yield _gauges("tasuki_slow_path_packets", meaning, "reason", sorted(packets.items()))
+    meaning = "How often the running nodes' Python has stopped their datapaths."
+    yield GaugeMetricFamily("tasuki_slow_path_turns", meaning, sum(each.slow_path_turns for each in reports))
 
 
 def of_links(loads: Sequence[api.LinkLoad]) -> Iterator[Metric]:

@@ -95,18 +95,23 @@ class Datapath(Protocol):
     def set_attention(self, link: int, watched: bool, tapped: bool, /) -> None:
         """A watched link is probed even while it is idle."""
 
-    def set_queue(self, link: int, queued: bool, packet_bytes: float, /) -> None:
-        """Says whether the link's outbox holds anything, and how much of that is packets."""
+    def flush(self) -> bool:
+        """Sends what the outboxes hold, as far as it may go now. The thread sends the rest when it can.
 
-    def allowance(self, link: int, /) -> tuple[float, float, bool]:
-        """Returns the link's credit, how much of it packets may use now, and whether the socket has room.
-
-        Packets may use no credit while the neighbour has not been heard from lately. The neighbour is then
-        probed.
+        Returns whether an entry that had packets there when the machine last asked has none any more.
         """
 
+    def stop_sending(self, link: int, /) -> None:
+        """Leaves all packets and messages in the link's outbox until its session ends."""
+
+    def spare_bytes(self, link: int, /) -> float:
+        """Returns the credit that excess may use."""
+
+    def link_state(self, link: int, /) -> tuple[int, float, bool, float]:
+        """Returns the bytes sent, the debt, whether the socket is full, and since when anything waits."""
+
     def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None:
-        """Raises OSError if the session has died."""
+        """Sends frames ahead of all that is in the outbox. Raises OSError if the session has died."""
 
     def read_bytes(self, link: int, /) -> int:
         """Returns how much it has read of the link's present session."""

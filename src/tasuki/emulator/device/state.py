@@ -219,6 +219,8 @@ class Device:
             probed=self.node.probed(),
             has_left=self.node.has_left,
             waiting=self.node.waiting_packets(),
+            slow_path_packets=self.node.slow_path_packets(),
+            slow_path_turns=self.node.turns,
             strays=self.node.strays(),
             last_transfer=self.node.last_transfer(),
             registers=self.node.holdings(),

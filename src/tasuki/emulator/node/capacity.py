@@ -2,13 +2,13 @@
 
 import math
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
 
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S
 from tasuki.emulator.node.trend import Trend
-from tasuki.forwarding import Outbox
 from tasuki.wire.overload import Severity
 
 CATCH_UP_S = 1.0
@@ -120,18 +120,22 @@ class Backlog:
         self._long: dict[str, _LongQueue] = {}
         self._trend: Trend | None = None
 
+    def is_due(self, now: float) -> bool:
+        return now - self._looked_at >= _LOOK_EVERY_S
+
     def look(
-        self, outbox: Outbox, capacity: Capacity, now: float, link: LinkState = _IDLE
+        self, sizes_bytes: Mapping[str, int], capacity: Capacity, now: float, link: LinkState = _IDLE
     ) -> list[Complaint]:
-        if not outbox:
+        """`sizes_bytes` has what waits, for each deployment that has anything."""
+        if not sizes_bytes:
             self._long, self._trend = {}, None
-        if not outbox or now - self._looked_at < _LOOK_EVERY_S:
+        if not (sizes_bytes and self.is_due(now)):
             return []
-        self._looked_at, sizes_bytes = now, outbox.sizes_bytes()
-        earlier, self._long, complaints = self._long, {}, self._for_a_slow_neighbour(outbox, link, now)
+        self._looked_at, total_bytes = now, sum(sizes_bytes.values())
+        earlier, self._long, complaints = self._long, {}, self._for_a_slow_neighbour(sizes_bytes, link, now)
         long_bytes = min(LONG_QUEUE_S * capacity.bytes_per_s, FULL_BYTES / 2)
         for deployment, size_bytes in sizes_bytes.items():
-            is_full = outbox.size_bytes > FULL_BYTES and size_bytes * len(sizes_bytes) >= outbox.size_bytes
+            is_full = total_bytes > FULL_BYTES and size_bytes * len(sizes_bytes) >= total_bytes
             if size_bytes < long_bytes and not is_full:
                 continue
             owed_bytes = size_bytes + link.debt_bytes
@@ -151,15 +155,17 @@ class Backlog:
                 complaints.append(Complaint(deployment, Severity.FLOOD, growth + capacity.bytes_per_s))
         return complaints
 
-    def _for_a_slow_neighbour(self, outbox: Outbox, link: LinkState, now: float) -> list[Complaint]:
+    def _for_a_slow_neighbour(
+        self, sizes_bytes: Mapping[str, int], link: LinkState, now: float
+    ) -> list[Complaint]:
         """The neighbour sees only its socket, which is full however much more waits here."""
         if not link.is_socket_full:
             return []
-        self._trend = self._trend or Trend(now, outbox.size_bytes, link.sent_bytes)
-        self._trend.measure(now, outbox.size_bytes, link.sent_bytes)
-        sizes_bytes = outbox.sizes_bytes() if self._trend.is_overload else {}
+        total_bytes = sum(sizes_bytes.values())
+        self._trend = self._trend or Trend(now, total_bytes, link.sent_bytes)
+        self._trend.measure(now, total_bytes, link.sent_bytes)
         return [
             Complaint(deployment, Severity.STANDING, LONG_OVERLOAD_S)
             for deployment, size_bytes in sizes_bytes.items()
-            if 2 * size_bytes * len(sizes_bytes) >= outbox.size_bytes
+            if self._trend.is_overload and 2 * size_bytes * len(sizes_bytes) >= total_bytes
         ]

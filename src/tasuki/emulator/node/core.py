@@ -102,7 +102,7 @@ class Node:
         self._on_change, self._on_traffic, self._on_passing = on_change, on_traffic, on_passing
         self._fence_s, self._catch_up_s, self._may_batch = fence_s, catch_up_s, may_batch
         self._load = load = MachineLoad(time.monotonic())
-        self._datapath, packet_loop, fast_path = new_datapath(
+        self._datapath, packet_loop, outboxes, fast_path = new_datapath(
             fabric.metadata_budget_bytes, fence_s, lambda: load.export_interval_s(time.monotonic())
         )
         self._kept_counts = kept_counts or KeptCounts()
@@ -120,6 +120,7 @@ class Node:
             spare_bytes=self._spare_bytes,
             digests=digests,
             fast_path=fast_path,
+            outboxes=outboxes,
             empty_sockets=self._empty_sockets,
             log=self._log or NO_LOG,
         )
@@ -129,7 +130,7 @@ class Node:
         self._hosts: Hosts | None = None
         self._senders: tuple[SenderRule, ...] = ()
         self._senders_in_force: tuple[SenderRule, ...] = ()
-        self._lock_depth = 0
+        self._lock_depth = self.turns = 0
         self.has_announced_traffic = self._has_announced_drops = self._is_closed = False
         self._next_turn: asyncio.Handle | None = None
         self._resting_until = 0.0
@@ -426,6 +427,9 @@ class Node:
     def waiting_packets(self) -> dict[str, int]:
         return self._machine.waiting_packets()
 
+    def slow_path_packets(self) -> dict[str, int]:
+        return self._machine.slow_path_packets()
+
     def strays(self) -> dict[int, int]:
         return self._machine.strays()
 
@@ -531,6 +535,7 @@ class Node:
     def _lock(self) -> None:
         if not self._lock_depth:
             self._datapath.lock()
+            self.turns += 1
         self._lock_depth += 1
 
     def _unlock(self) -> None:
@@ -569,8 +574,8 @@ class Node:
                     self._hosts.count_unreachable(subject, int.from_bytes(body, sys.byteorder))
                 else:
                     self._links.handle(kind, subject, body)
-            # Held-up links go on next, so the datapath must first know of all that the outboxes hold.
-            if self._machine.waiting or not self._machine.settled:
+            # Held-up links go on next, so their packets must find the rules that the messages lead to.
+            if not self._machine.settled:
                 self._carry_out()
 
     def _report_overload(self, intake: bytes, stood_s: float) -> None:

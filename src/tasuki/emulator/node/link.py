@@ -1,7 +1,7 @@
-"""One link as Python sees it: its session, and the outbox of what the datapath could not send by itself.
+"""One link as Python sees it: its session, and how much waits for it.
 
 Packets go only to a neighbour heard from within a fifth of the fence time, so a neighbour that freezes loses
-at most that much traffic. The datapath enforces that rule, and reports how much may be sent.
+at most that much traffic. The datapath enforces that rule, and keeps the rest in the link's outbox.
 """
 
 import contextlib
@@ -13,15 +13,10 @@ from collections.abc import Callable
 
 from tasuki.emulator.datapath import Datapath, frames
 from tasuki.emulator.node.capacity import MOST_QUEUED_BYTES, Backlog, Capacity, Complaint, LinkState
-from tasuki.forwarding import Batch, Message, NodeMachine, Outbox
+from tasuki.forwarding import NodeMachine
 from tasuki.forwarding.messages import Goodbye
 
 FENCE_S = 0.9
-
-# A little at a time, so that a backlog stays where it can still be shed or take a backup.
-_MOST_WRITTEN_BYTES = 1 << 20
-# All links share one timer, so a slow one must not set it far ahead.
-_LONGEST_WAIT_S = 0.02
 
 Tap = Callable[[bool, bytes], None]
 """Is given whether this node sent some records, and the records."""
@@ -39,7 +34,7 @@ class Link:
         self._machine = machine
         self._datapath = datapath
         self._capacity = capacity
-        self._backlog, self._state = Backlog(), LinkState()
+        self._backlog, self._waiting_since = Backlog(), 0.0
         datapath.add_link(self.number, capacity.bytes_per_s, capacity.depth_bytes, capacity.reserve_bytes)
 
     @property
@@ -68,7 +63,7 @@ class Link:
     def say_goodbye(self) -> None:
         """Sends nothing more on this session. Packets stay in the outbox, to be buffered when it ends."""
         if self.session and not self.has_said_goodbye:
-            self._datapath.set_queue(self.number, True, 0)
+            self._datapath.stop_sending(self.number)
             self.say(Goodbye())
             self.has_said_goodbye = True
 
@@ -97,40 +92,18 @@ class Link:
         unread = fcntl.ioctl(self.session, termios.FIONREAD, bytes(4)) if self.session else b""
         return int.from_bytes(unread, sys.byteorder), self._datapath.read_bytes(self.number)
 
-    def flush(self, outbox: Outbox) -> float:
-        """Sends what may be sent, and raises OSError if the session has died.
-
-        Returns how long until capacity allows more, or 0 if it is no obstacle.
-        """
-        if self.has_said_goodbye:
-            self._datapath.set_queue(self.number, True, outbox.packet_bytes)
-            return 0
-        credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
-        sent_bytes = self._state.sent_bytes
-        while has_room and (items := self._take(credit_bytes, usable_bytes)):
-            encoded, charged_bytes = frames.encode(items)
-            self._datapath.write(self.number, encoded, charged_bytes)
-            sent_bytes += len(encoded)
-            if self.taps:
-                self.show(b"".join(item.records for item in items if isinstance(item, Batch)), sent=True)
-            if not outbox:
-                break
-            credit_bytes, usable_bytes, has_room = self._datapath.allowance(self.number)
-        self._datapath.set_queue(self.number, bool(outbox), outbox.packet_bytes)
-        self._state = LinkState(sent_bytes, max(-credit_bytes, 0), is_socket_full=not has_room)
-        wait_s = max(1 - credit_bytes, 0) / self._capacity.bytes_per_s if outbox else 0
-        return min(wait_s, _LONGEST_WAIT_S)
-
     def spare_bytes(self) -> float:
         """Returns the credit that excess may use."""
-        credit_bytes, _, _ = self._datapath.allowance(self.number)
-        return min(credit_bytes, self._capacity.depth_bytes) - self._capacity.reserve_bytes
+        return self._datapath.spare_bytes(self.number)
 
-    def bound(self, outbox: Outbox, now: float) -> list[Complaint]:
+    def bound(self, now: float) -> list[Complaint]:
         """Keeps the outbox within its memory. Returns the deployments that are to send less."""
-        if outbox.size_bytes > MOST_QUEUED_BYTES:
+        sent_bytes, debt_bytes, is_socket_full, waiting_since = self._datapath.link_state(self.number)
+        if waiting_since != self._waiting_since:  # It has been empty meanwhile.
+            self._backlog, self._waiting_since = Backlog(), waiting_since
+        if not self._backlog.is_due(now):
+            return []
+        if sum(self._machine.waiting_bytes(self.neighbour).values()) > MOST_QUEUED_BYTES:
             self._machine.shed(self.neighbour, MOST_QUEUED_BYTES)
-        return self._backlog.look(outbox, self._capacity, now, self._state)
-
-    def _take(self, credit_bytes: float, usable_bytes: float) -> list[Batch | Message]:
-        return self._machine.take(self.neighbour, usable_bytes, min(credit_bytes, _MOST_WRITTEN_BYTES))
+        state = LinkState(sent_bytes, debt_bytes, is_socket_full)
+        return self._backlog.look(self._machine.waiting_bytes(self.neighbour), self._capacity, now, state)

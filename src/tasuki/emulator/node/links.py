@@ -43,7 +43,6 @@ _FENCES_WHEN_WORKING = 60
 # Another machine, or the network to it, is only busy. TCP tries five times in this time.
 _FENCES_WHEN_BUSY = 8
 MOST_STRANGERS = 512  # Neighbours on other machines are among them, and all may dial at once.
-_SHORTEST_WAIT_S = 0.001
 
 _log = structlog.get_logger()
 
@@ -75,6 +74,8 @@ class Links:
         self._directory = directory
         self.recable(cabling, set())
         self._dials: dict[str, asyncio.Task[None]] = {}
+        # How much waited for a neighbour with no session, at the end of the last turn.
+        self._waiting_bytes: dict[str, int] = {}
         # The neighbours whose kernel has not answered the present dial.
         self._unconnected: set[str] = set()
         self._watched: frozenset[str] = frozenset()
@@ -82,7 +83,6 @@ class Links:
         self._silent_checks: dict[Link, int] = {}
         self._greetings: dict[Link, Greeting] = {}
         self._next_check: asyncio.TimerHandle | None = None
-        self._next_credit: asyncio.TimerHandle | None = None
         self._challenges = Challenges(name, directory.keyring)
         self._next_look = self._loop.call_later(LOOK_EVERY_S, self.follow_secrets)
         sockets = listen(directory.nodes[name].link)
@@ -104,7 +104,7 @@ class Links:
     def close(self) -> None:
         self._listener.close()
         self._process_states.close()
-        for pending in (self._next_check, self._next_credit, self._next_look):
+        for pending in (self._next_check, self._next_look):
             if pending:
                 pending.cancel()
         for neighbour in self.by_neighbour:
@@ -178,33 +178,17 @@ class Links:
     # From the machine
 
     def flush(self) -> None:
-        """Sends what the outboxes hold, as far as it may go. The datapath will not pass the rest."""
-        to_flush = list(self._machine.waiting)
-        while to_flush:
-            link = self.by_neighbour[to_flush.pop()]
-            try:
-                self._flush(link)
-            except OSError as error:
-                self._fail(link, error)
-                to_flush = list(self._machine.waiting)  # Its packets have gone to other outboxes.
+        """Sends what the outboxes hold, as far as it may go. Dials and limits senders for the rest."""
+        if self._datapath.flush():
+            self._machine.note_sent()
+        for neighbour in self._machine.waiting:
+            if (link := self.by_neighbour[neighbour]).session is None:
+                self._dial(link)
+            for deployment, severity, stood_s in link.bound(time.monotonic()):
+                send_notices(self._directory, self._machine.routes_of(deployment), stood_s, severity)
         self._follow_awaited()
         if self._silent_checks and not self._next_check:
             self._next_check = self._loop.call_later(self._fence_s / _CHECKS_PER_FENCE, self._check)
-
-    def _flush(self, link: Link) -> None:
-        outbox, wait_s = self._machine.waiting[link.neighbour], 0.0
-        if link.session is None:
-            self._dial(link)
-        else:
-            wait_s = link.flush(outbox)
-        for deployment, severity, stood_s in link.bound(outbox, time.monotonic()):
-            send_notices(self._directory, self._machine.routes_of(deployment), stood_s, severity)
-        if wait_s and not self._next_credit:
-            self._next_credit = self._loop.call_later(max(wait_s, _SHORTEST_WAIT_S), self._on_credit)
-
-    def _on_credit(self) -> None:
-        with self._turn():
-            self._next_credit = None
 
     # Fencing
 
@@ -288,6 +272,7 @@ class Links:
     # Opening sessions
 
     def _dial(self, link: Link) -> None:
+        self._waiting_bytes[link.neighbour] = sum(self._machine.waiting_bytes(link.neighbour).values())
         if link.neighbour not in self._dials:
             self._silent_checks[link] = 0
             self._unconnected.add(link.neighbour)
@@ -296,12 +281,12 @@ class Links:
     async def _keep_dialling(self, link: Link) -> None:
         on_connect = partial(self._unconnected.discard, link.neighbour)
         while link.session is None:
-            queued = self._queued(link)
+            queued = self._waiting_bytes[link.neighbour]
             try:
                 connection = await self._handshake.dial(link.neighbour, on_connect)
             except OSError as error:
                 # A failure says nothing about a generation that was installed after the dial began.
-                if self._queued(link) > queued:
+                if self._waiting_bytes[link.neighbour] > queued:
                     continue
                 with self._turn():
                     self._fail(link, error)
@@ -312,10 +297,6 @@ class Links:
                 return
             connection.close()
             await asyncio.sleep(self._fence_s / _CHECKS_PER_FENCE)
-
-    def _queued(self, link: Link) -> int:
-        outbox = self._machine.waiting.get(link.neighbour)
-        return len(outbox) if outbox else 0
 
     async def _answer(self, connection: socket.socket, _origin: Origin) -> None:
         with connection:

@@ -9,7 +9,7 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, cast
 
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES, Cabling, Fabric
@@ -25,7 +25,8 @@ from tasuki.forwarding.machine.doubts import Doubts
 from tasuki.forwarding.machine.generation import Digests, Generation
 from tasuki.forwarding.machine.inspection import Inspection
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
-from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outboxes import Outboxes, PlainOutboxes
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig, Traffic
@@ -92,15 +93,18 @@ class NodeMachine(Inspection):
         spare_bytes: Callable[[str], float] = lambda _: math.inf,
         digests: Callable[[Binding], Iterable[Digests]] = lambda _: (),
         fast_path: FastPath | None = None,
+        outboxes: Outboxes | None = None,
         empty_sockets: Callable[[], bool] = lambda: True,
         log: Log = NO_LOG,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
         `spare_bytes` says how much excess a neighbour's link could take now. `empty_sockets` gives the loop
-        all the datagrams that hosts have sent so far, and says whether it could.
+        all the datagrams that hosts have sent so far, and says whether it could. Whoever gives it `outboxes`
+        sends what is in them, and calls `note_sent` instead of `take`.
         """
-        traffic = Traffic(name, new_loop(fabric.metadata_budget_bytes), spare_bytes)
+        loop = new_loop(fabric.metadata_budget_bytes)
+        traffic = Traffic(name, loop, outboxes or PlainOutboxes(loop), spare_bytes)
         copies = Copies(new_cells, new_buckets or new_cells, traffic.marks, log)
         super().__init__(name, traffic, copies, Custody(traffic, copies, fast_path))
         self.reports_passing_packets = False
@@ -166,6 +170,7 @@ class NodeMachine(Inspection):
         for vertex in generation.vertices:
             self._closing.retire(vertex)
             self._traffic.forget(vertex)
+        self._traffic.links.outboxes.remove_sender(number)
         self._traffic.loop.kept.release(vertex.tag for vertex in generation.vertices)
         for neighbour in generation.listeners():
             if not generation.awake:
@@ -493,32 +498,35 @@ class NodeMachine(Inspection):
         return notices
 
     @property
-    def waiting(self) -> Mapping[str, Outbox]:
+    def waiting(self) -> list[str]:
         """The neighbours for which something waits."""
-        return self._traffic.links.waiting
+        links = self._traffic.links
+        return [links.neighbours[link] for link in links.outboxes.waiting]
+
+    def waiting_bytes(self, neighbour: str) -> dict[str, int]:
+        """Returns how much waits for a neighbour, for each deployment that has anything."""
+        return self._traffic.links.outboxes.sizes_bytes(self._traffic.links.numbers[neighbour])
 
     def take(
         self, neighbour: str, packet_credit_bytes: float, link_credit_bytes: float = math.inf
     ) -> list[Batch | Message]:
         """What to send now. With no credit, only messages that are ahead of their deployment's packets."""
-        outbox = self._traffic.links.outboxes[neighbour]
-        items, link = (
-            outbox.take(packet_credit_bytes, link_credit_bytes),
+        outboxes, link = (
+            cast(PlainOutboxes, self._traffic.links.outboxes),
             self._traffic.links.numbers[neighbour],
         )
-        for index, item in enumerate(items):
-            if isinstance(item, Batch):
-                items[index] = Batch(self._traffic.loop.with_markers(link, *item), item.origins)
-        if not outbox:
-            self._traffic.links.waiting.pop(neighbour, None)
-        if items and self._closing.behind_packets:
-            self._closing.examine(self._closing.behind_packets)
+        if items := outboxes.take(link, packet_credit_bytes, link_credit_bytes):
+            self.note_sent()
         return items
+
+    def note_sent(self) -> None:
+        """Packets have left an outbox, so an entry may have sent its last."""
+        self._closing.examine(self._closing.behind_packets)
 
     def shed(self, neighbour: str, keep_bytes: float) -> None:
         """Drops the newest packets of a link's longest queues, as `link_overload`."""
         self._traffic.shed(neighbour, keep_bytes)
-        self._closing.examine(self._closing.behind_packets)
+        self.note_sent()
 
     def count_excess(self, neighbour: str, origins: bytes) -> None:
         """Packets beyond their demand have been taken out of a link's outlet, and dropped."""
@@ -590,6 +598,7 @@ class NodeMachine(Inspection):
         self.reports_passing_packets |= bool(routes.copiers)
         self._newest_held = max(self._newest_held, generation.number)
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
+        self._traffic.links.add_sender(generation, routes.first_tags.get(self._name, 0))
         self._traffic.loop.kept.assign((vertex.tag for vertex in generation.vertices), routes.deployment)
         self._note_change()
         return generation

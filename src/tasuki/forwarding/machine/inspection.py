@@ -71,6 +71,9 @@ class Inspection:
                 )
         return dict(+waiting)
 
+    def slow_path_packets(self) -> dict[str, int]:
+        return dict(self._traffic.slow_path_packets)
+
     def strays(self) -> dict[int, int]:
         return self._traffic.ports.strays.uncounted()
 

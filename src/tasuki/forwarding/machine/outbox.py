@@ -75,7 +75,7 @@ class Share(NamedTuple):
 NO_SHARE = Share()
 
 
-def _charged_bytes(item: Batch | Message) -> int:
+def charged_bytes(item: Batch | Message) -> int:
     """Returns the credit that an item waits for. Other messages than register writes are too small to."""
     if isinstance(item, Batch):
         return len(item.records)
@@ -154,7 +154,7 @@ class Outbox:
         while queue := self._next_queue(packet_credit_bytes - spent_bytes, link_credit_bytes - spent_bytes):
             taken.append(item := queue.items.popleft())
             self._count_in(queue, item, -1)
-            if size_bytes := _charged_bytes(item):
+            if size_bytes := charged_bytes(item):
                 spent_bytes += size_bytes
                 self._charge(queue, size_bytes)
         if not self._count:
@@ -192,7 +192,7 @@ class Outbox:
         for queue in self._queues.values():
             if not queue.items:
                 continue
-            if not _charged_bytes(first := queue.items[0]):
+            if not charged_bytes(first := queue.items[0]):
                 return queue
             if link_credit_bytes > 0 and (packet_credit_bytes > 0 or isinstance(first, Writes)):
                 ready.append(queue)
@@ -208,7 +208,7 @@ class Outbox:
 
     def _count_in(self, queue: _Queue, item: Batch | Message, sign: int) -> None:
         """An item has joined a queue, or with a `sign` of -1 has left it."""
-        size_bytes = sign * (_charged_bytes(item) + _ITEM_BYTES)
+        size_bytes = sign * (charged_bytes(item) + _ITEM_BYTES)
         queue.size_bytes += size_bytes
         self.size_bytes += size_bytes
         self._count += sign

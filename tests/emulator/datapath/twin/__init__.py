@@ -11,4 +11,5 @@ from tests.emulator.datapath.twin.thread import PythonDatapath
 
 def python_datapath(budget_bytes, fence_s, _python_rest_s=None):
     loop = PacketLoop(budget_bytes, time.thread_time, time.monotonic)
-    return PythonDatapath(loop, fence_s), loop, None
+    datapath = PythonDatapath(loop, fence_s)
+    return datapath, loop, datapath.outboxes, None

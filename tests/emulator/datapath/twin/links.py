@@ -1,4 +1,4 @@
-"""Sessions with neighbours: frames, liveness and capacity. The twin of engine/native/links.c."""
+"""Sessions with neighbours: frames, liveness and capacity. The twin of links.c and sending.c."""
 
 import contextlib
 import fcntl
@@ -15,6 +15,7 @@ from tasuki.emulator.datapath import frames
 from tasuki.emulator.datapath.interface import Upcall
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
+from tasuki.forwarding import Batch
 from tasuki.forwarding.packets import (
     EXCESS,
     MARKER,
@@ -35,8 +36,8 @@ SILENCE, WATCH = 1 / 6, 0.5
 
 _SIZE_WEIGHT = 0.125
 _READ_BYTES = 256 << 10
-# More than this is not left in an outlet, but goes to an outbox, where it can be shed.
-_MOST_WAITING_BYTES = 4 << 20
+_GATHERED_BYTES = 256 << 10
+_LOOK_EVERY_S, _SHORTEST_WAIT_S = 0.085, 0.001
 _ENDED = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 
 _LAST_DATA_MS = struct.Struct("=52xI")  # `tcpi_last_data_recv` in a `tcp_info`.
@@ -48,6 +49,7 @@ class Link:
         self.set_speed(credit, reserve_bytes)
         self.watched = self.tapped = False
         self._socket = -1
+        self.waiting_since, self.due_at, self.look_at = 0.0, math.inf, math.inf
         self.close_session()
 
     def set_speed(self, credit: Bucket, reserve_bytes: float) -> None:
@@ -73,18 +75,23 @@ class Link:
         self._blocked = False  # A message has gone to Python, and no packet may overtake it.
         self._stalled = False  # Nothing is read until Python has caught up.
         self._silent = False  # Python has been told of a probe with no answer.
-        self.waiting = False  # Packets could not go when they were last looked at.
-        self.queued, self.queued_bytes = False, 0.0  # Python has something to send first.
+        self.waiting = False  # Its outbox could not be emptied, so it keeps all the credit that it earns.
+        self.has_stopped_sending = False
+        self.sent_bytes = 0
         self._sent_packet_bytes = self._received_packet_bytes = self._backlog_in_bytes = 0.0
 
     def end_session(self) -> None:
-        """Its packets take their backups at once, unless they would overtake any that Python holds."""
+        """Its packets take their backups at once, unless they would overtake any in its outbox."""
         if self._socket < 0:
             return
-        if not self.queued_bytes:
+        if not self._queued_bytes:
             self._shared.dead_links.append(self._number)
         self.close_session()
         self._tell(Upcall.ENDED)
+
+    @property
+    def _queued_bytes(self) -> int:
+        return self._shared.outboxes.packet_bytes(self._number)
 
     def _tell(self, kind: Upcall, body: bytes = b"") -> None:
         self._shared.upcall(kind, self._number, body)
@@ -152,7 +159,7 @@ class Link:
 
     def queue_ahead(self) -> Queue:
         spent_bytes = self.credit.depth - replace(self.credit).refill(self._shared.now)
-        return _queue_of(spent_bytes + self.queued_bytes, self._sent_packet_bytes, self.credit.per_s)
+        return _queue_of(spent_bytes + self._queued_bytes, self._sent_packet_bytes, self.credit.per_s)
 
     # Writing
 
@@ -178,42 +185,75 @@ class Link:
         with contextlib.suppress(OSError):
             del self.unsent[: os.write(self._socket, self.unsent)]
         self._set_interest()
-        self._shared.wants_python |= self.queued and not self.unsent
 
     def usable_credit(self) -> float:
         """Earns credit, and probes a link that will soon be too quiet. Returns what packets may take now."""
-        self.credit.refill(self._shared.now, keep_all=self.waiting or self.queued)
+        self.credit.refill(self._shared.now, keep_all=self.waiting)
         if self._quiet() > _PROBE or self.unsent:
             self.probe()
         return self.credit.level if self._quiet() < _TRUST else 0
 
-    def send_packets(self, records: bytearray, origins: bytearray) -> bool:
-        """Says whether an outlet's packets have gone. If not, they wait for the neighbour or for Python."""
-        self.usable_credit()
+    def spare_bytes(self) -> float:
+        return min(self.credit.level, self.credit.depth) - self._reserve_bytes
+
+    @property
+    def _may_write(self) -> bool:
+        return self._socket >= 0 and not (self.has_stopped_sending or self.unsent)
+
+    def _write_or_stop(self, items) -> bool:
+        """After a failure the session takes nothing more, and epoll reports its end."""
+        encoded, charged_bytes = frames.encode(items)
+        self.credit.level -= charged_bytes
+        self.sent_bytes += len(encoded)
+        try:
+            self.write(encoded)
+        except OSError:
+            self.has_stopped_sending = True
+            return False
+        if self.tapped:
+            self._tell(Upcall.SENT, b"".join(item.records for item in items if isinstance(item, Batch)))
+        return True
+
+    def send_outlet(self, records: bytearray, origins: bytearray) -> None:
+        usable_bytes, shared = self.usable_credit(), self._shared
         self._shed_excess(records, origins)
         if not records:
-            return True
+            return
         self._sent_packet_bytes = _mean_size(self._sent_packet_bytes, records)
-        charged_bytes = len(records) - len(origins) // ORIGIN_BYTES * frames.LENGTH_BYTES
-        needs_python = self._socket < 0 or self.queued or self.credit.level < charged_bytes
-        self.waiting = needs_python or self._quiet() >= _TRUST or bool(self.unsent)
-        if not self.waiting:
-            marked = self._shared.loop.with_markers(self._number, records, bytes(origins))
-            charged_bytes += len(marked) - len(records)
-            self.waiting = not self._write_frame(frames.PACKETS, marked)
-        if self.waiting:
-            self._shared.wants_python |= needs_python or self._silent or len(records) > _MOST_WAITING_BYTES
-            return False
-        self.credit.level -= charged_bytes
-        if self.tapped:
-            self._tell(Upcall.SENT, bytes(records))
-        return True
+        batch = Batch(bytes(records), bytes(origins))
+        may_go = self._may_write and self._number not in shared.outboxes.waiting
+        may_go &= usable_bytes >= len(records) - batch.packets * frames.LENGTH_BYTES
+        marked = may_go and batch._replace(records=shared.loop.with_markers(self._number, *batch))
+        if not (marked and self._write_or_stop([marked])):
+            shared.outboxes.put_packets(self._number, batch)
+
+    def send_outbox(self) -> None:
+        outboxes, now = self._shared.outboxes, self._shared.now
+        if self._number in outboxes.waiting and not self.waiting_since:
+            self.waiting_since, self.look_at = now, now + _LOOK_EVERY_S * (self._socket >= 0)
+        if self._number in outboxes.waiting and self._socket >= 0 and not self.has_stopped_sending:
+            is_trusted = self.usable_credit() > 0
+            while self._may_write:
+                credit_bytes = min(self.credit.level, _GATHERED_BYTES)
+                if not (items := outboxes.take(self._number, credit_bytes * is_trusted, credit_bytes)):
+                    break
+                self._write_or_stop(items)
+        self.waiting, self.due_at = self._number in outboxes.waiting and self._socket >= 0, math.inf
+        if self._number not in outboxes.waiting:
+            self.waiting_since, self.look_at = 0.0, math.inf
+        elif self._may_write and self.credit.level <= 0 and self.credit.per_s:
+            self.due_at = now + max((1 - self.credit.level) / self.credit.per_s, _SHORTEST_WAIT_S)
+
+    def show_outbox_to_python(self) -> None:
+        if self.look_at <= self._shared.now:
+            self.look_at = self._shared.now + _LOOK_EVERY_S
+            self._shared.wants_python = True
 
     def _shed_excess(self, records: bytearray, origins: bytearray) -> None:
         """Drops the newest packets beyond their demand, until the rest leave the link's reserve untouched."""
         each_origin = (origins[at : at + ORIGIN_BYTES] for at in range(0, len(origins), ORIGIN_BYTES))
         packets = list(zip(split_records(records), each_origin, strict=True))
-        room_bytes = min(self.credit.level, self.credit.depth) - self._reserve_bytes - self.queued_bytes
+        room_bytes = self.spare_bytes() - self._queued_bytes
         room_bytes -= sum(RECORD_HEADER.size + len(p) for (tag, p), _ in packets if not tag & EXCESS)
         shed = bytearray()
         del records[:], origins[:]
@@ -260,7 +300,6 @@ class Link:
         self._backlog.note(is_behind=len(data) == _READ_BYTES)
         if self._silent:
             self._tell(Upcall.HEARD)
-        self._shared.wants_python |= self.queued and self._quiet() >= _TRUST
         if self.read_bytes > self._stale_bytes:
             self._heard_at = self._shared.now
         self._probed_at, self._silent = math.inf, False

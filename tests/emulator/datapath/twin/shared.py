@@ -8,15 +8,33 @@ from dataclasses import dataclass
 
 from tasuki.emulator.datapath.interface import Upcall
 from tasuki.forwarding.loop import PacketLoop
+from tasuki.forwarding.machine.outboxes import PlainOutboxes
 
 # How long a socket must have had more than one read could take, and how often Python is then told.
 _STANDING_S, _OVERLOADED_EVERY_S = 0.1, 0.08
 _MOST_QUIET_UPCALL_BYTES, _MOST_UPCALL_BYTES = 256 << 10, 8 << 20
 
 
+class Outboxes(PlainOutboxes):
+    """`awaited` has the tags that had packets here when the machine asked."""
+
+    def __init__(self, loop: PacketLoop) -> None:
+        super().__init__(loop)
+        self.awaited: set[int] = set()
+
+    def has_packets_of(self, tag: int, /) -> bool:
+        if has_any := super().has_packets_of(tag):
+            self.awaited.add(tag)
+        return has_any
+
+    def awaited_and_sent(self) -> set[int]:
+        return {tag for tag in self.awaited if not PlainOutboxes.has_packets_of(self, tag)}
+
+
 class Shared:
     def __init__(self, loop: PacketLoop, fence_s: float) -> None:
         self.loop, self.fence_s = loop, fence_s
+        self.outboxes = Outboxes(loop)
         self.now = time.monotonic()
         self.epoll = select.epoll()
         self.handlers: dict[int, Callable[[int], None]] = {}

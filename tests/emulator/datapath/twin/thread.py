@@ -24,6 +24,7 @@ _FULLEST_SOCKET_DATAGRAMS = 1 << 18
 class PythonDatapath:
     def __init__(self, loop: PacketLoop, fence_s: float) -> None:
         self._shared = Shared(loop, fence_s)
+        self.outboxes = self._shared.outboxes
         self._links: dict[int, Link] = {}
         loop.queue_between = self._queue_between
         self._intakes: dict[int, Intake] = {}
@@ -86,7 +87,8 @@ class PythonDatapath:
     def _next_deadline(self) -> float:
         silences = [link.silence_at for link in self._links.values()]
         batches = [intake.due_at for intake in self._intakes.values()]
-        return min([self._watch_at, *silences, *batches])
+        outboxes = [min(link.due_at, link.look_at) for link in self._links.values()]
+        return min([self._watch_at, *silences, *batches, *outboxes])
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
         if not self._shared.upcalls:
@@ -111,6 +113,10 @@ class PythonDatapath:
         self._watch_links()
         shared.read_clock()  # Segments take time, and a neighbour is trusted only if it was heard lately.
         self._empty_outlets()
+        for link in self._links.values():
+            link.send_outbox()
+            link.show_outbox_to_python()
+        shared.wants_python |= bool(self.outboxes.awaited_and_sent())
 
     def is_behind(self) -> bool:
         return self._shared.loop.is_behind
@@ -161,7 +167,8 @@ class PythonDatapath:
                     number == MAY_GROW_OUTLET and len(records) <= COPIED_BYTES
                 )
                 self._shared.wants_python |= not may_wait
-            elif self._links[number].send_packets(records, origins):
+            else:
+                self._links[number].send_outlet(records, origins)
                 del outlets[number]
 
     # Links
@@ -189,15 +196,24 @@ class PythonDatapath:
         self._links[link].watched, self._links[link].tapped = watched, tapped
         self._watch_later(self._links[link])
 
-    def set_queue(self, link: int, queued: bool, packet_bytes: float, /) -> None:
-        state = self._links[link]
-        state.queued, state.queued_bytes, state.waiting = queued, packet_bytes, False
-
-    def allowance(self, link: int, /) -> tuple[float, float, bool]:
+    def flush(self) -> bool:
         self._shared.read_clock()
+        for link in self._links.values():
+            link.send_outbox()
+        self.outboxes.awaited -= (sent := self.outboxes.awaited_and_sent())
+        return bool(sent)
+
+    def stop_sending(self, link: int, /) -> None:
+        self._links[link].has_stopped_sending = True
+
+    def spare_bytes(self, link: int, /) -> float:
+        self._shared.read_clock()
+        self._links[link].usable_credit()
+        return self._links[link].spare_bytes()
+
+    def link_state(self, link: int, /) -> tuple[int, float, bool, float]:
         state = self._links[link]
-        usable_bytes = state.usable_credit()
-        return state.credit.level, usable_bytes, not state.unsent
+        return state.sent_bytes, max(-state.credit.level, 0), bool(state.unsent), state.waiting_since
 
     def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None:
         self._links[link].credit.level -= charged_bytes

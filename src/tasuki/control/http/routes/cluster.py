@@ -215,6 +215,7 @@ async def _leaders_metrics(context: RequestContext) -> list[Metric]:
     if context.tenant is None:
         found += _own_metrics(context.server, leads=True)
         found += metrics.of_links(views.link_loads(context.situation))
+        found += metrics.of_slow_paths(context.situation.observed.reports.values())
         found += context.leader.timings.collect()
         found += context.leader.churn.collect()
         found += metrics.of_fabric(

@@ -80,9 +80,11 @@ static void empty_outlets(Datapath *self) {
     for (size_t place = loop->outlet_count; place-- > 0;) {
         Outlet *outlet = &loop->outlets[place];
         Link *link = find_link(self, outlet->number);
-        if (link ? send_packets(self, link, outlet) : deliver(self, outlet))
+        if (link)
+            send_outlet(self, link, outlet);
+        if (link || deliver(self, outlet))
             loop_clear_outlet(loop, outlet);
-        else if (!link && !may_wait(outlet))
+        else if (!may_wait(outlet))
             self->wants_python = true;
     }
 }
@@ -93,6 +95,7 @@ static void shrink_if_idle(Datapath *self) {
     loop_shrink(self->loop);
     shrink_holders(self);
     release(&self->spare);
+    release(&self->gathered);
     self->shrink_at = INFINITY;
 }
 
@@ -120,6 +123,8 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     read_clock(self); /* Segments take time, and a neighbour is trusted only if it was heard lately. */
     serve_holders(self);
     empty_outlets(self);
+    send_outboxes(self);
+    show_outboxes_to_python(self);
 }
 
 static void set_timer(Datapath *self) {
@@ -127,7 +132,7 @@ static void set_timer(Datapath *self) {
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->due_at)
             at = Py_MIN(at, intake->due_at);
-    at = fmin(fmin(at, self->shrink_at), holders_due_at(self));
+    at = fmin(fmin(at, self->shrink_at), fmin(holders_due_at(self), outboxes_due_at(self)));
     if (at == self->timer_at)
         return;
     self->timer_at = at;
@@ -217,6 +222,7 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
     self->loop = (Loop *)Py_NewRef(loop);
     loop->queue_between = queue_between;
     loop->is_offloaded = is_offloaded;
+    loop->queue_outlet = queue_outlet;
     loop->datapath = self;
     self->fence_s = fence_s;
     self->timer_at = self->shrink_at = self->watch_at = self->silence_at = INFINITY;
@@ -274,7 +280,8 @@ static void datapath_dealloc(Datapath *self) {
     Py_XDECREF(stop(self, NULL));
     FOR_EACH(Link, link, self->links)
         close_session(self, link);
-    Buffer *buffers[] = {&self->upcalls, &self->spare, &self->links, &self->intakes, &self->policers,
+    free_outboxes(self);
+    Buffer *buffers[] = {&self->gathered, &self->upcalls, &self->spare, &self->links, &self->intakes, &self->policers,
                          &self->deliveries, &self->dead_links};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++)
         release(buffers[i]);
@@ -286,6 +293,7 @@ static void datapath_dealloc(Datapath *self) {
     self->loop->in_thread = false;
     self->loop->queue_between = NULL;
     self->loop->is_offloaded = NULL;
+    self->loop->queue_outlet = NULL;
     Py_DECREF(self->loop);
     Py_TYPE(self)->tp_free(self);
 }
@@ -295,12 +303,6 @@ static PyObject *get_doorbell(Datapath *self, PyObject *Py_UNUSED(nothing)) {
 }
 
 /* All that follows needs the lock. */
-#define PARSE_LINK(format, ...) \
-    i64 number; \
-    PARSE("L" format, &number, ##__VA_ARGS__); \
-    Link *link = find_link(self, number); \
-    if (!link) \
-        return PyErr_Format(PyExc_IndexError, "there is no link %lld", number)
 
 static PyObject *take_upcalls(Datapath *self, PyObject *arguments) {
     PARSE("");
@@ -369,20 +371,22 @@ static PyObject *set_attention(Datapath *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
-static PyObject *set_queue(Datapath *self, PyObject *arguments) {
-    int queued;
-    double queued_bytes;
-    PARSE_LINK("pd", &queued, &queued_bytes);
-    link->queued = queued;
-    link->queued_bytes = queued_bytes;
-    link->waiting = false;
+static PyObject *stop_sending(Datapath *self, PyObject *arguments) {
+    PARSE_LINK("");
+    link->has_stopped_sending = true;
     Py_RETURN_NONE;
 }
 
-static PyObject *allowance(Datapath *self, PyObject *arguments) {
+static PyObject *spare_credit(Datapath *self, PyObject *arguments) {
     PARSE_LINK("");
-    double usable_bytes = usable_credit(self, link);
-    return Py_BuildValue("ddN", link->credit.level, usable_bytes, PyBool_FromLong(!link->unsent.used));
+    usable_credit(self, link);
+    return PyFloat_FromDouble(spare_bytes(link));
+}
+
+static PyObject *link_state(Datapath *self, PyObject *arguments) {
+    PARSE_LINK("");
+    return Py_BuildValue("KdNd", link->sent_bytes, fmax(-link->credit.level, 0), PyBool_FromLong(link->unsent.used),
+                         link->outbox.since);
 }
 
 static PyObject *read_bytes(Datapath *self, PyObject *arguments) {
@@ -522,8 +526,19 @@ PyTypeObject DatapathType = {
         METHOD("add_link", add_link, METH_VARARGS),
         METHOD("set_session", set_session, METH_VARARGS),
         METHOD("set_attention", set_attention, METH_VARARGS),
-        METHOD("set_queue", set_queue, METH_VARARGS),
-        METHOD("allowance", allowance, METH_VARARGS),
+        METHOD("stop_sending", stop_sending, METH_VARARGS),
+        METHOD("spare_bytes", spare_credit, METH_VARARGS),
+        METHOD("link_state", link_state, METH_VARARGS),
+        METHOD("add_sender", add_sender, METH_VARARGS),
+        METHOD("remove_sender", remove_sender, METH_VARARGS),
+        METHOD("put_packets", put_packets, METH_VARARGS),
+        METHOD("put_message", put_message, METH_VARARGS),
+        METHOD("flush", flush_outboxes, METH_VARARGS),
+        METHOD("waiting_links", waiting_links, METH_VARARGS),
+        METHOD("has_pieces_of", has_pieces_of, METH_VARARGS),
+        METHOD("outbox_sizes", outbox_sizes, METH_VARARGS),
+        METHOD("shed_pieces", shed_pieces, METH_VARARGS),
+        METHOD("take_pieces", take_pieces, METH_VARARGS),
         METHOD("read_bytes", read_bytes, METH_VARARGS),
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),

@@ -3,6 +3,8 @@
  *
  *   datapath.c   the thread, its lock, and what Python sees
  *   links.c      sessions with neighbours: frames, liveness and capacity
+ *   sending.c    what goes over a link, and when
+ *   outboxes.h   what waits for a link
  *   hosts.c      datagrams from and to hosts: batching and policing
  *   streams.h    register writes, receipts and gates, while they are steady
  *
@@ -10,6 +12,7 @@
  */
 #pragma once
 #include "loop.h"
+#include "outboxes.h"
 #include <math.h>
 #include <pthread.h>
 #include <sys/epoll.h>
@@ -21,6 +24,7 @@ enum {
 enum { GATED = 4, DROPPED = 8 }; /* More bits of `wake_on`. */
 /* As in tasuki.emulator.datapath.frames. */
 enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME };
+enum { FRAME_HEADER_BYTES = 5 };
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
 enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };
@@ -38,17 +42,18 @@ typedef struct {
     bool blocked;  /* A message has gone to Python, and no packet or stream may overtake it. */
     bool diverted; /* A stream's frame has gone to Python, so later ones must follow it there. */
     bool stalled;  /* Nothing is read until Python has caught up. */
-    bool waiting;  /* Packets could not go when they were last looked at. */
-    bool queued;   /* Python has something to send first. */
+    bool waiting;  /* Its outbox could not be emptied, so it keeps all the credit that it earns. */
     bool silent;   /* Python has been told of a probe with no answer. */
     bool watched, tapped;
-    u64 read_bytes, stale_bytes;
+    bool has_stopped_sending; /* Its outbox stays as it is until the session ends. */
+    u64 read_bytes, stale_bytes, sent_bytes;
     double heard_at, spoke_at, probed_at, behind_since; /* The last two are 0 for never. */
-    double queued_bytes, reserve_bytes;
+    double reserve_bytes;
     Bucket credit;
     Bucket inflow; /* The neighbour's credit, as far as what arrives shows it. */
     double sent_packet_bytes, received_packet_bytes, backlog_in_bytes;
     Buffer unread, unsent;
+    Outbox outbox;
 } Link;
 
 typedef struct {
@@ -84,6 +89,10 @@ typedef struct {
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */
     Buffer dead_links; /* the numbers of those that Python has yet to hear of */
+    Buffer waiting_links, senders; /* the numbers of the links whose outbox is in use, and each `Sender` */
+    Buffer gathered;               /* what is about to be written from an outbox */
+    Unsent *unsent;                /* by tag */
+    bool has_sent_awaited;         /* An entry that Python asked about has no piece left in an outbox. */
     Policer *last_policer;
     double wall_clock_ahead_s; /* of `now`, when hosts were last read */
     DatagramSlots *slots;
@@ -102,6 +111,14 @@ static inline void refill(Bucket *self, double now, double depth) {
         return NULL; \
     read_clock(self)
 
+/* Begins a method whose first argument is a link. */
+#define PARSE_LINK(format, ...) \
+    i64 number; \
+    PARSE("L" format, &number, ##__VA_ARGS__); \
+    Link *link = find_link(self, number); \
+    if (!link) \
+        return PyErr_Format(PyExc_IndexError, "there is no link %lld", number)
+
 /* datapath.c */
 void read_clock(Datapath *);
 void upcall(Datapath *, u32 kind, u32 subject, Frame body);
@@ -118,10 +135,43 @@ void wake(Datapath *);
 void watch_links(Datapath *);
 void set_watched(Datapath *, Link *, bool watched);
 bool write_link(Datapath *, Link *, Frame head, Frame body);
-bool send_packets(Datapath *, Link *, Outlet *);
+bool write_frame(Datapath *, Link *, u8 kind, Frame body);
+void note_size(double *mean_bytes, Frame records);
 Queue queue_between(void *datapath, i64 in_link, i64 out_link);
 double usable_credit(Datapath *, Link *);
 void probe(Datapath *, Link *);
+
+/* sending.c */
+double spare_bytes(Link *); /* the credit that excess may use */
+void send_outlet(Datapath *, Link *, Outlet *);
+void send_outboxes(Datapath *);
+void show_outboxes_to_python(Datapath *);
+double outboxes_due_at(Datapath *);
+
+/* outboxes.c */
+Sender *find_sender(Datapath *, u64 generation);
+Unsent *unsent_of(Datapath *, u16 tag);
+void queue_packets(Datapath *, Link *, Frame records, Frame origins);
+bool queue_outlet(void *datapath, Outlet *);
+void queue_message(Datapath *, Link *, i64 deployment, u64 generation, Frame frame, size_t charged_bytes);
+bool queue_behind_messages(Datapath *, Link *, u64 generation, Frame head, Frame rest);
+Item *take_next(Datapath *, Outbox *, bool has_credit, bool may_send_packets);
+Item *take_oldest(Datapath *, Outbox *);
+Item *take_newest_piece(Datapath *, Outbox *);
+void tidy_outbox(Datapath *, Link *);
+void free_outboxes(Datapath *);
+
+/* outbox_methods.c. These need the GIL. */
+PyObject *add_sender(Datapath *, PyObject *arguments);
+PyObject *remove_sender(Datapath *, PyObject *arguments);
+PyObject *put_packets(Datapath *, PyObject *arguments);
+PyObject *put_message(Datapath *, PyObject *arguments);
+PyObject *flush_outboxes(Datapath *, PyObject *arguments);
+PyObject *waiting_links(Datapath *, PyObject *arguments);
+PyObject *has_pieces_of(Datapath *, PyObject *arguments);
+PyObject *outbox_sizes(Datapath *, PyObject *arguments);
+PyObject *shed_pieces(Datapath *, PyObject *arguments);
+PyObject *take_pieces(Datapath *, PyObject *arguments);
 
 /* streams.c, holders.c and stream_methods.c */
 bool serve_stream(Datapath *, Link *, Frame body); /* False leaves the frame to Python. */

@@ -15,11 +15,11 @@
 #include <sys/socket.h>
 
 /* As in tasuki.emulator.datapath.frames. */
-enum { FRAME_HEADER_BYTES = 5, LARGEST_FRAME_BYTES = 1 << 28, LENGTH_BYTES = 2, TAG_BYTES = 2 };
+enum { LARGEST_FRAME_BYTES = 1 << 28, TAG_BYTES = 2 };
 static const char FENCED[] = "\377fenced";
 
 enum { READ_BYTES = 256 << 10, LARGEST_SPARE_BYTES = 4 << 20, MAY_FILL_A_SOCKET_BYTES = 32 << 10 };
-enum { MOST_WAITING_BYTES = 4 << 20, MOST_UPCALL_BYTES = 8 << 20 };
+enum { MOST_UPCALL_BYTES = 8 << 20 };
 
 /* As shares of the fence time: when a receiver speaks unasked, a sender probes, a sender holds packets, a
  * probe's silence is reported, and a watched link is looked at. */
@@ -66,12 +66,13 @@ void close_session(Datapath *self, Link *link) {
     release(&link->unread);
     release(&link->unsent);
     *link = (Link){.socket = -1, .session = link->session + 1, .watched = link->watched, .tapped = link->tapped,
-                   .reserve_bytes = link->reserve_bytes, .credit = link->credit, .inflow = link->inflow};
+                   .reserve_bytes = link->reserve_bytes, .credit = link->credit, .inflow = link->inflow,
+                   .outbox = link->outbox};
 }
 
-/* Its packets take their backups at once, unless they would overtake any that Python holds. */
+/* Its packets take their backups at once, unless they would overtake any in its outbox. */
 static void end_session(Datapath *self, Link *link) {
-    if (!link->queued_bytes)
+    if (!link->outbox.packet_bytes)
         append(&self->dead_links, &(i64){INDEX_IN(self->links, link)}, sizeof(i64));
     close_session(self, link);
     tell(self, link, ENDED, (Frame){0});
@@ -80,7 +81,7 @@ static void end_session(Datapath *self, Link *link) {
 /* Queues */
 
 /* Keeps a running mean of the packets' sizes, from the first of each batch. */
-static void note_size(double *mean_bytes, Frame records) {
+void note_size(double *mean_bytes, Frame records) {
     Frame packet;
     u16 tag;
     if (next_record(&records, &tag, &packet) && tag != MARKER)
@@ -103,7 +104,7 @@ Queue queue_between(void *datapath, i64 in_link, i64 out_link) {
     if (in)
         behind = queue_of(in->backlog_in_bytes, in->received_packet_bytes, in->inflow.per_s);
     if (out) {
-        double backlog_bytes = spent_bytes(out->credit, self->now) + out->queued_bytes;
+        double backlog_bytes = spent_bytes(out->credit, self->now) + out->outbox.packet_bytes;
         ahead = queue_of(backlog_bytes, out->sent_packet_bytes, out->credit.per_s);
     }
     return behind.delay_us > ahead.delay_us ? behind : ahead;
@@ -131,7 +132,7 @@ bool write_link(Datapath *self, Link *link, Frame head, Frame body) {
 }
 
 /* A failure needs no handling here, as epoll reports the session's end next. */
-static bool write_frame(Datapath *self, Link *link, u8 kind, Frame body) {
+bool write_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     u8 header[] = {kind, LITTLE_ENDIAN_32(body.length)};
     return write_link(self, link, (Frame){header, sizeof header}, body);
 }
@@ -140,7 +141,6 @@ static void write_unsent(Datapath *self, Link *link) {
     ssize_t sent = send(link->socket, link->unsent.bytes, link->unsent.used, MSG_NOSIGNAL);
     discard(&link->unsent, Py_MAX(sent, 0));
     set_interest(self, link);
-    self->wants_python |= link->queued && !link->unsent.used;
 }
 
 void probe(Datapath *self, Link *link) {
@@ -158,63 +158,10 @@ static bool is_trusted(Datapath *self, Link *link) {
 
 /* Earns credit, and probes a link that will soon be too quiet to use. Returns what packets may take now. */
 double usable_credit(Datapath *self, Link *link) {
-    refill(&link->credit, self->now, link->waiting || link->queued ? INFINITY : link->credit.depth);
+    refill(&link->credit, self->now, link->waiting ? INFINITY : link->credit.depth);
     if (self->now - link->heard_at > PROBE * self->fence_s || link->unsent.used)
         probe(self, link);
     return is_trusted(self, link) ? link->credit.level : 0;
-}
-
-/* Drops the newest packets beyond their demand, until the rest leave the link's reserve untouched. */
-static void shed_excess(Datapath *self, Link *link, Outlet *outlet) {
-    double spare_bytes = Py_MIN(link->credit.level, link->credit.depth) - link->reserve_bytes;
-    double room_bytes = spare_bytes - link->queued_bytes - (outlet->records.used - outlet->excess_bytes);
-    if (room_bytes >= outlet->excess_bytes)
-        return;
-    Frame rest = contents(outlet->records), packet;
-    Origin *origins = (Origin *)outlet->origins.bytes, *kept_origins = origins;
-    Buffer shed = {0};
-    outlet->records.used = outlet->excess_bytes = 0;
-    for (u16 tag; next_record(&rest, &tag, &packet); origins++) {
-        size_t size = RECORD_HEADER_BYTES + packet.length;
-        if (tag & EXCESS && (room_bytes -= size) < 0) {
-            append(&shed, origins, sizeof *origins);
-            continue;
-        }
-        memmove(outlet->records.bytes + outlet->records.used, packet.bytes - RECORD_HEADER_BYTES, size);
-        outlet->records.used += size;
-        outlet->excess_bytes += tag & EXCESS ? size : 0;
-        *kept_origins++ = *origins;
-    }
-    outlet->origins.used -= shed.used;
-    tell(self, link, SHED, contents(shed));
-    release(&shed);
-}
-
-/* Says whether the outlet's packets have gone. If not, they wait for the neighbour, or else for Python. */
-bool send_packets(Datapath *self, Link *link, Outlet *outlet) {
-    usable_credit(self, link);
-    if (outlet->excess_bytes)
-        shed_excess(self, link, outlet);
-    Frame records = contents(outlet->records);
-    if (!records.length)
-        return true;
-    note_size(&link->sent_packet_bytes, records);
-    double charged_bytes = records.length - outlet->origins.used / sizeof(Origin) * LENGTH_BYTES;
-    bool needs_python = link->socket < 0 || link->queued || link->credit.level < charged_bytes;
-    link->waiting = needs_python || !is_trusted(self, link) || link->unsent.used;
-    if (!link->waiting) {
-        Frame marked = loop_with_markers(self->loop, INDEX_IN(self->links, link), records, contents(outlet->origins));
-        charged_bytes += marked.length - records.length;
-        link->waiting = !write_frame(self, link, PACKETS_FRAME, marked);
-    }
-    if (link->waiting) {
-        self->wants_python |= needs_python || link->silent || records.length > MOST_WAITING_BYTES;
-        return false;
-    }
-    link->credit.level -= charged_bytes;
-    if (link->tapped)
-        tell(self, link, SENT, records);
-    return true;
 }
 
 /* Reading */
@@ -288,7 +235,6 @@ static void read_link(Datapath *self, Link *link) {
     note_backlog(self, &link->behind_since, &self->overloaded_at, size == READ_BYTES, (Frame){0});
     if (link->silent)
         tell(self, link, HEARD, (Frame){0});
-    self->wants_python |= link->queued && !is_trusted(self, link);
     if (link->read_bytes > link->stale_bytes)
         link->heard_at = self->now;
     end_probe(self, link);

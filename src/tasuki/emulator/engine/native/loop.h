@@ -70,6 +70,8 @@ typedef struct {
     Queue (*queue_between)(void *datapath, i64 in_link, i64 out_link);
     /* Says whether the datapath keeps a holder's gate. It is NULL without a datapath. */
     bool (*is_offloaded)(void *datapath, i64 holder);
+    /* Moves a link's outlet to its outbox, and says whether the outlet is a link's. It is NULL without a datapath. */
+    bool (*queue_outlet)(void *datapath, Outlet *);
     void *datapath;
     Buffer ran; /* the numbers of the holders whose segments have run */
     Rule *counted, untagged, *buckets[BUCKET_COUNT];

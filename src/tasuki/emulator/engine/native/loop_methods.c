@@ -60,6 +60,10 @@ static PyObject *loop_take(Loop *self, PyObject *Py_UNUSED(nothing)) {
             self->outlets[kept++] = gate;
             continue;
         }
+        if (self->queue_outlet && self->queue_outlet(self->datapath, outlet)) {
+            outlet->records.used = outlet->origins.used = outlet->excess_bytes = 0;
+            continue;
+        }
         PyObject *records = bytes_of(&outlet->records), *origins = bytes_of(&outlet->origins);
         add_to(&taken, Py_BuildValue("LNN", outlet->number, records, origins));
         outlet->excess_bytes = 0;

@@ -3,12 +3,6 @@
 
 enum { REMEMBERED_PLACES = 1 << 10 };
 
-/* `place` is its packets' tag and group. */
-typedef struct {
-    u32 place;
-    Buffer records, origins;
-} Piece;
-
 static bool next_origin(Frame *rest, Origin *origin) {
     if (rest->length < sizeof *origin)
         return false;
@@ -53,38 +47,54 @@ static inline void fill(Buffer *self, const void *bytes, size_t length) {
 }
 
 /* It measures first, so that each packet is copied once. A node that is behind passes all its packets through this. */
+Division measure_pieces(Frame records, Frame origins, size_t most_bytes) {
+    Division division = {0};
+    size_t hints[REMEMBERED_PLACES] = {0};
+    Frame packet;
+    Origin origin;
+    for (u16 tag; next_record(&records, &tag, &packet) && next_origin(&origins, &origin);) {
+        size_t size = RECORD_HEADER_BYTES + packet.length;
+        u32 place = (u32)origin.tag << 16 | origin.group;
+        size_t *hint = &hints[mix(0, place) % REMEMBERED_PLACES];
+        size_t number = open_piece(&division.pieces, place, most_bytes - Py_MIN(size, most_bytes), hint);
+        ((Piece *)division.pieces.bytes)[number].records.room += size;
+        ((Piece *)division.pieces.bytes)[number].origins.room += sizeof origin;
+        append(&division.numbers, &number, sizeof number);
+    }
+    return division;
+}
+
+void fill_pieces(Division *division, Frame records, Frame origins) {
+    Frame packet;
+    Origin origin;
+    u16 tag;
+    FOR_EACH(size_t, number, division->numbers) {
+        if (!next_record(&records, &tag, &packet) || !next_origin(&origins, &origin))
+            break;
+        Piece *piece = (Piece *)division->pieces.bytes + *number;
+        fill(&piece->records, packet.bytes - RECORD_HEADER_BYTES, RECORD_HEADER_BYTES + packet.length);
+        fill(&piece->origins, &origin, sizeof origin);
+    }
+}
+
+void release_division(Division *division) {
+    release(&division->pieces);
+    release(&division->numbers);
+}
+
 PyObject *divide_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    Frame records, origins, packet;
+    Frame records, origins;
     Py_ssize_t most_bytes;
     if (!PyArg_ParseTuple(arguments, "y#y#n", &records.bytes, &records.length, &origins.bytes, &origins.length,
                           &most_bytes))
         return NULL;
-    Buffer pieces = {0}, numbers = {0};
-    size_t hints[REMEMBERED_PLACES] = {0};
-    Frame unmeasured = records, their_origins = origins;
-    Origin origin;
-    u16 tag;
-    while (next_record(&unmeasured, &tag, &packet) && next_origin(&their_origins, &origin)) {
-        Py_ssize_t size = RECORD_HEADER_BYTES + packet.length;
-        u32 place = (u32)origin.tag << 16 | origin.group;
-        size_t *hint = &hints[mix(0, place) % REMEMBERED_PLACES];
-        size_t number = open_piece(&pieces, place, Py_MAX(most_bytes - size, 0), hint);
-        ((Piece *)pieces.bytes)[number].records.room += size;
-        ((Piece *)pieces.bytes)[number].origins.room += sizeof origin;
-        append(&numbers, &number, sizeof number);
-    }
+    Division division = measure_pieces(records, origins, Py_MAX(most_bytes, 0));
     PyObject *divided = PyList_New(0);
-    FOR_EACH(Piece, piece, pieces)
+    FOR_EACH(Piece, piece, division.pieces)
         add_to(&divided, empty_batch(piece));
-    FOR_EACH(size_t, number, numbers) {
-        if (!divided || !next_record(&records, &tag, &packet) || !next_origin(&origins, &origin))
-            break;
-        Piece *piece = (Piece *)pieces.bytes + *number;
-        fill(&piece->records, packet.bytes - RECORD_HEADER_BYTES, RECORD_HEADER_BYTES + packet.length);
-        fill(&piece->origins, &origin, sizeof origin);
-    }
-    release(&pieces);
-    release(&numbers);
+    if (divided)
+        fill_pieces(&division, records, origins);
+    release_division(&division);
     return divided;
 }
 

@@ -89,6 +89,12 @@ static inline void release(Buffer *self) {
     *self = (Buffer){0};
 }
 
+/* Removes an item of an array. The last takes its place. */
+static inline void remove_item(Buffer *items, void *item, size_t size) {
+    items->used -= size;
+    memmove(item, items->bytes + items->used, size);
+}
+
 /* Removes the first bytes. A buffer that is left empty gives its memory back. */
 static inline void discard(Buffer *self, size_t length) {
     if (length == self->used)
@@ -131,6 +137,19 @@ PyObject *receive_datagrams(PyObject *module, PyObject *arguments);
 PyObject *send_datagrams(PyObject *module, PyObject *arguments);
 
 /* pieces.c */
+/* `place` is its packets' tag, above their group. */
+typedef struct {
+    u32 place;
+    Buffer records, origins;
+} Piece;
+/* Each `Piece` of a batch, and for each packet the number of its piece. */
+typedef struct {
+    Buffer pieces, numbers;
+} Division;
+/* Gives each piece's sizes, as its buffers' `room`. The caller points the buffers at memory, and has them filled. */
+Division measure_pieces(Frame records, Frame origins, size_t most_bytes);
+void fill_pieces(Division *, Frame records, Frame origins);
+void release_division(Division *);
 PyObject *divide_batch(PyObject *module, PyObject *arguments);
 PyObject *readdress_batch(PyObject *module, PyObject *arguments);
 PyObject *shed_excess_of_batch(PyObject *module, PyObject *arguments);

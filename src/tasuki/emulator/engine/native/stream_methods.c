@@ -1,11 +1,6 @@
 /* How Python offloads relays and holders, and reclaims them. ../_native.pyi describes it. */
 #include "streams.h"
 
-static void remove_item(Buffer *items, void *item, size_t size) {
-    items->used -= size;
-    memmove(item, items->bytes + items->used, size);
-}
-
 PyObject *add_relay(Datapath *self, PyObject *arguments) {
     Relay relay;
     PARSE("Kp(HH)(HH)", &relay.generation, &relay.goes_back, &relay.link, &relay.tag, &relay.next_link,

@@ -14,12 +14,12 @@ bool is_offloaded(void *datapath, i64 holder) {
     return find_holder(datapath, holder);
 }
 
-/* Nothing is sent past Python's outbox, and writes wait there for credit. */
+/* Writes for a link that is short go to Python, which has them take their deployment's turn in the outbox. */
 bool may_send_on_stream(Datapath *self, Link *link, bool is_receipt) {
-    if (!link || link->socket < 0 || link->queued || link->unsent.used > MOST_UNSENT_BYTES)
+    if (!link || link->socket < 0 || link->has_stopped_sending || link->unsent.used > MOST_UNSENT_BYTES)
         return false;
     usable_credit(self, link);
-    return is_receipt || link->credit.level > 0;
+    return is_receipt || (link->credit.level > 0 && !link->outbox.is_short);
 }
 
 /* A failure needs no handling here, as epoll reports the session's end next. */
@@ -31,6 +31,8 @@ void send_on_stream(Datapath *self, Link *link, StreamHead head, Frame rest) {
     } start = {STREAM_FRAME, htole32(sizeof head + rest.length), head};
     start.head.tag = htole16(head.tag);
     start.head.generation = htole64(head.generation);
+    if (queue_behind_messages(self, link, head.generation, (Frame){(u8 *)&start, sizeof start}, rest))
+        return;
     link->credit.level -= sizeof head + rest.length;
     write_link(self, link, (Frame){(u8 *)&start, sizeof start}, rest);
 }

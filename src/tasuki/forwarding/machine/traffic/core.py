@@ -1,11 +1,13 @@
 """Joins the parts that handle packets, and hands each outlet of the packet loop to one of them."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Ingress, Run
 from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.outboxes import Outboxes
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.groups import Groups, by_place
@@ -33,20 +35,25 @@ from tasuki.forwarding.packets import (
     Loop,
 )
 
+_REASONS = {NO_ROUTE_OUTLET: "no_route", BACKLOG_OUTLET: "port_backlog", DEFERRED_OUTLET: "deferred"}
+
 
 class Traffic:
     """`vertices` has all the node's entries by their tags."""
 
-    def __init__(self, node: str, loop: Loop, spare_bytes: Callable[[str], float]) -> None:
+    def __init__(
+        self, node: str, loop: Loop, outboxes: Outboxes, spare_bytes: Callable[[str], float]
+    ) -> None:
         self.node, self.loop = node, loop
         self.generations: dict[int, Generation] = {}
         self.vertices: dict[int, Vertex] = {}
         self.for_hosts: list[ForHosts] = []
         # The entries that have just got packets which they may not run yet. A standby then asks to.
         self.newly_holding: list[Vertex] = []
+        self.slow_path_packets: Counter[str] = Counter()
         self.busy_gates: dict[Gate, None] = {}
         self.buffer = buffer = PacketBuffer()
-        self.links = links = Links(loop, self.generations, self.vertices)
+        self.links = links = Links(outboxes, self.generations)
         self.books = books = Books(node, loop, links, self.vertices)
         self.marks = Marks(loop)
         self.rules = rules = Rules(loop, links, buffer, self.marks)
@@ -72,7 +79,7 @@ class Traffic:
             self.books.count_out(end.vertex.tag, "no_path", batch.packets)
 
     def shed(self, neighbour: str, keep_bytes: float) -> None:
-        for piece in self.links.outboxes[neighbour].shed(keep_bytes):
+        for piece in self.links.outboxes.shed(self.links.numbers[neighbour], keep_bytes):
             tag, _ = piece.place
             self.books.cross(tag, neighbour, -piece.packets)
             self.books.count_out(tag, "link_overload", piece.packets)
@@ -95,6 +102,7 @@ class Traffic:
         """Moves what the loop has put out to outboxes, holds, buffers and `for_hosts`."""
         for outlet, records, origins in self.loop.take():
             batch = Batch(records, origins)
+            self.slow_path_packets[_reason(outlet)] += batch.packets
             if outlet < OWN_OUTLETS:
                 self.links.send_packets(self.links.neighbours[outlet], batch)
             elif outlet < HOST_OUTLETS:
@@ -205,11 +213,23 @@ class Traffic:
         """Does what the datapath would have done, had the packets gone straight to their link."""
         if (hop := vertex.next_hop(group)) is None:
             return piece
-        outbox = self.links.waiting.get(hop.node)
-        room_bytes = self._spare_bytes(hop.node) - (outbox.packet_bytes if outbox else 0)
+        room_bytes = self._spare_bytes(hop.node) - self.links.outboxes.packet_bytes(
+            self.links.numbers[hop.node]
+        )
         if room_bytes >= len(piece.records):
             return piece
         kept = Batch(*self.loop.shed_excess(*piece, room_bytes))
         if kept.packets < piece.packets:
             self.books.count_out(vertex.tag, "over_demand", piece.packets - kept.packets)
         return kept
+
+
+def _reason(outlet: int) -> str:
+    """Names why an outlet's packets have come to Python."""
+    if outlet >= GATE_OUTLETS:
+        return "gate"
+    if OWN_OUTLETS <= outlet < HOST_OUTLETS:
+        return "hold"
+    if HOST_OUTLETS <= outlet < BACKLOG_OUTLET:
+        return "delivery"
+    return _REASONS.get(outlet, "other")

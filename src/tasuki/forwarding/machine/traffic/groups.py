@@ -7,7 +7,7 @@ from operator import attrgetter
 
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN
 from tasuki.forwarding.machine.generation import Vertex
-from tasuki.forwarding.machine.outbox import Batch, Outbox
+from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
@@ -57,8 +57,7 @@ class Groups:
 
     def take_backups(self, neighbour: str, vertices: Mapping[int, Vertex]) -> None:
         """Sends on the packets that a dead link never took. They are older than any that are buffered."""
-        self._links.waiting.pop(neighbour, None)
-        unsent = list(self._links.outboxes.pop(neighbour, Outbox()).pieces())
+        unsent = self._links.outboxes.take_pieces(self._links.numbers[neighbour])
         for piece in unsent:
             self._books.cross(piece.place[0], neighbour, -piece.packets)
         for place, pieces in by_place(unsent, vertices).items():

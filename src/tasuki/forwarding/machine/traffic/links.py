@@ -1,71 +1,69 @@
 """A node's links: their numbers in the packet loop, their sizes, and what waits to be sent on each."""
 
 import math
-from collections import defaultdict
 from collections.abc import Container, Mapping
 
 from tasuki.forwarding.machine.generation import Generation, Vertex
-from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, NO_SHARE, Batch, Outbox, Share
+from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
+from tasuki.forwarding.machine.outboxes import NO_GENERATION, Outboxes, Sender
 from tasuki.forwarding.messages import Commit, LastDelivery, Message, Ping, Pong, StreamMessage
-from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, PIECE_BYTES, PIECE_S, RELEASED, Loop
+from tasuki.forwarding.packets import RELEASED
+
+_BYTES_PER_MEGABIT = 1e6 / 8
 
 
 class Links:
-    """`most_bytes` has each one's largest packet, less the tag. `waiting` has the outboxes in use.
+    """`most_bytes` has each one's largest packet, less the tag.
 
     The `suspects` are silent, and have not been fenced yet.
     """
 
-    def __init__(
-        self, loop: Loop, generations: Mapping[int, Generation], vertices: Mapping[int, Vertex]
-    ) -> None:
+    def __init__(self, outboxes: Outboxes, generations: Mapping[int, Generation]) -> None:
         self.numbers: dict[str, int] = {}
         self.neighbours: dict[int, str] = {}
         self.endpoints: Container[str] = ()
         self.suspects: set[str] = set()
         self.most_bytes: dict[str, int] = {}
-        self.outboxes: defaultdict[str, Outbox] = defaultdict(Outbox)
-        self.waiting: dict[str, Outbox] = {}
+        self.outboxes = outboxes
         self._mbps: dict[str, float | None] = {}
-        self._loop, self._generations, self._vertices = loop, generations, vertices
+        self._generations = generations
 
     def add(self, neighbour: str, most_bytes: int, mbps: float | None) -> None:
         number = self.numbers.setdefault(neighbour, RELEASED + 1 + len(self.numbers))
         self.neighbours[number], self.most_bytes[neighbour] = neighbour, most_bytes
         self._mbps[neighbour] = mbps
+        self.outboxes.set_speed(number, self.bytes_per_s(neighbour))
 
     def bytes_per_s(self, neighbour: str) -> float:
-        return (self._mbps.get(neighbour) or math.inf) * 1e6 / 8
+        return (self._mbps.get(neighbour) or math.inf) * _BYTES_PER_MEGABIT
+
+    def add_sender(self, generation: Generation, first_tag: int) -> None:
+        """Has the outboxes queue a generation's packets for its deployment, with what its routes reserve."""
+        reserved = {
+            self.numbers[neighbour]: (demand_mbps * _BYTES_PER_MEGABIT, backup_mbps * _BYTES_PER_MEGABIT)
+            for neighbour, (demand_mbps, backup_mbps) in generation.routes.reserved_mbps.items()
+            if self._mbps.get(neighbour)
+        }
+        tags = range(first_tag, first_tag + len(generation.vertices))
+        self.outboxes.add_sender(Sender(generation.number, generation.routes.deployment, tags, reserved))
 
     def has_packets_of(self, vertex: Vertex) -> bool:
-        return any(outbox.holds_packets_of(vertex.tag) for outbox in self.waiting.values())
+        return self.outboxes.has_packets_of(vertex.tag)
 
-    def send(self, neighbour: str, item: Batch | Message) -> None:
-        """Puts a message or a piece in its deployment's queue for a neighbour."""
-        held = self._generations.get(item.generation) if isinstance(item, StreamMessage) else None
-        if held and neighbour in held.loading and isinstance(item, StreamMessage):
-            held.loading[neighbour].append(item)
+    def send(self, neighbour: str, message: Message) -> None:
+        """Puts a message in its deployment's queue for a neighbour."""
+        link = self.numbers[neighbour]
+        if isinstance(message, Commit | LastDelivery):
+            self.outboxes.put_message(link, message.deployment, NO_GENERATION, message)
             return
-        outbox = self.waiting[neighbour] = self.outboxes[neighbour]
-        if isinstance(item, Commit | LastDelivery):
-            outbox.put(item.deployment, item)
-            return
-        if isinstance(item, Batch):
-            vertex = self._vertices.get(item.place[0])
-            generation = vertex.generation if vertex else None
+        number = NO_GENERATION if isinstance(message, Ping | Pong) else message.generation
+        held = self._generations.get(number)
+        if held and neighbour in held.loading and isinstance(message, StreamMessage):
+            held.loading[neighbour].append(message)
         else:
-            generation = None if isinstance(item, Ping | Pong) else self._generations.get(item.generation)
-        if generation is None:
-            outbox.put(NO_DEPLOYMENT, item)
-        else:
-            outbox.put(generation.routes.deployment, item, self._share(generation, neighbour))
+            self.outboxes.put_message(
+                link, held.routes.deployment if held else NO_DEPLOYMENT, number, message
+            )
 
     def send_packets(self, neighbour: str, batch: Batch) -> None:
-        mbps = self._mbps[neighbour]
-        most_bytes = LARGEST_PIECE_BYTES if mbps is None else round(mbps * 1e6 / 8 * PIECE_S)
-        for piece in batch.pieces(self._loop, min(max(most_bytes, PIECE_BYTES), LARGEST_PIECE_BYTES)):
-            self.send(neighbour, piece)
-
-    def _share(self, generation: Generation, neighbour: str) -> Share:
-        mbps, reserved = self._mbps.get(neighbour), generation.routes.reserved_mbps.get(neighbour)
-        return Share(reserved[0] / mbps, reserved[1] / mbps) if mbps and reserved else NO_SHARE
+        self.outboxes.put_packets(self.numbers[neighbour], batch)
