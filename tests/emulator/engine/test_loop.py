@@ -68,10 +68,11 @@ def draw_ordering(random):
     return Ordering(tables, random.choice([0, 15]), random.randrange(-1, 3), random.choice([0, 0, 1, 8]))
 
 
-def draw_record(random):
+def draw_records(random):
     if random.random() < 0.2:
         return record(MARKER, MARK_MARKER.pack(random.choice(TAGS), *draw_mark(random)))
-    return record(random.choice(TAGS) | random.choice(EXCESSES), draw_frame(random))
+    tag, run_length = random.choice(TAGS) | random.choice(EXCESSES), random.choice([1] * 8 + [3, 70])
+    return b"".join(record(tag, draw_frame(random)) for _ in range(run_length))
 
 
 def draw_datagram(random):
@@ -112,7 +113,7 @@ def drive(loop, seed):
                 )
                 loop.set_ingress(vni, rule if random.random() < 0.9 else None)
             case 2:
-                batch = b"".join(draw_record(random) for _ in range(25))
+                batch = b"".join(draw_records(random) for _ in range(25))
                 loop.process(random.randrange(3), memoryview(batch)[:cut])
             case 3:
                 loop.keep_strays(seed % 3 * 1000)

@@ -48,21 +48,28 @@ void loop_shrink(Loop *self) {
 
 /* An origin stays in registers until it is stored, field by field. Passed or copied whole through the stack, it
  * doubled the time of a hop. */
-static inline Py_ALWAYS_INLINE void add_packet(Outlet *outlet, u16 tag, Frame packet, Origin origin) {
-    Origin *kept = (Origin *)reserve(&outlet->origins, sizeof origin);
+static inline Py_ALWAYS_INLINE void store_origin(Origin *kept, Origin origin) {
     kept->group = origin.group, kept->tag = origin.tag, kept->revision = origin.revision;
     kept->mark.lane = origin.mark.lane, kept->mark.number = origin.mark.number;
+}
+
+static inline Py_ALWAYS_INLINE void add_packet(Outlet *outlet, u32 tag, Frame packet, Origin origin) {
+    store_origin((Origin *)reserve(&outlet->origins, sizeof origin), origin);
     outlet->origins.used += sizeof origin;
     if (tag & EXCESS)
         outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
     append_record(&outlet->records, tag, packet);
 }
 
-static inline Py_ALWAYS_INLINE void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
+static inline Outlet *outlet_of(Loop *self, Exit *exit) {
     size_t place = exit->place;
     bool is_open = place < self->outlet_count && self->outlets[place].number == exit->outlet;
-    Outlet *outlet = is_open ? &self->outlets[place] : open_outlet(self, exit);
-    add_packet(outlet, exit->tag | label.excess, packet, (Origin){exit->group, rule->tag, label.revision, label.mark});
+    return is_open ? &self->outlets[place] : open_outlet(self, exit);
+}
+
+static inline Py_ALWAYS_INLINE void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
+    Origin origin = {exit->group, rule->tag, label.revision, label.mark};
+    add_packet(outlet_of(self, exit), exit->tag | label.excess, packet, origin);
 }
 
 static inline Py_ALWAYS_INLINE void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
@@ -187,11 +194,49 @@ static void note_run(Loop *self, Rule *rule) {
         append(&self->ran, &rule->holder, sizeof rule->holder);
 }
 
+/* Does what `leave_segment` would, for the lanes from `first` on that take one exit with nothing to report.
+ * Returns how many they were. */
+static inline size_t leave_together(Loop *self, Gathered *gathered, size_t first) {
+    Rule *rule = gathered->rules[first];
+    const Packet *packets = gathered->packets;
+    const u64 port = packets[first].port;
+    Exit *exit = port < PASS_PORT ? find_exit(rule, port) : NULL;
+    if (!exit || exit->outlet == NO_OUTLET || rule->is_sampled || gathered->excess_count)
+        return 0;
+    const i64 most_bytes = Py_MIN(Py_MIN(exit->most_bytes, rule->large_bytes), LARGEST_PACKET_BYTES);
+    size_t end = first, bytes = 0;
+    for (; end < gathered->count && gathered->rules[end] == rule && packets[end].port == port; end++) {
+        if ((i64)packets[end].frame.length > most_bytes || (i64)packets[end].carried_bytes > self->most_carried_bytes)
+            break;
+        bytes += RECORD_HEADER_BYTES + packets[end].frame.length;
+    }
+    if (end == first)
+        return 0;
+    Outlet *outlet = outlet_of(self, exit);
+    Origin *origin = (Origin *)extend(&outlet->origins, (end - first) * sizeof(Origin));
+    for (const Label *label = gathered->labels + first; label < gathered->labels + end; label++) {
+        take_mark(&rule->renumbering, label->mark);
+        Mark mark = (i64)port == rule->ordered_group ? give_mark(&rule->renumbering) : (Mark){0};
+        store_origin(origin++, (Origin){exit->group, rule->tag, label->revision, mark});
+    }
+    u8 *record = extend(&outlet->records, bytes);
+    for (size_t lane = first; lane < end; lane++)
+        record = write_record(record, exit->tag, packets[lane].frame);
+    for (size_t at = 0; at < bytes; at += CACHE_LINE_BYTES) /* for the next lanes, while the segment runs */
+        __builtin_prefetch(record + at, 1);
+    mark_counted(self, rule);
+    rule->counts[RAN] += end - first;
+    exit->departures += end - first;
+    return end - first;
+}
+
 static void run(Loop *self, Gathered *gathered, u64 now_us) {
     double started_at = start_timing(gathered);
     gathered->rules[0]->machine->revision = gathered->revision;
     machine_run(gathered->rules[0]->machine, gathered->packets, gathered->count, now_us);
-    for (size_t lane = 0; lane < gathered->count; lane++) {
+    for (size_t lane = 0, left; lane < gathered->count; lane += Py_MAX(left, 1)) {
+        if ((left = leave_together(self, gathered, lane)))
+            continue;
         take_mark(&gathered->rules[lane]->renumbering, gathered->labels[lane].mark);
         leave_segment(self, gathered->rules[lane], gathered->packets[lane], gathered->came[lane], gathered->labels[lane]);
     }
@@ -245,14 +290,12 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, Label label, u6
         self->excess_s += cpu_clock() - started_s;
 }
 
-static inline bool admit(Loop *self, Rule *rule, i64 link) {
+/* Returns where a rule counts what a link brings, or NULL if the link may not send its tag. */
+static inline u64 *arrivals_from(Rule *rule, i64 link) {
     for (size_t i = 0; rule && i < rule->number_count; i++)
-        if (rule->numbers[i] == link) {
-            mark_counted(self, rule);
-            rule->arrivals[i]++;
-            return true;
-        }
-    return false;
+        if (rule->numbers[i] == link)
+            return &rule->arrivals[i];
+    return NULL;
 }
 
 static inline bool is_in_order(Loop *self, Rule *rule, Mark mark, Frame frame) {
@@ -274,74 +317,151 @@ static void show_queues(Loop *self, Rule *rule, i64 link) {
     }
 }
 
+/* A batch is read in *runs*: records in a row that have one tag, and so one rule, one revision and one lane. */
+typedef struct {
+    i64 link;
+    u64 now_us;
+    Reader reader;
+    Rule *shown; /* the one whose queues a machine was last given */
+    Gathered gathered;
+} Batch;
+
+static inline bool peek_in_run(const Reader *reader, u32 run_tag, Frame *packet) {
+    u32 tag;
+    return peek(reader, &tag, packet) && tag == run_tag && !is_marker(tag, *packet);
+}
+
+/* Passes a run on, many records in each copy. Returns how many packets it had. */
+static size_t forward_run(Loop *self, Batch *batch, Rule *rule, u32 tag, Label label) {
+    enum { MOST_AT_ONCE = 32 };
+    Reader reader = batch->reader;
+    Exit *exit = find_exit(rule, 0);
+    const i64 most_bytes = exit && exit->outlet != NO_OUTLET ? Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES) : -1;
+    size_t total = 0;
+    for (Frame frame; peek_in_run(&reader, tag, &frame);) {
+        const u8 *start = reader.at;
+        u32 lengths[MOST_AT_ONCE], count = 0;
+        while (count < MOST_AT_ONCE && peek_in_run(&reader, tag, &frame) && (i64)frame.length <= most_bytes) {
+            lengths[count++] = frame.length;
+            pass(&reader, frame);
+        }
+        if (!count) {
+            leave(self, rule, exit, frame, label);
+            pass(&reader, frame);
+            label.mark = following(label.mark), total++;
+            continue;
+        }
+        Outlet *outlet = outlet_of(self, exit);
+        u8 *record = memcpy(extend(&outlet->records, reader.at - start), start, reader.at - start);
+        Origin *origins = (Origin *)extend(&outlet->origins, count * sizeof(Origin));
+        const Origin origin = {exit->group, rule->tag, label.revision, {0}};
+        const u32 next_tag = exit->tag | label.excess;
+        for (size_t i = 0; i < count; i++, label.mark = following(label.mark)) {
+            write_header(record, next_tag, lengths[i]);
+            record += RECORD_HEADER_BYTES + lengths[i];
+            store_origin(origins + i, (Origin){origin.group, origin.tag, origin.revision, label.mark});
+        }
+        outlet->excess_bytes += next_tag & EXCESS ? reader.at - start : 0;
+        exit->departures += count;
+        total += count;
+    }
+    batch->reader = reader;
+    return total;
+}
+
+/* Counts or defers a packet that its segment may not run now, and then returns false. */
+static inline Py_ALWAYS_INLINE bool may_run(Loop *self, Rule *rule, i64 link, Frame frame, Label label, bool is_too_late) {
+    if (label.excess && (rule->sheds_excess || self->excess_s > MOST_EXCESS_S))
+        count(self, rule, OVER_DEMAND);
+    else if (rule->may_defer && is_out_of_time(self, rule->machine, link)) {
+        put_out(self, rule, &(Exit){.outlet = DEFERRED_OUTLET, .tag = rule->tag}, frame, label);
+        self->has_deferred = true;
+    } else if (is_too_late)
+        count(self, rule, TOO_LATE);
+    else if (!is_in_order(self, rule, label.mark, frame))
+        count(self, rule, OVERTAKEN);
+    else
+        return true;
+    return false;
+}
+
+/* Gathers a run for its segment, which runs whenever the lanes are full. Returns how many packets it had. */
+static size_t gather_run(Loop *self, Batch *batch, Rule *rule, u32 tag, Label label) {
+    Reader reader = batch->reader;
+    Gathered *gathered = &batch->gathered;
+    Machine *machine = rule->machine;
+    u64 revision;
+    const bool is_too_late = !choose_revision(machine, label.revision, rule->in_port != PASS_PORT, &revision);
+    size_t total = 0;
+    for (Frame frame; peek_in_run(&reader, tag, &frame); label.mark = following(label.mark), total++) {
+        pass(&reader, frame);
+        if (!may_run(self, rule, batch->link, frame, label, is_too_late))
+            continue;
+        if (gathered->count && (gathered->count == LANES || gathered->rules[0]->machine != machine ||
+                                gathered->revision != revision || rule->is_sampled))
+            run(self, gathered, batch->now_us);
+        if (rule->is_sampled)
+            sample(self, rule, SAMPLE_ARRIVAL, frame);
+        if (machine->queues.length && self->queue_between && rule != batch->shown) {
+            if (gathered->count)
+                run(self, gathered, batch->now_us);
+            show_queues(self, batch->shown = rule, batch->link);
+        }
+        if (machine->waiting_copies) {
+            double started_at = start_timing(gathered);
+            run_with_copies(self, rule, frame, (Label){label.excess, revision, label.mark}, revision, batch->now_us);
+            charge_time(self, gathered, rule, started_at, frame.length);
+            continue;
+        }
+        const size_t lane = gathered->count++;
+        gathered->revision = revision;
+        gathered->bytes += frame.length;
+        gathered->excess_count += label.excess != 0;
+        gathered->packets[lane].port = rule->in_port;
+        gathered->packets[lane].frame = gathered->came[lane] = frame;
+        Label *kept = &gathered->labels[lane];
+        kept->excess = label.excess, kept->revision = revision;
+        kept->mark.lane = label.mark.lane, kept->mark.number = label.mark.number;
+        gathered->rules[lane] = rule;
+    }
+    batch->reader = reader;
+    return total;
+}
+
 void loop_process(Loop *self, i64 link, Frame records) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
-    const u64 now_us = (now.tv_sec * 1000000 + now.tv_nsec / 1000 + clock_lead_us) & ((1ull << 48) - 1);
-    Gathered gathered;
-    gathered.count = gathered.excess_count = gathered.bytes = gathered.cpu_s = 0;
+    Batch batch;
+    batch.now_us = (now.tv_sec * 1000000 + now.tv_nsec / 1000 + clock_lead_us) & ((1ull << 48) - 1);
+    batch.link = link, batch.reader = reader_of(records), batch.shown = NULL;
+    Gathered *gathered = &batch.gathered;
+    gathered->count = gathered->excess_count = gathered->bytes = gathered->cpu_s = 0;
     Markers *markers = markers_of(self, link);
-    Rule *shown = NULL; /* the one whose queues a machine was last given */
     Frame frame;
-    for (u16 tag; next_record(&records, &tag, &frame);) {
-        if (tag == MARKER && read_marker(markers, frame))
+    for (u32 tag; peek(&batch.reader, &tag, &frame);) {
+        if (is_marker(tag, frame)) {
+            read_marker(markers, frame);
+            pass(&batch.reader, frame);
             continue;
-        Label label = count_arrival(markers, tag);
+        }
         Rule *rule = *find_rule(self, tag & ~EXCESS);
-        if (!admit(self, rule, link)) {
+        u64 *arrivals = arrivals_from(rule, link);
+        size_t packets = 1;
+        if (!arrivals) {
             count(self, &self->untagged, UNKNOWN_TAG);
-            continue;
+            pass(&batch.reader, frame);
+        } else {
+            mark_counted(self, rule);
+            if (!rule->machine && gathered->count)
+                run(self, gathered, batch.now_us);
+            packets = (rule->machine ? gather_run : forward_run)(self, &batch, rule, tag, next_label(markers, tag));
+            *arrivals += packets;
         }
-        u64 revision = label.revision;
-        if (rule->machine && tag & EXCESS && (rule->sheds_excess || self->excess_s > MOST_EXCESS_S)) {
-            count(self, rule, OVER_DEMAND);
-            continue;
-        }
-        if (rule->machine && rule->may_defer && is_out_of_time(self, rule->machine, link)) {
-            put_out(self, rule, &(Exit){.outlet = DEFERRED_OUTLET, .tag = rule->tag}, frame, label);
-            self->has_deferred = true;
-            continue;
-        }
-        if (rule->machine && !choose_revision(rule->machine, revision, rule->in_port != PASS_PORT, &revision)) {
-            count(self, rule, TOO_LATE);
-            continue;
-        }
-        if (rule->machine && !is_in_order(self, rule, label.mark, frame)) {
-            count(self, rule, OVERTAKEN);
-            continue;
-        }
-        label.revision = revision;
-        if (gathered.count && (gathered.count == LANES || gathered.rules[0]->machine != rule->machine ||
-                               gathered.revision != revision || rule->is_sampled))
-            run(self, &gathered, now_us);
-        if (!rule->machine) {
-            leave(self, rule, find_exit(rule, 0), frame, label);
-            continue;
-        }
-        if (rule->is_sampled)
-            sample(self, rule, SAMPLE_ARRIVAL, frame);
-        if (rule->machine->queues.length && self->queue_between && rule != shown) {
-            if (gathered.count)
-                run(self, &gathered, now_us);
-            show_queues(self, shown = rule, link);
-        }
-        if (rule->machine->waiting_copies) {
-            double started_at = start_timing(&gathered);
-            run_with_copies(self, rule, frame, label, revision, now_us);
-            charge_time(self, &gathered, rule, started_at, frame.length);
-            continue;
-        }
-        gathered.revision = revision;
-        gathered.bytes += frame.length;
-        gathered.excess_count += tag >= EXCESS;
-        gathered.packets[gathered.count] = (Packet){.port = rule->in_port, .frame = frame};
-        gathered.came[gathered.count] = frame;
-        gathered.labels[gathered.count] = label;
-        gathered.rules[gathered.count++] = rule;
+        count_arrivals(markers, tag, packets);
     }
-    if (gathered.count)
-        run(self, &gathered, now_us);
-    if (records.length)
+    if (gathered->count)
+        run(self, gathered, batch.now_us);
+    if (batch.reader.at < batch.reader.end)
         count(self, &self->untagged, MALFORMED);
 }
 

@@ -4,8 +4,7 @@
 
 /* All that goes with a packet but its frame. `excess` is EXCESS or 0. */
 typedef struct {
-    u16 excess;
-    u32 revision;
+    u32 excess, revision;
     Mark mark;
 } Label;
 
@@ -29,25 +28,32 @@ static inline Expected *expected_of(Expected **by_tag, u16 tag) {
     return *by_tag + (tag & ~EXCESS);
 }
 
-/* False if a record is no marker. */
-static inline bool read_marker(Markers *markers, Frame body) {
+static inline bool is_marker(u32 tag, Frame body) {
+    return tag == MARKER && (body.length == sizeof(RevisionMarker) || body.length == sizeof(MarkMarker));
+}
+
+static inline void read_marker(Markers *markers, Frame body) {
     if (body.length == sizeof(RevisionMarker)) {
         const RevisionMarker *marker = (const RevisionMarker *)body.bytes;
         expected_of(&markers->received, le16toh(marker->tag))->revision = le32toh(marker->revision);
-    } else if (body.length == sizeof(MarkMarker)) {
+    } else {
         const MarkMarker *marker = (const MarkMarker *)body.bytes;
         Mark mark = {le64toh(marker->lane), le64toh(marker->number)};
         expected_of(&markers->received, le16toh(marker->tag))->mark = mark;
-    } else
-        return false;
-    return true;
+    }
 }
 
-static inline Label count_arrival(Markers *markers, u16 tag) {
+/* Returns the label of the next packet that arrives with a tag. */
+static inline Label next_label(Markers *markers, u32 tag) {
     if (!markers->received)
         return (Label){.excess = tag & EXCESS};
     Expected *expected = expected_of(&markers->received, tag);
-    Label label = {tag & EXCESS, expected->revision, expected->mark};
-    expected->mark = following(label.mark);
-    return label;
+    return (Label){tag & EXCESS, expected->revision, expected->mark};
+}
+
+static inline void count_arrivals(Markers *markers, u32 tag, size_t packets) {
+    if (markers->received) {
+        Mark *mark = &expected_of(&markers->received, tag)->mark;
+        mark->number += packets * step_of(mark->lane);
+    }
 }

@@ -50,6 +50,38 @@ static inline bool next_record(Frame *rest, u16 *tag, Frame *packet) {
     return true;
 }
 
+/* Reads records that are in no cache. Each one's place depends on the last one's length, so the processor cannot look
+ * ahead by itself. Tags are 32 bits wide here. GCC spills a 16-bit value as 16 bits and loads it as 32, and that load
+ * waits for all earlier stores, which are the last packet's and miss the cache. */
+typedef struct {
+    const u8 *at, *end, *fetched;
+} Reader;
+
+enum { CACHE_LINE_BYTES = 64, FETCHED_AHEAD_BYTES = 2048 };
+
+static inline Reader reader_of(Frame records) {
+    return (Reader){records.bytes, records.length ? records.bytes + records.length : records.bytes, records.bytes};
+}
+
+/* Shows the next record. False at the end, or at a record that is cut short. */
+static inline bool peek(const Reader *self, u32 *tag, Frame *packet) {
+    u32 header;
+    if (self->end - self->at < RECORD_HEADER_BYTES)
+        return false;
+    memcpy(&header, self->at, sizeof header);
+    *tag = le32toh(header) >> 16;
+    *packet = (Frame){self->at + RECORD_HEADER_BYTES, le32toh(header) & 0xFFFF};
+    return packet->length <= (size_t)(self->end - packet->bytes);
+}
+
+/* Goes past the packet that `peek` has shown. */
+static inline void pass(Reader *self, Frame packet) {
+    self->at = packet.bytes + packet.length;
+    const u8 *until = self->at + Py_MIN(self->end - self->at, FETCHED_AHEAD_BYTES);
+    for (; self->fetched < until; self->fetched += CACHE_LINE_BYTES)
+        __builtin_prefetch(self->fetched);
+}
+
 /* A node without memory can no longer account for its packets. So it crashes, which its neighbours can. */
 static inline void *resized(void *memory, size_t size) {
     if (!(memory = realloc(memory, size)))
@@ -72,12 +104,27 @@ static inline void append(Buffer *self, const void *bytes, size_t length) {
     self->used += length;
 }
 
-static inline void append_record(Buffer *self, u16 tag, Frame packet) {
-    u8 *record = reserve(self, RECORD_HEADER_BYTES + packet.length);
-    self->used += RECORD_HEADER_BYTES + packet.length;
-    memcpy(record, &(u32){htole32((u16)packet.length | (u32)tag << 16)}, RECORD_HEADER_BYTES);
+/* Adds `length` bytes that have yet to be written, and returns where they are. */
+static inline u8 *extend(Buffer *self, size_t length) {
+    u8 *added = reserve(self, length);
+    self->used += length;
+    return added;
+}
+
+static inline void write_header(u8 *record, u32 tag, u32 length) {
+    memcpy(record, &(u32){htole32((length & 0xFFFF) | tag << 16)}, RECORD_HEADER_BYTES);
+}
+
+/* Returns where the next record goes. */
+static inline u8 *write_record(u8 *record, u32 tag, Frame packet) {
+    write_header(record, tag, packet.length);
     if (packet.length)
         memcpy(record + RECORD_HEADER_BYTES, packet.bytes, packet.length);
+    return record + RECORD_HEADER_BYTES + packet.length;
+}
+
+static inline void append_record(Buffer *self, u32 tag, Frame packet) {
+    write_record(extend(self, RECORD_HEADER_BYTES + packet.length), tag, packet);
 }
 
 static inline Frame contents(Buffer buffer) {
