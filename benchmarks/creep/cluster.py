@@ -38,6 +38,8 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.admitting.place_jobs import place_job
+from tasuki.rollout.model.indexed import differences
+from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.view.jobs import Job
 from tasuki.rollout.wishes import intent
 
@@ -54,6 +56,8 @@ class Cluster:
         self.network, self.now_s = Network(fabric), 100.0
         self.spent_s: dict[str, float] = defaultdict(float)
         self.counts = Counter[str]()
+        self.most_under_way = 0
+        """The most deployments that have been between two generations at once."""
         self.nodes = InstantNodes(fabric, self.later, self._hear)
         self._reconciler = Reconciler(self.network, State(), self.now_s, splitters=1, policy=policy)
         self._observer = Observer(fabric.neighbours)
@@ -177,6 +181,10 @@ class Cluster:
         with self._as_leader():
             changes = ledger.changes(before, after)
         self.counts.update(saves=1, saved_bytes=sum(map(len, filter(None, changes.values()))))
+        laid = differences(before.generations, after.generations).keys() - before.generations.keys()
+        self.counts["generations"] += len(laid)
+        under_way = sum(len(plan.generations) > 1 for plan in unsettled(after))
+        self.most_under_way = max(self.most_under_way, under_way)
         for event in filter(None, map(after.events.get, range(before.serial + 1, after.serial + 1))):
             self.counts["detours"] += event.kind == "detoured"
             self.counts["shortenings"] += "so that routes take" in event.message

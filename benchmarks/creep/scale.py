@@ -94,10 +94,11 @@ def drain(cluster: Cluster, rng: random.Random) -> str:
 def costs_of(cluster: Cluster, pieces: int) -> Iterator[None]:
     """Print what each of this many pieces of work has cost."""
     spent_s, counts = dict(cluster.spent_s), Counter(cluster.counts)
+    cluster.most_under_way = 0
     yield
     costs = [f"{k} {1000 * (s - spent_s.get(k, 0)) / pieces:.1f} ms" for k, s in cluster.spent_s.items()]
     costs += [f"{kind} {number / pieces:.1f}" for kind, number in sorted((cluster.counts - counts).items())]
-    print(f"    each: {', '.join(costs)}", flush=True)
+    print(f"    each: {', '.join(costs)}; {cluster.most_under_way} under way at most", flush=True)
 
 
 def edits_of(chains: list[Chain], order: Sequence[int], rng: random.Random) -> Iterator[Chain]:
@@ -115,12 +116,14 @@ def main() -> None:
     parser.add_argument("--gap", type=float, default=0.5, help="seconds between edits")
     parser.add_argument("--burst", type=int, default=60, help="so many edits at once, afterwards")
     parser.add_argument("--no-drain", action="store_true")
+    parser.add_argument("--paced", action="store_true", help="as if the fabric carried much traffic")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     gc.disable()  # A collection would charge the leader for its workers' heaps.
     rng = random.Random(options.seed)
     fabric = clos(pods=options.pods, racks=16, planes=4, spines=30, model=replace(RMT, reprogram_ms=1000))
-    cluster = Cluster(fabric, replace(DEFAULT_POLICY, answer_within_s=GIVE_UP_AFTER_S))
+    policy = replace(DEFAULT_POLICY, answer_within_s=GIVE_UP_AFTER_S)
+    cluster = Cluster(fabric, replace(policy, pace_above_pps=0) if options.paced else policy)
     chains = draw_programs(rng, fabric, options.programs, small=options.small)
     steady = rng.choices(range(len(chains)), k=options.edits)
     burst = rng.sample(range(len(chains)), min(options.burst, len(chains)))
@@ -139,6 +142,13 @@ def main() -> None:
     if not options.no_drain:
         with costs_of(cluster, 1):
             print(f"a drain: {drain(cluster, rng)}")
+        print("after the drain")
+        with costs_of(cluster, 1):
+            cluster.wait(REST_S)
+        print("after its end")
+        with costs_of(cluster, 1):
+            cluster.change(lambda now: intent.end_maintenance(now, "m", ""))
+            cluster.wait(REST_S)
 
 
 if __name__ == "__main__":

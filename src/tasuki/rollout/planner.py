@@ -19,7 +19,8 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import deadlines, restoring, stopping
-from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, routes
+from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, pace, routes
+from tasuki.rollout.routing.flips import has_lost_a_part
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
 from tasuki.rollout.routing.router import Router
 from tasuki.rollout.routing.routes import Need
@@ -38,6 +39,7 @@ def step(given: Situation) -> Procedure[State]:
     situation = given.draft()
     situation.memory.note_serial(given.state.serial, given.now_s)
     situation.memory.orders.forget_unused(situation.now_s)
+    situation.memory.traffic.read(given.now_s, map(given.observed.reports.get, given.fabric.endpoints))
     clock.restart_future_timers(situation)
     yield from _take_in_reports(situation, before=given.state)
     outages.end_for_those_back(situation)
@@ -237,6 +239,7 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
     ready: dict[str, Need] = {}
     needs = yield from _needs(situation)
     situation.memory.put_off = set(needs)
+    needs = _within_the_pace(situation, needs)
     for name, need in sorted(needs.items(), key=lambda each: not _is_awaited(state, each[0])):
         is_pressing = need is Need.DRAIN or _is_awaited(state, name)
         most = policy.renewals_in_a_step if is_pressing else policy.unawaited_renewals_in_a_step
@@ -250,6 +253,25 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
         else:
             ready[name] = need
     return ready
+
+
+def _within_the_pace(situation: Situation, needs: dict[str, Need]) -> dict[str, Need]:
+    """Leave out the paced deployments that have no turn. Those whose routes are ordered go first."""
+    state, orders = situation.state, situation.memory.orders
+    if (turns := pace.free_turns(situation)) >= len(needs):
+        return needs
+    paced = [name for name, need in needs.items() if _is_paced(situation, name, need)]
+    paced.sort(key=lambda name: (name not in orders, not _is_awaited(state, name)))
+    waiting = set(paced[max(0, int(turns)) :])
+    return {name: need for name, need in needs.items() if name not in waiting}
+
+
+def _is_paced(situation: Situation, name: str, need: Need) -> bool:
+    """Routes that have lost a part are not paced: they lack a backup, or a switch waits for them to go."""
+    state, current = situation.state, situation.state.current(name)
+    if need is Need.REPAIR or pace.is_awaited_by_its_tenant(state, state.deployments[name]):
+        return False
+    return current is not None and not has_lost_a_part(situation, current)
 
 
 def _is_awaited(state: State, name: str) -> bool:

@@ -29,9 +29,9 @@ from tasuki.rollout.hardware import restarts
 from tasuki.rollout.model.indexed import keys_where
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.plans import unsettled, unsettled_deployments
-from tasuki.rollout.model.room import wanted_segments
+from tasuki.rollout.model.room import wanted_segments, wanting
 from tasuki.rollout.model.state import Node, State
-from tasuki.rollout.routing import rest
+from tasuki.rollout.routing import pace, rest
 from tasuki.rollout.routing.flips import lent_releases
 from tasuki.rollout.routing.router import Router, route_job
 from tasuki.rollout.view.budget import generations_to_reprogram
@@ -92,7 +92,7 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         # that moment is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
-    to_drain = _first_portion(state, _least_decided(situation, to_drain))
+    to_drain = _first_portion(situation, _least_decided(situation, to_drain))
     if to_drain and lent_releases(situation):
         # Detours for maintenance last long, so they must not start from borrowed room. The room is soon given
         # back.
@@ -132,18 +132,34 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         if not (to_restart := restarts.to_claim(situation)):
             return (yield from _collect(situation, claims))
         to_load = _due(situation, to_restart)
-    return (yield from _claim_harmless(situation, _first_portion(situation.state, to_load), claims))
+    return (yield from _claim_harmless(situation, _first_portion(situation, to_load), claims))
 
 
-def _first_portion(state: State, switches: list[str]) -> list[str]:
-    """Keep as many switches as one step may claim. The first goes however many deployments cross it."""
+def _first_portion(situation: Situation, switches: list[str]) -> list[str]:
+    """Keep as many switches as one step may claim. The first goes however many deployments cross it.
+
+    The detours round a switch that no tenant waits for are paced. If they are too many to go together, they
+    are left to the drain's plan, while that lays them ahead of the claim.
+    """
+    state, turns = situation.state, pace.free_turns(situation) if switches else 0
+    plan = situation.memory.drain_plan
     portion, detouring = [], set[str]()
     for switch in switches:
-        added = {each.deployment for each in state.generations.on(switch)} - detouring
-        if not (added and detouring) or len(detouring) + len(added) <= MOST_DETOURS_IN_A_CLAIM:
+        added = {each.id for each in deployments_crossing(state, [switch])} - detouring
+        fits, is_first = len(detouring) + len(added) <= MOST_DETOURS_IN_A_CLAIM, not detouring
+        if turns < len(detouring) + len(added) and not _is_awaited_by_a_tenant(state, switch):
+            fits, is_first = False, is_first and turns > 0 and added.isdisjoint(plan.to_detour)
+        if fits or is_first or not added:
             portion.append(switch)
             detouring |= added
     return portion
+
+
+def _is_awaited_by_a_tenant(state: State, switch: str) -> bool:
+    owners = (state.deployments[name] for name in wanting(state, switch))
+    return switch not in state.under_maintenance() and any(
+        pace.is_awaited_by_its_tenant(state, owner) for owner in owners
+    )
 
 
 def _longest_awaited_first(state: State, switches: list[str]) -> list[str]:

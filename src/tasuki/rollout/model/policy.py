@@ -32,6 +32,13 @@ class Policy:
     unawaited_renewals_in_a_step: int = 4
     """The lower limit that applies to routes for which nobody waits."""
 
+    pace_above_pps: float = 300_000
+    """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
+    paced_generations: int = 6
+    """No paced generation is laid while this many generations are under way."""
+    longest_turn_s: float = 2.0
+    """A generation that is slower than this waits for something, and no longer keeps paced work back."""
+
     # Failures
 
     fewest_in_a_burst: int = 8

@@ -17,6 +17,7 @@ from itertools import filterfalse, islice
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.plans import Plan, plans_of, unsettled
 from tasuki.rollout.model.room import releases_by_host
+from tasuki.rollout.routing import pace
 from tasuki.rollout.view.memory import DrainPlan
 from tasuki.rollout.view.situation import Situation
 
@@ -30,7 +31,7 @@ def advance(situation: Situation) -> None:
         return
     leaving = frozenset(filter(situation.in_service, state.under_maintenance()))
     hosts = releases_by_host(state.releases).keys() & leaving
-    if is_new and (hosts or plan.leaving):
+    if is_new and (hosts or plan.leaving or pace.is_busy(situation)):
         is_crowded = len(hosts) >= situation.policy.fewest_in_a_crowd
         plan = DrainPlan(plan.requested, leaving, situation.now_s, is_crowded)
     longest_s = situation.policy.stalled_after_s + situation.policy.patience_s(len(plan.requested))

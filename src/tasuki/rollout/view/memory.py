@@ -13,6 +13,7 @@ from tasuki.place import Routing
 from tasuki.rollout.model.indexed import Stamp
 from tasuki.rollout.view.budget import Budget
 from tasuki.rollout.view.route_orders import RouteOrders
+from tasuki.rollout.view.traffic_meter import TrafficMeter
 
 _KEPT_SERIALS = 4096
 _KEPT_DETOURS = 1024
@@ -81,6 +82,7 @@ class Memory:
     """The routes that rehearsals have found, since every edit rehearses the unfinished rollouts."""
     drain_plan: DrainPlan = field(default_factory=DrainPlan)
     orders: RouteOrders = field(default_factory=RouteOrders)
+    traffic: TrafficMeter = field(default_factory=TrafficMeter)
     sweeps: dict[tuple[str, str], Sweep] = field(default_factory=dict)
     """By node and deployment, the last sweep of its buffered packets."""
     giving_way_since_s: float | None = None

@@ -1,0 +1,30 @@
+# Pacing a drain under load
+
+## The problem
+
+At 3 Mpps on `kestrel`, nearly all lost packets were lost in the drain. A drain of 80 switches lays about 107 generations within a few seconds. Each costs 0.6 core-seconds and holds packets during its flip,
+so the drain added about 10 cores of Python to a machine that had about 10 to spare.
+
+## The options
+
+| option | verdict |
+|---|---|
+| A budget of generations a second | It slows a quiet fabric, and does not slow down when the machine falls behind. |
+| A window of generations under way, always | It clocks itself: under load each generation takes longer, so fewer are laid. But a quiet drain among 600 tenants would take its turns too. |
+| **The window, only while the racks count more than 300,000 packets a second** | Chosen. |
+| The same, by the declared rate | `kestrel` declares 3 Mpps even when nothing is sent. |
+
+A generation is under way from when it is laid until the one before it has closed, and for 2 s at most, so a silent rack cannot stop a drain. The window is 6.
+Moves' flips, the detours that their loads need, detours ahead of a drain and returns from detours wait for a turn. Repairs and tenants' edits do not wait, but they take turns from the others.
+
+A wrong guess: pacing the renewals alone is not enough. A claim lays the detours of all that cross its switches in one step, so claims are cut into portions too.
+A switch with more deployments than turns is left to the drain's plan, which detours them one by one ahead of the claim.
+
+## The gain
+
+`python -m benchmarks.creep.scale --edits 10 --burst 0`, with and without `--paced`, once each. Its nodes are instant, so it shows the bound and what the turns cost, and not the packets that are saved.
+
+| a drain of 80 among 60 tenants | under way at most | generations | granted after |
+|---|---|---|---|
+| not paced | 41 | 54 | 3.4 s |
+| paced | 6 | 55 | 3.5 s |

@@ -1,0 +1,28 @@
+"""Measures how many packets a second enter the fabric, from the counts in the racks' reports."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from tasuki.forwarding import NodeReport
+
+_INTERVAL_S = 1.0
+"""A rack reports its counts twice in this time."""
+
+
+@dataclass(slots=True)
+class TrafficMeter:
+    """One leader's measurement. It reads 0 for the leader's first second, and too low after a restart."""
+
+    pps: float = 0.0
+    _entered: int = 0
+    _read_s: float = -math.inf
+
+    def read(self, now_s: float, reports: Iterable[NodeReport | None]) -> None:
+        if 0 <= (elapsed_s := now_s - self._read_s) < _INTERVAL_S:
+            return
+        entered = sum(
+            each.get("entered", 0) for report in reports if report for each in report.counts.values()
+        )
+        self.pps = max(0.0, (entered - self._entered) / elapsed_s)
+        self._entered, self._read_s = entered, now_s
