@@ -28,3 +28,11 @@ The prices are those of `kestrel`. Dearer programs, or other work on the machine
 lengthen the interval: 20 ms while the machine is 75% busy, and 40 ms for 2 s after a node has starved.
 
 The exception for heavy ports is gone. It cost 1.6 cores at 3 Mpps, because a deployment's batches no longer merged.
+
+## The first fifth of a second
+
+I had expected the first measurement, 0.2 s after traffic begins, to be soon enough. It was not: a step from nothing to 3 Mpps still collapsed the fabric
+within 5 s, and 32% was lost. Until that look no port gathers, the wake-ups fill the machine, and Python then gets no core to look with.
+
+So the datapaths of a machine share a leaky bucket, and each batch that they read pays 300 µs into it. When batches come faster than half the cores could carry, for 20 ms' worth,
+every port takes 40 ms for the next second. Starting from the declared demand would have been simpler, but it delays a trickle in a fabric that has declared much, and misses a flood that was never declared.

@@ -16,7 +16,7 @@ from random import Random
 import pytest
 
 from tasuki import p4
-from tasuki.emulator.datapath import Rate, Upcall, frames, native_datapath
+from tasuki.emulator.datapath import BatchBudget, Rate, Upcall, frames, native_datapath
 from tasuki.emulator.engine import Segment, connected_socket, listening_socket, send_datagrams
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
@@ -298,6 +298,15 @@ def test_a_batch_gathers_only_behind_an_earlier_packet(new_bench):
     assert len(bench.sent()) == 1
     bench.enter(bytes(60))
     assert bench.sent() == []
+
+
+def test_every_endpoint_of_a_machine_gathers_batches_once_they_have_spent_their_budget(new_bench):
+    budget = BatchBudget(memoryview(bytearray(16)).cast("d"), 1000, 2500, 1e6, 1e6)
+    surging, other = new_bench(), new_bench()
+    for bench in (surging, other):
+        bench.datapath.set_batch_budget(budget)
+    for bench, sent in ((surging, [1, 1, 1, 0]), (other, [1, 0])):
+        assert [len(bench.enter(bytes(60)) or bench.sent()) for _ in sent] == sent
 
 
 def test_an_elder_socket_is_emptied_first_and_its_trains_are_split(new_bench):

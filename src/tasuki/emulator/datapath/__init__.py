@@ -30,7 +30,15 @@ The thread itself is in engine/native: `datapath.h` lists its files.
 from collections.abc import Callable
 
 from tasuki.emulator.datapath.fast_path import NativeFastPath, Pacing
-from tasuki.emulator.datapath.interface import DROPPED, GATED, Datapath, Rate, TrafficClass, Upcall
+from tasuki.emulator.datapath.interface import (
+    DROPPED,
+    GATED,
+    BatchBudget,
+    Datapath,
+    Rate,
+    TrafficClass,
+    Upcall,
+)
 from tasuki.emulator.engine import NativeLoop
 from tasuki.forwarding.fast_path import FastPath
 from tasuki.forwarding.packets import Loop
@@ -50,6 +58,7 @@ def native_datapath(
 __all__ = [
     "DROPPED",
     "GATED",
+    "BatchBudget",
     "Datapath",
     "NewDatapath",
     "Rate",

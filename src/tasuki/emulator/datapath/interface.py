@@ -58,6 +58,20 @@ class Rate(NamedTuple):
     depth: float
 
 
+class BatchBudget(NamedTuple):
+    """A leaky bucket that all endpoints of a machine share. Each batch that one reads adds `batch_s` to it.
+
+    Once it holds more than `burst_s`, ports are read every `surge_interval_s`, for the next `surge_s`.
+    `shared` has two doubles: when the bucket will be empty, and when the surge ends.
+    """
+
+    shared: "memoryview[float]"
+    batch_s: float
+    burst_s: float
+    surge_s: float
+    surge_interval_s: float
+
+
 class Datapath(Protocol):
     """All but the first three methods need the lock, and so does the loop. Python owns the sockets."""
 
@@ -120,6 +134,9 @@ class Datapath(Protocol):
 
         Sockets with one phase are read at the same instants. The socket `elder` is emptied first, unless -1.
         """
+
+    def set_batch_budget(self, budget: BatchBudget, /) -> None:
+        """Lengthens every socket's interval while the machine's endpoints read more often than this allows."""
 
     def stop_intake(self, socket: int, /) -> None:
         """Stops reading a socket for good, and leaves its queued datagrams in it."""

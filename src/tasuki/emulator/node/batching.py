@@ -5,12 +5,18 @@ batched once, where they enter. The interval is the shortest whose wake-ups the 
 
 The rate is what hosts really send, to all endpoints of the machine. The interval has no effect on that rate,
 so there is no feedback loop. A rule that went by idle cores would shorten the interval whenever batching had
-freed some, and settle at a full machine. See journal/decisions/batch-interval.md.
+freed some, and settle at a full machine.
+
+A rate takes a fifth of a second to measure, and a surge that is not batched for so long overloads the machine.
+So the datapaths also count their batches, and take the longest interval as soon as there are too many.
+See journal/decisions/batch-interval.md.
 """
 
 import mmap
 from array import array
 from collections.abc import Collection, Sequence
+
+from tasuki.emulator.datapath import BatchBudget
 
 # Each divides the next, so the instants at which two endpoints read fall together even if they disagree.
 INTERVALS_S = (0, 0.0025, 0.005, 0.01, 0.02, 0.04)
@@ -22,6 +28,8 @@ _PACKET_S, _BATCH_S = 3.5e-6, 300e-6
 _SHARE_OF_CORES = 0.4
 # Wake-ups may always take this share of the packets' own time, since a longer interval would save little.
 _SHARE_OF_PACKETS = 0.1
+# Wake-ups alone that take more than this share are a surge. It lasts until all rates have been measured.
+_SURGE_SHARE_OF_CORES, _BURST_S, _SURGE_S = 0.5, 0.02, 1.0
 
 _GOOD_FOR_S, _ADD_UP_EVERY_S = 3.0, 0.02
 # A row: until when it holds, the packets a second, and the batches a second at each interval.
@@ -47,6 +55,11 @@ class IngressRates:
 
     def __init__(self) -> None:
         self._words = memoryview(mmap.mmap(-1, (1 + _ROWS) * _ROW_WORDS * 8)).cast("d")
+        self._budget = memoryview(mmap.mmap(-1, 2 * 8)).cast("d")
+
+    def budget(self, cores: int) -> BatchBudget:
+        batch_s = _BATCH_S / (_SURGE_SHARE_OF_CORES * cores)
+        return BatchBudget(self._budget, batch_s, _BURST_S, _SURGE_S, LONGEST_BATCH_S)
 
     def post(self, device_id: int, ports_pps: Collection[float], now: float) -> None:
         batches_per_s = (sum(min(pps, 1 / s) if s else pps for pps in ports_pps) for s in INTERVALS_S)

@@ -93,6 +93,8 @@ class Hosts:
         self._notices = sockets[0] if sockets else notice_socket(directory, name)
         self._notices.setblocking(False)
         self._loop = asyncio.get_running_loop()
+        if load:
+            datapath.set_batch_budget(MACHINE_RATES.budget(self._cores))
         self._watch_intake()
         self._next_senders: asyncio.TimerHandle | None = None
         if directory.senders_file:

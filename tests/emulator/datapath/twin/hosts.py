@@ -70,11 +70,24 @@ class Intake:
         count = self.read(self.elder, _ENOUGH_DATAGRAMS) if self.elder >= 0 else 0
         count += self.read(self._socket, _ENOUGH_DATAGRAMS - count)
         self._backlog.note(is_behind=count >= _ENOUGH_DATAGRAMS)
-        gathers = self.interval_s > 0 and 0 < count < _ENOUGH_DATAGRAMS
-        shared.epoll.modify(self._socket, 0 if gathers else select.EPOLLIN)
+        interval_s = max(self.interval_s, self._spend_on_batch()) if 0 < count < _ENOUGH_DATAGRAMS else 0
+        shared.epoll.modify(self._socket, 0 if interval_s else select.EPOLLIN)
         self.due_at = math.inf
-        if gathers:
-            self.due_at = shared.now + self.interval_s - (shared.now + self.phase_s) % self.interval_s
+        if interval_s:
+            self.due_at = shared.now + interval_s - (shared.now + self.phase_s) % interval_s
+
+    def _spend_on_batch(self) -> float:
+        """Pays for a batch. Returns the interval that the machine needs during a surge, or else 0."""
+        budget, now = self._shared.batch_budget, self._shared.now
+        if not budget:
+            return 0
+        spent_until, surge_until = budget.shared
+        if now >= surge_until:
+            spent_until = budget.shared[0] = max(spent_until, now) + budget.batch_s
+            if spent_until <= now + budget.burst_s:
+                return 0
+            budget.shared[1] = now + budget.surge_s
+        return budget.surge_interval_s
 
     def read(self, socket: int, enough: int) -> int:
         """Lets a socket's datagrams enter, and returns how many it had. It stops soon after `enough`."""

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tasuki.emulator.datapath.interface import Upcall
+from tasuki.emulator.datapath.interface import BatchBudget, Upcall
 from tasuki.forwarding.loop import PacketLoop
 
 # How long a socket must have had more than one read could take, and how often Python is then told.
@@ -23,6 +23,7 @@ class Shared:
         self.moved = self.wants_python = False
         self.overloaded_at: dict[bytes, float] = {}  # By source.
         self.upcalls: list[tuple[int, int, bytes]] = []
+        self.batch_budget: BatchBudget | None = None
         self.dead_links: list[int] = []  # The dead links that Python has yet to hear of.
         self._upcall_bytes = 0
 

@@ -10,7 +10,7 @@ import select
 import threading
 import weakref
 
-from tasuki.emulator.datapath.interface import DROPPED, GATED, Rate, Upcall
+from tasuki.emulator.datapath.interface import DROPPED, GATED, BatchBudget, Rate, Upcall
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.packets import COPIED_BYTES, GATE_OUTLETS, MAY_GROW_OUTLET
 from tasuki.p4 import Queue
@@ -216,6 +216,9 @@ class PythonDatapath:
             self._intakes[socket] = Intake(self._shared, socket, self._policers)
         intake = self._intakes[socket]
         intake.interval_s, intake.phase_s, intake.elder = interval_s, phase_s, elder
+
+    def set_batch_budget(self, budget: BatchBudget, /) -> None:
+        self._shared.batch_budget = budget
 
     def stop_intake(self, socket: int, /) -> None:
         if self._intakes.pop(socket, None):

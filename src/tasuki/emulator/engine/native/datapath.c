@@ -280,6 +280,7 @@ static void datapath_dealloc(Datapath *self) {
         release(buffers[i]);
     free_streams(self);
     free(self->slots);
+    PyBuffer_Release(&self->batch_budget.shared);
     close(self->epoll);
     close(self->timer);
     close(self->doorbell);
@@ -532,6 +533,7 @@ PyTypeObject DatapathType = {
         METHOD("offload_holder", offload_holder, METH_VARARGS),
         METHOD("reclaim_holder", reclaim_holder, METH_VARARGS),
         METHOD("set_intake", set_intake, METH_VARARGS),
+        METHOD("set_batch_budget", set_batch_budget, METH_VARARGS),
         METHOD("stop_intake", stop_intake, METH_VARARGS),
         METHOD("empty_intake", empty_intake, METH_VARARGS),
         METHOD("set_policer", set_policer, METH_VARARGS),

@@ -58,6 +58,12 @@ typedef struct {
     bool is_stopped;
 } Intake;
 
+/* See `BatchBudget` in tasuki.emulator.datapath.interface. `shared` has a `SharedBudget`, or is empty. */
+typedef struct {
+    Py_buffer shared;
+    double batch_s, burst_s, surge_s, surge_interval_s;
+} BatchBudget;
+
 typedef struct {
     u32 vni;
     Bucket buckets[LIMITS + CLASS_COUNT];
@@ -85,6 +91,7 @@ typedef struct {
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */
     Buffer dead_links; /* the numbers of those that Python has yet to hear of */
     Policer *last_policer;
+    BatchBudget batch_budget;
     double wall_clock_ahead_s; /* of `now`, when hosts were last read */
     DatagramSlots *slots;
 } Datapath;
@@ -141,3 +148,4 @@ size_t read_hosts(Datapath *, int socket, size_t enough);
 void serve_intake(Datapath *, Intake *);
 Policer *find_policer(Datapath *, u32 vni);
 bool deliver(Datapath *, Outlet *);
+PyObject *set_batch_budget(Datapath *, PyObject *arguments); /* This needs the GIL. */

@@ -67,6 +67,37 @@ size_t read_hosts(Datapath *self, int socket, size_t enough) {
     return count;
 }
 
+/* All endpoints of a machine write this. An update that is lost only lets one more batch through. */
+typedef struct {
+    volatile double spent_until, surge_until;
+} SharedBudget;
+
+/* Pays for a batch. Returns the interval that the machine needs during a surge, or else 0. */
+static double spend_on_batch(BatchBudget *budget, double now) {
+    SharedBudget *shared = budget->shared.buf;
+    if (!shared)
+        return 0;
+    if (now >= shared->surge_until) {
+        double spent_until = shared->spent_until = fmax(shared->spent_until, now) + budget->batch_s;
+        if (spent_until <= now + budget->burst_s)
+            return 0;
+        shared->surge_until = now + budget->surge_s;
+    }
+    return budget->surge_interval_s;
+}
+
+PyObject *set_batch_budget(Datapath *self, PyObject *arguments) {
+    BatchBudget budget;
+    PARSE("(w*dddd)", &budget.shared, &budget.batch_s, &budget.burst_s, &budget.surge_s, &budget.surge_interval_s);
+    if (budget.shared.len != sizeof(SharedBudget) || (uintptr_t)budget.shared.buf % sizeof(double)) {
+        PyBuffer_Release(&budget.shared);
+        return PyErr_Format(PyExc_ValueError, "a budget's shared part is two aligned doubles");
+    }
+    PyBuffer_Release(&self->batch_budget.shared);
+    self->batch_budget = budget;
+    Py_RETURN_NONE;
+}
+
 /* Reads a socket. If batches are wanted and it had anything, it is left alone until its next instant. */
 void serve_intake(Datapath *self, Intake *intake) {
     if (intake->is_stopped) /* Its event may be from before that. */
@@ -76,13 +107,15 @@ void serve_intake(Datapath *self, Intake *intake) {
         count += read_hosts(self, intake->socket, ENOUGH_DATAGRAMS - count);
     Frame source = {(u8 *)&intake->socket, sizeof intake->socket};
     note_backlog(self, &intake->behind_since, &intake->overloaded_at, count >= ENOUGH_DATAGRAMS, source);
-    bool gathers = intake->interval_s && count && count < ENOUGH_DATAGRAMS;
+    bool has_caught_up = count && count < ENOUGH_DATAGRAMS;
+    double interval_s = has_caught_up ? fmax(intake->interval_s, spend_on_batch(&self->batch_budget, self->now)) : 0;
+    bool gathers = interval_s > 0;
     if (gathers != (intake->due_at != 0))
         watch_socket(self, gathers ? EPOLL_CTL_DEL : EPOLL_CTL_ADD, intake->socket, EPOLLIN, OF_INTAKE,
                      INDEX_IN(self->intakes, intake), 0);
     intake->due_at = 0;
     if (gathers)
-        intake->due_at = self->now + intake->interval_s - fmod(self->now + intake->phase_s, intake->interval_s);
+        intake->due_at = self->now + interval_s - fmod(self->now + intake->phase_s, interval_s);
 }
 
 /* Says whether the outlet leads to a host, in which case its packets have gone. */
