@@ -30,13 +30,16 @@ class Sample(NamedTuple):
     threads: Mapping[str, Spent]
     disk_s: float
     """How long any thread of the machine has waited for a disk."""
+    stolen_s: float
+    """How long the cores of a virtual machine have waited for its host's."""
 
 
 def sample(roles: Mapping[int, str]) -> Sample:
     """Read the threads of these processes, and of their children, whose role is `role+`."""
     threads = dict(thread for pid, role in roles.items() for thread in _threads(pid, role, roles))
     waited_us = Path("/proc/pressure/io").read_text().split()[4].removeprefix("total=")
-    return Sample(time.monotonic(), threads, int(waited_us) / 1e6)
+    stolen_ticks = Path("/proc/stat").read_text().split()[8]
+    return Sample(time.monotonic(), threads, int(waited_us) / 1e6, int(stolen_ticks) / _TICKS_PER_S)
 
 
 def _threads(pid: int, role: str, known: Mapping[int, str]) -> Iterator[tuple[str, Spent]]:
@@ -69,8 +72,8 @@ def describe_threads(title: str, before: Sample, after: Sample) -> str:
         for kind, cores in sorted(sums.items())
         if cores.total() >= _LEAST_SHOWN_CORES
     ]
-    disk = (after.disk_s - before.disk_s) / window_s
-    return f"{title}, {window_s:.0f} s, user/kernel/queued: {', '.join(shown)}; disk {disk:.0%}"
+    disk, stolen = (after.disk_s - before.disk_s) / window_s, (after.stolen_s - before.stolen_s) / window_s
+    return f"{title}, user/kernel/queued: {', '.join(shown)}; disk {disk:.0%}, stolen {stolen:.1f}"
 
 
 def describe_phases(client: Client, deployments: Iterable[str]) -> Iterator[str]:

@@ -28,3 +28,14 @@ A switch with more deployments than turns is left to the drain's plan, which det
 |---|---|---|---|
 | not paced | 41 | 54 | 3.4 s |
 | paced | 6 | 55 | 3.5 s |
+
+## Background work
+
+Searches for better splits took two cores of 32 whatever the load, and their rollouts and those of shorter routes could lay three generations a second, or about 1.8 cores.
+While the fabric is busy they get a quarter of both: one searcher, and 0.75 generations a second. Those are the limits, and the gain was not measured alone.
+
+| option | verdict |
+|---|---|
+| No optional work under load | A fabric that is always busy would never get back the bytes and hops that edits cost. |
+| Searches that sleep while the machine is busy | Not built. Other programs on the machine would slow them too, and it does nothing for their rollouts, which cost more. |
+| **A quarter, by the same measured rate** | Chosen. |

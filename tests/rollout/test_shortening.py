@@ -1,5 +1,7 @@
 """Routes that have been lengthened are shortened again, once all is quiet."""
 
+from dataclasses import replace
+
 from tasuki.place import place
 from tasuki.rollout import DEFAULT_POLICY, Release, occupancy
 from tasuki.rollout.background.shortening import mean_hops, release_at_rest, shortening
@@ -12,14 +14,37 @@ def loosely(cluster: Scenario, release: Release):
     return place(cluster.network, release.chain, others, previous=old, serving=old, loosely=True)
 
 
-def test_copies_that_were_sent_far_away_come_back_and_then_stay():
-    cluster = Scenario(small_clos(racks=4))
-    build = cluster.build("a", "X", blocks=8, racks=(0, 0))
+def deploy_far_away(cluster: Scenario, name: str) -> None:
+    build = cluster.build(name, name.upper(), blocks=8, racks=(0, 0))
     uplinks = cluster.fabric.endpoints[min(cluster.fabric.endpoints)].switches
     pod = cluster.fabric.switches[uplinks[0]].domain
-    near = tuple(name for name, switch in cluster.fabric.switches.items() if switch.domain == pod)
-    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(near)))
+    near = tuple(each for each, switch in cluster.fabric.switches.items() if switch.domain == pod)
+    cluster.acknowledge(name, build, cluster.propose(name, build, frozenset(near)))
     cluster.settle()
+
+
+def seconds_between_two_shortenings(pace_above_pps: float) -> float:
+    policy = replace(DEFAULT_POLICY, pace_above_pps=pace_above_pps, shortening_generations_per_s=0.1)
+    cluster, moments_s = Scenario(small_clos(racks=4), policy), []
+    for name in "ab":
+        deploy_far_away(cluster, name)
+    far = {cluster.deployment(name).target for name in "ab"}
+    cluster.now_s += policy.shorten_after_s
+    for left in (1, 0):
+        while len(far & {cluster.deployment(name).target for name in "ab"}) > left:
+            assert cluster.now_s < policy.shorten_after_s + 600
+            cluster.wait(1)
+        moments_s.append(cluster.now_s)
+    return moments_s[1] - moments_s[0]
+
+
+def test_under_load_routes_are_still_shortened_but_less_often():
+    assert seconds_between_two_shortenings(0) > 3 * seconds_between_two_shortenings(1e6)
+
+
+def test_copies_that_were_sent_far_away_come_back_and_then_stay():
+    cluster = Scenario(small_clos(racks=4))
+    deploy_far_away(cluster, "a")
     assert release_at_rest(cluster.situation, "a") is None
 
     cluster.now_s += DEFAULT_POLICY.shorten_after_s

@@ -32,7 +32,7 @@ from tasuki.rollout.draining.necessities import outlasts_the_drains
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import rest
+from tasuki.rollout.routing import pace, rest
 from tasuki.rollout.view.budget import Budget, generations_to_reprogram
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
@@ -40,6 +40,8 @@ from tasuki.rollout.wishes import intent
 
 _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in this many."""
+_SHARE_UNDER_LOAD = 0.25
+"""While the fabric is busy, optional work gets this share of its splitters and of its budgets."""
 
 
 _MENDED = "It is split again, since the compiler has been mended."
@@ -381,7 +383,8 @@ class Upkeep:
 
     def _next_to_improve(self, situation: Situation) -> tuple[Deployment, Release] | None:
         are_edits_splitting = self._admission.fitter.compiling > len(self._improving)
-        if len(self._improving) >= self._most_searches or are_edits_splitting or situation.state.maintenance:
+        most_searches = max(1, int(_share(situation) * self._most_searches))
+        if len(self._improving) >= most_searches or are_edits_splitting or situation.state.maintenance:
             return None
         if not self._improving_budget.allows(situation.now_s):
             return None
@@ -410,7 +413,7 @@ class Upkeep:
                 self._searches.take_back(deployment.id)
             else:
                 per_s = situation.policy.improving_generations_per_s
-                self._improving_budget.spend(self._now().now_s, _cost(outcome, deployment.id), per_s=per_s)
+                self._pay(self._improving_budget, _cost(outcome, deployment.id), per_s)
 
     def _yield_to_edits(self) -> Procedure[None]:
         deadline_s = self._now().now_s + self._now().policy.stalled_after_s
@@ -453,7 +456,7 @@ class Upkeep:
     def _compact(self, sparse: Sparse) -> Procedure[None]:
         if state := (yield from self._compaction.vacate(sparse)):
             per_s = self._now().policy.improving_generations_per_s
-            self._compacting_budget.spend(self._now().now_s, _cost(state, sparse.deployment.id), per_s=per_s)
+            self._pay(self._compacting_budget, _cost(state, sparse.deployment.id), per_s)
 
     # Shorter routes
 
@@ -474,7 +477,15 @@ class Upkeep:
             decide = partial(intent.rearrange, old=old, build=old.build, placement=new, why=why)
             outcome = yield from self._admission.candidates.accept(name, decide)
             per_s = situation.policy.shortening_generations_per_s
-            self._shortening_budget.spend(self._now().now_s, _cost(outcome, name), per_s=per_s)
+            self._pay(self._shortening_budget, _cost(outcome, name), per_s)
+
+    def _pay(self, budget: Budget, generations: int, per_s: float) -> None:
+        situation = self._now()
+        budget.spend(situation.now_s, generations, per_s=per_s * _share(situation))
+
+
+def _share(situation: Situation) -> float:
+    return _SHARE_UNDER_LOAD if pace.is_busy(situation) else 1
 
 
 def _cost(outcome: State | Refusal, deployment: str) -> int:
