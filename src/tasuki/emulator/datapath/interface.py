@@ -136,7 +136,7 @@ class Datapath(Protocol):
         """
 
     def set_batch_budget(self, budget: BatchBudget, /) -> None:
-        """Lengthens every socket's interval while the machine's endpoints read more often than this allows."""
+        """Lengthens every interval while the endpoints of the machine read more often than this allows."""
 
     def stop_intake(self, socket: int, /) -> None:
         """Stops reading a socket for good, and leaves its queued datagrams in it."""

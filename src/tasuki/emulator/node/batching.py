@@ -7,7 +7,7 @@ The rate is what hosts really send, to all endpoints of the machine. The interva
 so there is no feedback loop. A rule that went by idle cores would shorten the interval whenever batching had
 freed some, and settle at a full machine.
 
-A rate takes a fifth of a second to measure, and a surge that is not batched for so long overloads the machine.
+A rate takes a fifth of a second to measure, and a surge that goes unbatched so long overloads the machine.
 So the datapaths also count their batches, and take the longest interval as soon as there are too many.
 See journal/decisions/batch-interval.md.
 """
