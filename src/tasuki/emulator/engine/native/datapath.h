@@ -63,6 +63,12 @@ typedef struct {
     bool is_stopped;
 } Intake;
 
+/* See `BatchBudget` in tasuki.emulator.datapath.interface. `shared` has a `SharedBudget`, or is empty. */
+typedef struct {
+    Py_buffer shared;
+    double batch_s, burst_s, surge_s, surge_interval_s;
+} BatchBudget;
+
 typedef struct {
     u32 vni;
     Bucket buckets[LIMITS + CLASS_COUNT];
@@ -94,6 +100,7 @@ typedef struct {
     Unsent *unsent;                /* by tag */
     bool has_sent_awaited;         /* An entry that Python asked about has no piece left in an outbox. */
     Policer *last_policer;
+    BatchBudget batch_budget;
     double wall_clock_ahead_s; /* of `now`, when hosts were last read */
     DatagramSlots *slots;
 } Datapath;
@@ -191,3 +198,4 @@ size_t read_hosts(Datapath *, int socket, size_t enough);
 void serve_intake(Datapath *, Intake *);
 Policer *find_policer(Datapath *, u32 vni);
 bool deliver(Datapath *, Outlet *);
+PyObject *set_batch_budget(Datapath *, PyObject *arguments); /* This needs the GIL. */
