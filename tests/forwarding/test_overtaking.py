@@ -145,7 +145,7 @@ def test_a_hop_that_returns_does_not_divide_a_ports_backlog():
         west.advance()
         if unsent_packet_bytes(west, "c"):
             break
-    assert west.waiting["c"].packet_bytes
+    assert unsent_packet_bytes(west, "c")
     assert west.needs_turn
     scene.nodes["a"].receive("west", Recall(2))
     for message in scene.nodes["a"].take("west", math.inf):
