@@ -31,15 +31,34 @@ class SteadyCopy(NamedTuple):
     recovered_in: int
 
 
+class AwaitedExport(NamedTuple):
+    """An export that has had no receipt for some `ticks`, and the packets that wait behind it.
+
+    `digests_made` is how many digests of each kind had been made by then.
+    """
+
+    updates: Sequence[Update]
+    records: bytes
+    origins: bytes
+    ticks: int
+    digests_made: Sequence[int]
+    is_logged: bool
+
+    @property
+    def cell_bytes(self) -> int:
+        return sum(len(each.cells) for each in self.updates)
+
+
 @dataclass(frozen=True, slots=True)
 class SteadyHolder:
-    """A holder or an arbiter that awaits no receipt. `records` and `origins` are the packets at its gate.
+    """A holder or an arbiter. `records` and `origins` are the packets that await its next export.
 
     What it sends along its `way` `goes_back` or not. `bytes_per_s` is the speed of its stream's slowest link.
     It `is_shared` while another generation names its registers. Its exports then cost their receivers more.
     `digest_counts` has, for each kind of digest, the word in which its segment counts the digests made.
     Each export goes to the `log_ring`, if there is one, before its receipt is sent or acted on.
     A holder with no `way` is lone, and takes the logging of an export for its receipt.
+    `exports` are its last ones, and await their receipts. Receipts have lately taken `lag_ticks`.
     """
 
     number: int
@@ -55,19 +74,8 @@ class SteadyHolder:
     subscribers: Sequence[Subscriber] = ()
     digest_counts: Sequence[memoryview] = ()
     log_ring: Any = None
-
-
-class AwaitedExport(NamedTuple):
-    """An export that has had no receipt for some `ticks`, and the packets that wait behind it.
-
-    `digests_made` is how many digests of each kind had been made by then. The export is not logged yet.
-    """
-
-    updates: Sequence[Update]
-    records: bytes
-    origins: bytes
-    ticks: int
-    digests_made: Sequence[int]
+    exports: Sequence[AwaitedExport] = ()
+    lag_ticks: int = 0
 
 
 class Reclaimed(NamedTuple):
@@ -88,7 +96,7 @@ class FastPath(Protocol):
     """A datapath that serves steady holders and relays.
 
     It gives the machine each `Writes` or `Receipt` that it cannot serve, and hands back a holder whose
-    receipts are late or whose link is congested.
+    receipts are overdue or whose link is congested.
     """
 
     def add_relay(self, generation: int, goes_back: bool, source: Way, onward: Way, /) -> None:

@@ -1,7 +1,7 @@
 """Adapts the native datapath to the forwarding machine's `FastPath`, and paces a holder's exports."""
 
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -11,6 +11,7 @@ from tasuki.emulator.engine import NativeDatapath
 from tasuki.forwarding import TICK_S
 from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder
 from tasuki.forwarding.machine.custody.gates import LONGEST_BACKLOG_S, OVERDUE_TICKS
+from tasuki.forwarding.messages import Update
 
 # Finding a register's changes takes time in proportion to its size. This is ten times the time for one cell.
 _REST_S_PER_CELL = 5e-10
@@ -38,6 +39,8 @@ class NativeFastPath:
         self, datapath: NativeDatapath, pacing: Pacing, python_rest_s: Callable[[], float] = float
     ) -> None:
         self._datapath, self._pacing, self._python_rest_s = datapath, pacing, python_rest_s
+        # By holder, the exports that awaited receipts when it was offloaded. The datapath has only their packets.
+        self._earlier: dict[int, list[Sequence[Update]]] = {}
         self.add_relay, self.remove_relays = datapath.add_relay, datapath.remove_relays
 
     def offload(self, holder: SteadyHolder, /) -> None:
@@ -62,12 +65,19 @@ class NativeFastPath:
             holder.bytes_per_s,
             self._pacing._replace(least_rest_s=rest_s),
             holder.log_ring,
+            [(each.records, each.origins, each.cell_bytes, each.ticks) for each in holder.exports],
+            holder.lag_ticks,
         )
+        self._earlier[holder.number] = [each.updates for each in holder.exports]
 
     def reclaim(self, number: int, /) -> Reclaimed:
         serial, has_run, lots, lag_ticks, bytes_per_s, receipted = self._datapath.reclaim_holder(number)
+        earlier, logged = self._earlier.pop(number), sum(not updates for updates, *_ in lots)
+        decoded = [frames.decode_updates(updates) for updates, *_ in lots[logged:]]
         exports = [
-            AwaitedExport(frames.decode_updates(updates), records, origins, ticks, array("Q", digests))
-            for updates, records, origins, ticks, digests in lots
+            AwaitedExport(updates, records, origins, ticks, array("Q", digests), is_logged=not encoded)
+            for updates, (encoded, records, origins, ticks, digests) in zip(
+                [*earlier[len(earlier) - logged :], *decoded], lots, strict=True
+            )
         ]
         return Reclaimed(serial, has_run, exports, lag_ticks, bytes_per_s, array("Q", receipted))

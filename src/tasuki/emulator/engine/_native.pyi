@@ -198,6 +198,8 @@ class Datapath:
         bytes_per_s: float,
         pacing: tuple[float, float, float, float, float, int],
         log_ring: mmap | None,
+        lots: list[tuple[bytes, bytes, int, int]],
+        lag_ticks: int,
         /,
     ) -> None: ...
     def reclaim_holder(

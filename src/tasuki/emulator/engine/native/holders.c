@@ -130,6 +130,9 @@ bool take_writes(Datapath *self, Holder *holder, Frame updates) {
 
 /* The holder that runs packets */
 
+/* As in tasuki.forwarding.machine.custody.gates. */
+enum { LEAST_LAG_TICKS = 2, MOST_LAG_TICKS = 60 };
+
 static Outlet *gate_of(Datapath *self, Holder *holder) {
     return loop_find_outlet(self->loop, GATE_OUTLETS + holder->number);
 }
@@ -184,12 +187,13 @@ static Lot *add_lot(Datapath *self, Holder *holder) {
 /* Logs the oldest lot's writes, and then lets its packets out. False, and changes nothing, if the ring is full. */
 static bool log_and_let_out(Datapath *self, Holder *holder) {
     Lot *lots = (Lot *)holder->lots.bytes, oldest = lots[0];
-    if (!ring_append(&holder->log_ring, contents(oldest.updates)))
+    if (oldest.updates.used && !ring_append(&holder->log_ring, contents(oldest.updates)))
         return false;
     memmove(lots, lots + 1, --holder->lot_count * sizeof(Lot));
     swap(&oldest.digests, &holder->receipted_digests);
     lots[holder->lot_count] = oldest;
-    holder->lag_ticks = Py_MAX(holder->lag_ticks, oldest.ticks);
+    if (oldest.ticks >= LEAST_LAG_TICKS)
+        holder->lag_ticks = Py_MAX(holder->lag_ticks, Py_MIN(oldest.ticks, MOST_LAG_TICKS));
     loop_let_out(self->loop, contents(oldest.records), (Origin *)oldest.origins.bytes);
     self->activity |= MOVED;
     return true;
@@ -259,7 +263,7 @@ static void tick(Datapath *self, Holder *holder) {
         lots[i].ticks++;
     holder->lag_ticks -= holder->lag_ticks > 0;
     holder->tick_at = holder->has_run || holder->lot_count || holder->lag_ticks ? self->now + holder->pacing.tick_s : 0;
-    if (holder->lot_count && lots[0].ticks >= holder->pacing.most_ticks)
+    if (holder->lot_count && lots[0].ticks >= holder->pacing.most_ticks + 2 * holder->lag_ticks)
         stall(self, holder);
     else if (holder->has_run)
         export(self, holder);

@@ -66,6 +66,19 @@ static bool add_ring(Holder *holder, PyObject *count) {
     return ring.len == sizeof(u64) || PyErr_Format(PyExc_ValueError, "a count of digests must be one word");
 }
 
+static bool add_lot(Holder *holder, PyObject *fields) {
+    Lot lot = {0};
+    Frame records, origins;
+    if (!PyArg_Parse(fields, "(y#y#kI)", &records.bytes, &records.length, &origins.bytes, &origins.length,
+                     &lot.cell_bytes, &lot.ticks))
+        return false;
+    append(&lot.records, records.bytes, records.length);
+    append(&lot.origins, origins.bytes, origins.length);
+    append(&holder->lots, &lot, sizeof lot);
+    holder->lot_count++;
+    return true;
+}
+
 static bool add_log_ring(Holder *holder, PyObject *ring) {
     return ring == Py_None || (PyArg_Parse(ring, "w*", &holder->log_ring) && is_ring(&holder->log_ring));
 }
@@ -80,15 +93,16 @@ static bool add_all(Holder *holder, PyObject *list, bool (*add)(Holder *, PyObje
 PyObject *offload_holder(Datapath *self, PyObject *arguments) {
     Holder holder = {0};
     Pacing *pacing = &holder.pacing;
-    PyObject *copies, *subscribers, *rings, *log_ring;
+    PyObject *copies, *subscribers, *rings, *lots, *log_ring;
     Frame records, origins;
-    PARSE("L(HH)ppp(KKK)O!O!O!y#y#d(dddddI)O", &holder.number, &holder.link, &holder.tag, &holder.is_lone,
+    PARSE("L(HH)ppp(KKK)O!O!O!y#y#d(dddddI)OO!I", &holder.number, &holder.link, &holder.tag, &holder.is_lone,
           &holder.goes_back, &holder.is_running, &holder.generation, &holder.round, &holder.serial, &PyList_Type, &copies,
           &PyList_Type, &subscribers, &PyList_Type, &rings, &records.bytes, &records.length, &origins.bytes,
           &origins.length, &holder.bytes_per_s, &pacing->tick_s, &pacing->least_rest_s, &pacing->longest_rest_s,
-          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks, &log_ring);
+          &pacing->overhead_share, &pacing->longest_backlog_s, &pacing->most_ticks, &log_ring, &PyList_Type,
+          &lots, &holder.lag_ticks);
     if (!add_all(&holder, copies, add_copy) || !add_all(&holder, subscribers, add_subscriber) ||
-        !add_all(&holder, rings, add_ring) || !add_log_ring(&holder, log_ring)) {
+        !add_all(&holder, rings, add_ring) || !add_all(&holder, lots, add_lot) || !add_log_ring(&holder, log_ring)) {
         free_holder(&holder);
         return NULL;
     }

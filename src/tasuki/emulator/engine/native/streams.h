@@ -38,7 +38,8 @@ typedef struct {
     u64 recovered_in;
 } Copy;
 
-/* An export that awaits its receipt, and the packets behind it. `digests` has each ring's count at the export. */
+/* An export that awaits its receipt, and the packets behind it. `digests` has each ring's count at the export.
+ * An export that Python has made and logged has no `updates`. */
 typedef struct {
     Buffer updates, records, origins, digests;
     size_t cell_bytes;

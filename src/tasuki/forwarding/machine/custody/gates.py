@@ -35,7 +35,6 @@ class Gates:
     def __init__(self, traffic: Traffic, stirred: dict[Vertex, None]) -> None:
         self._traffic = traffic
         self._stirred = stirred
-        self.take_unstamped = traffic.take_unstamped
         self._lagging: dict[Gate, None] = {}
 
     @property
@@ -69,15 +68,24 @@ class Gates:
         if ticks > max(gate.lag_ticks, _LEAST_LAG_TICKS - 1):
             gate.lag_ticks, self._lagging[gate] = min(ticks, _MOST_LAG_TICKS), None
 
+    def hand_over(self, gate: Gate) -> tuple[list[tuple[Batch, int]], Batch, int]:
+        """Empty a gate for a datapath. Return each lot's packets and ticks, the later packets, and the lag."""
+        lots = [(self._traffic.take_from_gate(lot.pieces), lot.ticks) for lot in gate.lots]
+        handed = lots, self._traffic.take_from_gate(gate.unstamped), gate.lag_ticks
+        gate.lots.clear()
+        gate.unstamped, gate.lag_ticks = [], 0
+        self._traffic.busy_gates.pop(gate, None)
+        self._lagging.pop(gate, None)
+        return handed
+
     def restore(self, gate: Gate, reclaimed: Reclaimed) -> None:
         """Give a gate the lots that a datapath has made. Let out the digests of the lots that have left."""
         for kind, made in zip(gate.runs[0].digests, reclaimed.receipted_digests, strict=False):
             kind.take_new(withhold=False, until=made)
-        for updates, records, origins, ticks, digests_made in reclaimed.exports:
-            pieces = self._traffic.keep_at_gate(Batch(records, origins))
-            size_bytes = sum(len(each.cells) for each in updates)
-            digests = _withhold(gate, digests_made)
-            gate.lots.append(Lot(updates[0].stamp, pieces, digests, size_bytes, None, ticks))
+        for export in reclaimed.exports:
+            pieces = self._traffic.keep_at_gate(Batch(export.records, export.origins))
+            digests = _withhold(gate, export.digests_made)
+            gate.lots.append(Lot(export.updates[0].stamp, pieces, digests, export.cell_bytes, None, export.ticks))
             self._traffic.busy_gates[gate] = None
         self._note_lag(gate, reclaimed.lag_ticks)
         self._review(gate)

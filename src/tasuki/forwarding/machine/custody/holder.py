@@ -23,11 +23,12 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import cast
 
 from tasuki.forwarding.entries import Run
-from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder, Subscriber
+from tasuki.forwarding.fast_path import AwaitedExport, Reclaimed, SteadyHolder, Subscriber
 from tasuki.forwarding.machine.custody.copies import Copy, advance_together, have_one_user, log_of
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
 from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
+from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.messages import Pair, Receipt, Update
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Conclusion, ReplicaSet, Stamp, Standing, Vote, concluded
@@ -53,6 +54,7 @@ MOVES: Mapping[Role, frozenset[Role]] = {
 """Only a holder that needs no vote goes from `BEHIND` to `UNPAIRED`, or from `UNPAIRED` to `FOLLOWING`."""
 
 _PAIRED = (Role.WAITING, Role.RUNNING, Role.FOLLOWING)
+_NO_PACKETS = Batch(b"", b"")
 
 
 class Holder:
@@ -502,17 +504,39 @@ class Holder:
 
     @property
     def _is_steady(self) -> bool:
-        """Whether it awaits nothing, and more writes and receipts could change nothing but its serial."""
+        """Whether more writes and receipts could change nothing but its serial."""
         generation, is_running = self.generation, self.is_running
         last = self._written if is_running else self._receipted
         return (
             (is_running or (self.role is Role.FOLLOWING and self.is_the_only_user))
-            and not (generation.superseded or generation.loading)
-            and not (self._unreceipted or (self.gate and self.gate.lots))
+            and not (generation.superseded and self._may_soon_close)
+            and not generation.loading
+            and self._awaits_only_usual_receipts
             and not any(run.is_open and cast(Run, run.entry.action).is_resumed for run in self.runs)
             and (is_running or not any(run.held or run.gated_packets for run in self.runs))
             and last.term == (generation.number, self._round + (self.role is Role.UNPAIRED))
             and all(copy.stamp == last for copy in self.copies)
+        )
+
+    @property
+    def _may_soon_close(self) -> bool:
+        """Whether anything but the `Close` of a source could let an entry or this holder end."""
+        open_runs = [run for run in self.runs if run.is_open]
+        return not (self.is_running and open_runs and all(run.has_input for run in open_runs))
+
+    @property
+    def _awaits_only_usual_receipts(self) -> bool:
+        """Whether it awaits no receipt, or else one for each of its last exports, with only packets behind."""
+        gate, stamps = self.gate, [updates[0].stamp for updates in self._unreceipted]
+        if not (stamps or (gate and gate.lots)):
+            return True
+        first = self.receipt.serial + 1
+        if stamps != [self.receipt._replace(serial=each) for each in range(first, self._written.serial + 1)]:
+            return False
+        return gate is None or (
+            not (gate.is_overdue or gate.is_slow or gate.runs[0].digests)
+            and stamps == [lot.stamp for lot in gate.lots if not lot.on_outcome]
+            and len(stamps) == len(gate.lots)
         )
 
     def hand_to_fast_path(self) -> SteadyHolder | None:
@@ -528,7 +552,12 @@ class Holder:
         if any(each != fed for each in of_others) or any(each.is_loading for each in fed):
             return None  # A fast path sends the same updates to all, and at once.
         self.is_offloaded = True
-        records, origins = self._gates.take_unstamped(self.gate) if self.gate else (b"", b"")
+        no_gate = [(_NO_PACKETS, 0)] * len(self._unreceipted), _NO_PACKETS, 0
+        lots, (records, origins), lag_ticks = self._gates.hand_over(self.gate) if self.gate else no_gate
+        exports = [
+            AwaitedExport(updates, *packets, ticks, (), is_logged=True)
+            for updates, (packets, ticks) in zip(self._unreceipted, lots, strict=True)
+        ]
         return SteadyHolder(
             number=self.number,
             way=end.way(goes_back=end.goes_back) if end else None,
@@ -546,6 +575,8 @@ class Holder:
                 for each in fed
             ],
             log_ring=log_of(self.copies).ring,
+            exports=exports,
+            lag_ticks=lag_ticks,
         )
 
     def take_from_fast_path(self, reclaimed: Reclaimed) -> None:
@@ -560,11 +591,11 @@ class Holder:
             self._gates.restore(self.gate, reclaimed)
         elif self.is_running:
             self._written, self.bytes_per_s = self.stamp, reclaimed.bytes_per_s
-            self.receipt = before._replace(serial=reclaimed.serial - len(reclaimed.exports))
+            self.take_receipt(before._replace(serial=reclaimed.serial - len(reclaimed.exports)))
             self._unreceipted = [list(export.updates) for export in reclaimed.exports]
-            for updates in self._unreceipted:
-                log_of(self.copies).append(tuple(updates))
-                self._note_unreceipted(updates)
+            for export in (each for each in reclaimed.exports if not each.is_logged):
+                log_of(self.copies).append(tuple(export.updates))
+                self._note_unreceipted(export.updates)
             if self.gate:
                 self.gate.bytes_per_s = reclaimed.bytes_per_s
                 self._gates.restore(self.gate, reclaimed)

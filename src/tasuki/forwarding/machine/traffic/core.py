@@ -180,10 +180,8 @@ class Traffic:
             self._count_at_gate(piece, 1)
         return pieces
 
-    def take_unstamped(self, gate: Gate) -> Batch:
-        """Empties a gate that has no lots, for a datapath that is to keep it."""
-        pieces, gate.unstamped = gate.unstamped, []
-        self.busy_gates.pop(gate, None)
+    def take_from_gate(self, pieces: list[Batch]) -> Batch:
+        """Joins pieces that have waited at a gate, for a datapath that is to keep them."""
         for piece in pieces:
             self._count_at_gate(piece, -1)
         return Batch(b"".join(each.records for each in pieces), b"".join(each.origins for each in pieces))
