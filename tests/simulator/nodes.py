@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tasuki.emulator.device.arbitration import Arbiter
-from tasuki.emulator.device.routes import apply_routes, check_room, require_current, routes_after
+from tasuki.emulator.device.routes import apply_routes, check_room, require_current, returnable, routes_after
 from tasuki.fabric import Fabric
 from tasuki.forwarding import NodeReport, NodeRoutes, Page, Pipeline
 from tasuki.forwarding.loop import PacketLoop
@@ -140,7 +140,8 @@ class Process:
         return self.promises.runner(self, binding, cells)
 
     def inventory(self) -> Inventory:
-        return Inventory(self.boot, self.revision, self.pipeline.number, frozenset(self.routes), self.banks)
+        held, unloaded = frozenset(self.routes), returnable(self.machine, self.pipeline)
+        return Inventory(self.boot, self.revision, self.pipeline.number, held, self.banks, unloaded)
 
     def reprogram(self, config: DeviceConfig, now_s: float) -> None:
         require_current(self.name, self.boot, self.revision, config)
@@ -153,7 +154,8 @@ class Process:
     def apply(self, change: Change) -> None:
         require_current(self.name, self.boot, self.revision, change)
         switch = self.fabric.switches.get(self.name)
-        routes = routes_after(change, self.routes, self.name, self.fabric.neighbours[self.name])
+        neighbours, returning = self.fabric.neighbours[self.name], returnable(self.machine, self.pipeline)
+        routes = routes_after(change, self.routes, self.name, neighbours, returning)
         self.banks = self.banks - change.remove_banks | frozenset(change.add_banks)
         self.promises.check_routes(switch, list(routes.values()), self.banks)
         check_room(self.name, switch and switch.model, routes.values(), self.stages)

@@ -49,10 +49,40 @@ class Rebind(_Message, frozen=True):
     """The sender still holds this generation, and ties its edges to this session.
 
     `net_sent` is the generation's packets that it has ever sent on this link, less those it has received.
+    `leaves` has the serial of each `Leave` that stands, by the sender's entry.
     """
 
     generation: int
     net_sent: int
+    leaves: Mapping[int, int] = {}
+
+
+class Suspend(_Message, frozen=True):
+    """The sender takes this generation's edges down for a planned outage, and will recall the receiver."""
+
+    generation: int
+
+
+class Suspended(_Message, frozen=True):
+    """All that was ahead of a `Suspend` has arrived."""
+
+    generation: int
+
+
+class Leave(_Message, frozen=True):
+    """Asks the sources of an entry of the *sender's* to use other hops. Serial 0 takes that back."""
+
+    generation: int
+    entry: int
+    serial: int
+
+
+class Vacated(_Message, frozen=True):
+    """No more packets follow from the sender to this entry, while its `Leave` of this serial stands."""
+
+    generation: int
+    entry: int
+    serial: int
 
 
 class Refuse(_Message, frozen=True):
@@ -123,11 +153,15 @@ class Waited(_Message, frozen=True):
 
 
 class Barrier(_Message, frozen=True):
-    """Asks for a `BarrierReply` once all the packets ahead of it on one edge have reached their ports."""
+    """Asks for a `BarrierReply` once all the packets ahead of it on one edge have reached their ports.
+
+    One that `is_planned` is for a planned outage, and no node on its way gives it up.
+    """
 
     generation: int
     entry: int
     serial: int
+    is_planned: bool = False
 
 
 class BarrierReply(_Message, frozen=True):
@@ -297,9 +331,8 @@ class Goodbye(_Message, frozen=True):
 
 
 StreamMessage = Writes | Receipt | Status | Grant | Broken
-InBand = Close | Flush | Waited | Barrier | Passed | Silence
+InBand = Close | Flush | Waited | Barrier | Passed | Silence | Vacated
 """These follow the packets on one edge."""
-EdgeMessage = (
-    Bind | Unbind | Recall | Invite | Rebind | Refuse | Doubt | DeadEnd | Confirm | BarrierReply | InBand
-)
+AboutALink = Bind | Unbind | Recall | Invite | Rebind | Suspend | Suspended | Confirm
+EdgeMessage = AboutALink | Refuse | Leave | Doubt | DeadEnd | BarrierReply | InBand
 Message = EdgeMessage | StreamMessage | Commit | LastDelivery | Ping | Pong

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from tasuki.errors import ConflictError, InputError
 from tasuki.fabric import TAG_BYTES, StageUse, SwitchModel
-from tasuki.forwarding import NodeRoutes, check_routes
+from tasuki.forwarding import NodeRoutes, Pipeline, check_routes
 from tasuki.forwarding.entries import blocks_beside_the_pipeline
 from tasuki.forwarding.packets import TAGS
 from tasuki.wire.p4runtime.externs import Change, DeviceConfig, unpack
@@ -19,6 +19,8 @@ class Forwarder(Protocol):
     def remove(self, generation: int, /) -> None: ...
     def commit(self, deployment: str, generations: tuple[int, ...], invited: frozenset[str], /) -> None: ...
     def confirm_invitations(self, revision: int, invited: Mapping[int, frozenset[str]], /) -> None: ...
+    def unloaded(self) -> list[NodeRoutes]: ...
+    def leave_generations(self, orders: Mapping[int, int], /) -> None: ...
     def note_closed(self, generations: frozenset[int], /) -> None: ...
     def sweep(self, deployment: str, number: int, /) -> None: ...
     def transfer_vnis(self, transfers: Mapping[int, int], /) -> None: ...
@@ -36,16 +38,30 @@ def require_current(node: str, boot: str, revision: int, order: Change | DeviceC
         raise ConflictError(f"{node} is at revision {revision}, which is past {order.revision}.")
 
 
+def returnable(forwarder: Forwarder, pipeline: Pipeline) -> frozenset[int]:
+    """Return the generations that a switch has left for an outage, and whose segments it has again."""
+    segments = {segment.id for segment in pipeline.segments}
+    return frozenset(
+        routes.generation
+        for routes in forwarder.unloaded()
+        if segments.issuperset(binding.segment for binding in routes.bindings.values())
+    )
+
+
 def routes_after(
-    change: Change, held: Mapping[int, NodeRoutes], node: str, neighbours: Collection[str]
+    change: Change,
+    held: Mapping[int, NodeRoutes],
+    node: str,
+    neighbours: Collection[str],
+    returning: Collection[int] = (),
 ) -> dict[int, NodeRoutes]:
     """Return the routes that a node holds after a change. Raises `InputError` for any that are malformed."""
     after = {number: routes for number, routes in held.items() if number not in change.remove_generations}
     for encoded in change.add_routes:
         routes: NodeRoutes = unpack(encoded, NodeRoutes)
-        # A committed generation's edges belong to sessions that this node was no part of.
+        # A committed generation's edges belong to sessions that this node was no part of, unless it returns.
         is_committed = routes.generation in change.commits.get(routes.deployment, ())
-        if routes.generation not in after and not is_committed:
+        if routes.generation not in after and (routes.generation in returning or not is_committed):
             check_routes(routes, node, neighbours, used_tags=())  # See `check_room`.
             after[routes.generation] = routes
     return after
@@ -57,7 +73,8 @@ def apply_routes(
     """Carry out a change that has been checked. It cannot fail."""
     forwarder.keep_registers(change.kept_registers)
     forwarder.confirm_invitations(change.revision, change.invited)
-    for number in sorted(before.keys() & change.remove_generations):
+    unloaded = {routes.generation for routes in forwarder.unloaded()}
+    for number in sorted(before.keys() & change.remove_generations | unloaded - after.keys()):
         forwarder.remove(number)
     for number, routes in after.items():
         if routes is not before.get(number):
@@ -66,6 +83,7 @@ def apply_routes(
         forwarder.commit(
             deployment, generations, change.invited.get(max(generations, default=0), frozenset())
         )
+    forwarder.leave_generations(change.leaving)
     forwarder.note_closed(change.closed)
     for deployment, number in change.sweeps.items():
         forwarder.sweep(deployment, number)

@@ -31,6 +31,7 @@ from tasuki.emulator.device.routes import (
     check_room,
     kept_sram_blocks,
     require_current,
+    returnable,
     routes_after,
 )
 from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, check_pipeline, compile_pipeline
@@ -163,7 +164,8 @@ class Device:
         async with self._changing:
             await self._in_service()
             number, banks = self.tables.pipeline.number, frozenset(self.tables.banks)
-            return Inventory(self._boot, self._revision, number, frozenset(self.routes), banks)
+            unloaded = returnable(self.node, self.tables.pipeline)
+            return Inventory(self._boot, self._revision, number, frozenset(self.routes), banks, unloaded)
 
     def report(self) -> NodeReport:
         """Packets stand still meanwhile, so that its counts and balances agree."""
@@ -285,7 +287,8 @@ class Device:
             require_current(self.name, self._boot, self._revision, change)
             with self._reporting_rejection(change.revision, authorise):
                 tables = await self._tables_after(change)
-                routes = routes_after(change, self.routes, self.name, self._neighbours)
+                returning = returnable(self.node, tables.pipeline)
+                routes = routes_after(change, self.routes, self.name, self._neighbours, returning)
                 self._check_routes(routes, tables)
                 authorise()
                 self.node.restrict_senders(change.senders)
@@ -293,6 +296,8 @@ class Device:
             self.replicas.keep_only(each for number, each in before.items() if routes.get(number) is each)
             with self.node.exclusive():
                 apply_routes(self.node, change, before, routes)
+            for segment in self.node.open_segments() if self._idle_counters else ():
+                self._idle_counters.pop(segment, None)  # A switch that returns runs it again.
             self._digests.follow(routes, tables)
             self._drop_cleared_counts(change.commits)
             self.counts.forget_inherited()
@@ -372,7 +377,7 @@ class Device:
                 check = functools.cache(
                     functools.partial(check_pipeline, config, self._model, self.tables, self._loader)
                 )
-                if any(progress.phase < Phase.CLOSED for progress in self.node.progress().values()):
+                if any(p.phase < Phase.CLOSED and not p.left_for for p in self.node.progress().values()):
                     await in_worker(check)
                 authorise()
                 log.info("reprogramming", pipeline=config.pipeline.number)

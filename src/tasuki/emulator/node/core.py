@@ -267,6 +267,13 @@ class Node:
             with self.exclusive():
                 self._machine.lose_controller()
 
+    def leave_generations(self, orders: Mapping[int, int]) -> None:
+        with self.exclusive():
+            self._machine.leave_generations(orders)
+
+    def unloaded(self) -> list[NodeRoutes]:
+        return self._machine.unloaded()
+
     def note_closed(self, generations: frozenset[int]) -> None:
         with self.exclusive():
             self._machine.note_closed(generations)

@@ -11,14 +11,21 @@ time, and the later ones have a path. So after a second the group goes on, and s
 barrier went. A node that loses a source takes the same step for it, since that source turns to its backup at
 once. `Passed` waits nowhere, and marks the buffered packets that it finds. They count when they go on.
 
-A group with a register ahead needs neither. It keeps its backup (`waits.py`), and marks decide (`marks.py`).
+After a failure, a group with a register ahead needs neither. It keeps its backup (`waits.py`), and marks
+decide (`marks.py`).
+
+**A planned move is always in order.** Any group leaves a leaving hop, and returns to it, behind a barrier,
+which passes registers and their gates as packets do. That barrier has no time-out, since a slow link is no
+failure. Its links are probed instead. Only a backup that refuses packets is given up as usual.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count
 
-from tasuki.forwarding.entries import Hop
+from tasuki.forwarding.entries import UNRUN, Hop
+from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import Generation, Vertex
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS
@@ -27,23 +34,33 @@ from tasuki.forwarding.messages import Barrier, BarrierReply, Passed
 
 @dataclass(eq=False, slots=True)
 class _Wait:
-    """A barrier at one entry. It has come from an `asker`, or else the group `leaving` has begun it."""
+    """A barrier at one entry. It has come from an `asker`, or else the entry's `group` has begun it."""
 
     vertex: Vertex
     asker: tuple[str, Barrier] | None = None
-    leaving: int = 0
+    group: int = 0
+    is_planned: bool = False
     unsent: list[int] = field(default_factory=list)
     """The groups at which it is still behind packets."""
     unanswered: dict[int, Hop] = field(default_factory=dict)
     """By the barrier's serial number."""
     ticks_left: int = BACKUP_PATIENCE_TICKS
+    is_at_the_gate: bool = False
+    has_passed_the_gate: bool = False
+
+    @property
+    def is_timed(self) -> bool:
+        if not self.is_planned or self.asker:
+            return not self.is_planned
+        generation = self.vertex.generation
+        refusals = (generation.refused.get(h) for h in self.unanswered.values() if h not in generation.leaves)
+        return any(refusal and not refusal.is_for_a_receipt for refusal in refusals)
 
 
 class Barriers:
-    def __init__(
-        self, traffic: Traffic, account: Callable[[], None], examine: Callable[[list[Vertex]], None]
-    ) -> None:
-        self._traffic, self._account, self._examine = traffic, account, examine
+    def __init__(self, traffic: Traffic, custody: Custody, examine: Callable[[list[Vertex]], None]) -> None:
+        self._traffic, self._custody, self._examine = traffic, custody, examine
+        self._account = custody.account
         self._waits: list[_Wait] = []
         self._serials = count()
 
@@ -53,16 +70,34 @@ class Barriers:
 
     def review_hops(self, vertex: Vertex) -> None:
         """Begins a barrier for each group that would now choose another hop. Counts must be up to date."""
-        for group, used in vertex.hops_in_use.items():
-            if group in vertex.ordered_groups or vertex.next_hop(group) in (None, used):
+        if vertex.displaced:
+            vertex.displaced = frozenset(group for group in vertex.displaced if not _is_back(vertex, group))
+        for group, used in list(vertex.hops_in_use.items()):
+            is_planned = group in vertex.displaced
+            if (group in vertex.ordered_groups and not is_planned) or vertex.next_hop(group) in (None, used):
                 continue
             if _has_sent_to(vertex, used):
-                vertex.leaving |= {group}
-                self._waits.append(wait := _Wait(vertex, leaving=group))
+                vertex.moving |= {group}
+                self._waits.append(wait := _Wait(vertex, group=group, is_planned=is_planned))
                 self._send(wait, used)
+            elif is_planned:
+                del vertex.hops_in_use[group]
+
+    def are_at(self, vertex: Vertex) -> bool:
+        return any(wait.vertex is vertex for wait in self._waits)
+
+    def hops_awaited_by(self, vertex: Vertex) -> Iterator[Hop]:
+        return (hop for wait in self._waits if wait.vertex is vertex for hop in wait.unanswered.values())
+
+    def awaited(self) -> Iterator[str]:
+        """Yields the neighbours whose silence would hold up a barrier that has no time-out."""
+        for wait in self._waits:
+            if wait.is_planned:
+                yield from (hop.node for hop in wait.unanswered.values() if wait.vertex.is_live(hop))
 
     def hear(self, neighbour: str, vertex: Vertex, barrier: Barrier) -> None:
-        self._waits.append(_Wait(vertex, (neighbour, barrier), unsent=list(vertex.entry.groups)))
+        groups = list(vertex.entry.groups)
+        self._waits.append(_Wait(vertex, (neighbour, barrier), is_planned=barrier.is_planned, unsent=groups))
         self._examine([vertex])
 
     def hear_reply(self, reply: BarrierReply) -> None:
@@ -74,17 +109,33 @@ class Barriers:
         """Sends an entry's barriers after the packets that have left it, and ends those that are answered."""
         for wait in [each for each in self._waits if each.vertex is vertex]:
             self._account()
-            for group in () if vertex.held or vertex.gated_packets else list(wait.unsent):
-                if NoRoute(vertex, group) not in self._traffic.buffer and group not in vertex.leaving:
+            for group in list(wait.unsent) if wait.unsent and self._has_reached_the_groups(wait) else ():
+                if NoRoute(vertex, group) not in self._traffic.buffer and group not in vertex.moving:
                     wait.unsent.remove(group)
                     if (hop := vertex.hops_in_use.get(group)) and _has_sent_to(vertex, hop):
                         self._send(wait, hop)
             if not (wait.unsent or any(map(vertex.is_live, wait.unanswered.values()))):
                 self._end(wait)
 
+    def _has_reached_the_groups(self, wait: _Wait) -> bool:
+        """Whether the packets ahead of a barrier have been run, and let out. A busy gate is never empty."""
+        vertex = wait.vertex
+        if wait.has_passed_the_gate:
+            return True
+        if vertex.held or NoRoute(vertex, UNRUN) in self._traffic.buffer:
+            return False
+        if vertex.gate and not wait.is_at_the_gate:
+            wait.is_at_the_gate = True
+            self._custody.when_let_out(vertex, partial(self._pass_the_gate, wait))
+        return wait.has_passed_the_gate or vertex.gate is None
+
+    def _pass_the_gate(self, wait: _Wait) -> None:
+        wait.has_passed_the_gate = True
+        self._examine([wait.vertex])
+
     def tick(self) -> None:
         for wait in list(self._waits):
-            wait.ticks_left -= 1
+            wait.ticks_left -= wait.is_timed
             if wait.ticks_left:
                 self._examine([wait.vertex])
             elif wait.asker:
@@ -121,18 +172,26 @@ class Barriers:
 
     def _send(self, wait: _Wait, hop: Hop) -> None:
         wait.unanswered[serial := next(self._serials)] = hop
-        self._traffic.send(hop.node, Barrier(wait.vertex.generation.number, hop.entry, serial))
+        number = wait.vertex.generation.number
+        self._traffic.send(hop.node, Barrier(number, hop.entry, serial, wait.is_planned))
 
     def _end(self, wait: _Wait) -> None:
         self._waits.remove(wait)
         vertex = wait.vertex
         if wait.asker is None:
-            vertex.leaving -= {wait.leaving}
-            del vertex.hops_in_use[wait.leaving]
+            vertex.moving -= {wait.group}
+            vertex.hops_in_use.pop(wait.group, None)
+            self.review_hops(vertex)
             self._traffic.open(vertex)
             self._examine([vertex])
         elif (neighbour := wait.asker[0]) not in vertex.generation.dead:
             self._traffic.send(neighbour, BarrierReply(vertex.generation.number, wait.asker[1].serial))
+
+
+def _is_back(vertex: Vertex, group: int) -> bool:
+    """Whether a group has no leaving hop, and no packets on any but its best."""
+    has_a_leaving_hop = not vertex.generation.leaves.keys().isdisjoint(vertex.entry.groups[group])
+    return not has_a_leaving_hop and vertex.hops_in_use.get(group) in (None, *vertex.ways(group)[:1])
 
 
 def _has_sent_to(vertex: Vertex, hop: Hop) -> bool:

@@ -9,9 +9,20 @@ from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.deliveries import Deliveries
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
+from tasuki.forwarding.machine.leaving import Leaves
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
 from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
-from tasuki.forwarding.messages import Barrier, Close, Confirm, Flush, InBand, Passed, Silence, Waited
+from tasuki.forwarding.messages import (
+    Barrier,
+    Close,
+    Confirm,
+    Flush,
+    InBand,
+    Passed,
+    Silence,
+    Vacated,
+    Waited,
+)
 
 # How many ticks an entry that reaches only some ports refuses firmly. Its links or a repair may soon come.
 FIRM_REFUSAL_TICKS = 40
@@ -32,7 +43,8 @@ class Closing:
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.waits = Waits()
         self.deliveries = Deliveries(traffic, custody.account)
-        self.barriers = Barriers(traffic, custody.account, self.examine)
+        self.barriers = Barriers(traffic, custody, self.examine)
+        self.leaves = Leaves(traffic, custody, self.barriers, self.examine)
         self.account = custody.account
         self._traffic = traffic
         self._custody = custody
@@ -90,6 +102,7 @@ class Closing:
         self.examine(self.waits.tick())
         self.deliveries.tick()
         self.barriers.tick()
+        self.examine(self.leaves.emptying)
         for vertex, backups in self.waits.leave_backups().items():
             self.barriers.send_passed(vertex, backups)
             self._traffic.open(vertex)
@@ -141,6 +154,8 @@ class Closing:
                 self.barriers.hear(neighbour, vertex, word)
             case Passed():
                 self.barriers.note_passed(vertex)
+            case Vacated():
+                self.leaves.hear_vacated(neighbour, vertex, word)
             case Silence():
                 vertex.has_heard_of_silence = word.stands
                 self.examine(generation.vertices)
@@ -173,6 +188,7 @@ class Closing:
         self._resuming.pop(vertex, None)
         self.deliveries.retire(vertex)
         self.barriers.retire(vertex)
+        self.leaves.retire(vertex)
         self.examine([*self._resuming, *self.waits.retire(vertex)])
         if vertex.registers:
             self._custody.review(vertex.generation)
@@ -206,11 +222,11 @@ class Closing:
         self.waits.review_backups(vertex)
         self._review_flush(vertex)
         self.barriers.move_on(vertex)
-        if self._is_behind_a_backlog(vertex):
-            return
-        if vertex.generation.buffered:
+        is_behind_a_backlog = self._is_behind_a_backlog(vertex)
+        if vertex.generation.buffered and not is_behind_a_backlog:
             self._let_buffered_go(vertex)
-        if vertex.has_input or vertex.held or self._is_still_resuming(vertex):
+        self.leaves.review(vertex)
+        if is_behind_a_backlog or vertex.has_input or vertex.held or self._is_still_resuming(vertex):
             return
         if not self._custody.may_close(vertex):
             return
@@ -262,6 +278,8 @@ class Closing:
             is_stuck, is_soft = True, not self.firm_refusal_ticks.setdefault(vertex, FIRM_REFUSAL_TICKS)
         else:
             self.firm_refusal_ticks.pop(vertex, None)
+        if vertex.is_vacated:
+            is_stuck = is_soft = False
         refusal = is_stuck, is_soft, is_stuck and not is_soft and self._awaits_a_receipt(vertex)
         if refusal != (vertex.has_refused, vertex.has_softened, vertex.refuses_for_a_receipt):
             vertex.has_refused, vertex.has_softened, vertex.refuses_for_a_receipt = refusal
@@ -340,7 +358,7 @@ class Closing:
 
     def _may_yet_send(self, vertex: Vertex) -> bool:
         """Whether it has packets that wait for a link, or for a hop to return. Its edges must stay open."""
-        if vertex in self.releasing or vertex.leaving:
+        if vertex in self.releasing or vertex.moving:
             return True
         for place in self._traffic.buffer.places_of(vertex):
             hops = vertex.entry.groups.get(place.group, ())

@@ -25,6 +25,7 @@ from tasuki.forwarding.machine.doubts import Doubts
 from tasuki.forwarding.machine.generation import Digests, Generation
 from tasuki.forwarding.machine.inspection import Inspection
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
+from tasuki.forwarding.machine.outages import Outages
 from tasuki.forwarding.machine.outbox import Batch, Outbox
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
@@ -40,6 +41,7 @@ from tasuki.forwarding.messages import (
     InBand,
     Invite,
     LastDelivery,
+    Leave,
     Message,
     Ping,
     Pong,
@@ -47,9 +49,11 @@ from tasuki.forwarding.messages import (
     Recall,
     Refuse,
     StreamMessage,
+    Suspend,
+    Suspended,
     Unbind,
 )
-from tasuki.forwarding.node import RETRY_S, Binding, NodeRoutes, SenderRule
+from tasuki.forwarding.node import RETRY_S, Binding, NodeRoutes, Phase, SenderRule
 from tasuki.forwarding.packets import LARGEST_PACKET_BYTES, Loop, Records, Runner
 from tasuki.forwarding.sampling import SegmentRun
 from tasuki.forwarding.snapshots import Snapshot
@@ -117,6 +121,7 @@ class NodeMachine(Inspection):
         self._dead_ends = DeadEnds(self._traffic, self._closing)
         self._doubts = Doubts(self._traffic)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
+        self._outages = Outages(self._generations, self._closing, self._rebinding)
         self._invitations = Invitations()
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
@@ -140,6 +145,9 @@ class NodeMachine(Inspection):
     # From the controller
 
     def install(self, routes: NodeRoutes) -> None:
+        if (held := self._generations.get(routes.generation)) and held.is_unloaded:
+            self._load(held)
+            return
         accepted = (self._generations[number] for number in self._invitations.accepted)
         if routes.generation in self._generations or sharing_tags(self._name, routes, accepted):
             return  # In the second case the config is older than an invitation, and these routes are void.
@@ -199,6 +207,10 @@ class NodeMachine(Inspection):
         for vertex in self._generations[newest_held].vertices if newest_held else ():
             if isinstance(vertex.entry.action, Ingress) and vertex.is_open:
                 self._closing.flush(vertex, newest)
+
+    def leave_generations(self, orders: Mapping[int, int]) -> None:
+        """Stays out of these generations, and returns to any other. All unloaded ones must be dealt with."""
+        self._outages.follow(orders)
 
     def note_closed(self, generations: frozenset[int]) -> None:
         """Takes the generations that have closed on every node in the leader's reach."""
@@ -299,15 +311,23 @@ class NodeMachine(Inspection):
         self._closing.deliveries.forget(deployment)
 
     def reset(self) -> None:
-        """Ends every session, and forgets all but the counts and, until the next config, the copies."""
+        """Ends every session, and forgets all but the counts and, until the next config, the copies.
+
+        The generations that it has left are only unloaded, and their deployments' commits are kept.
+        """
         self.probe(frozenset())
         self._custody.keep_all()
-        for number in list(self._generations):
-            self.remove(number)
+        for generation in list(self._generations.values()):
+            if generation.is_empty and generation.phase is not Phase.CLOSED:
+                self._unload(generation)
+            else:
+                self.remove(generation.number)
         for neighbour in self._traffic.links.numbers:
             self._hang_up(neighbour)
-        while self._committed:
-            self._closing.deliveries.forget(self._committed.popitem()[0])
+        riding = {generation.routes.deployment for generation in self._generations.values()}
+        for deployment in self._committed.keys() - riding:
+            del self._committed[deployment]
+            self._closing.deliveries.forget(deployment)
 
     # From neighbours and hosts
 
@@ -360,6 +380,8 @@ class NodeMachine(Inspection):
         if isinstance(message, Rebind) and message.generation in self._rebinding.void_promises[neighbour]:
             self._hang_up(neighbour)
             return
+        if isinstance(message, Suspend):
+            self._traffic.send(neighbour, Suspended(message.generation))
         if isinstance(message, Invite) and self._may_accept(neighbour, message):
             self._accept(message.routes)
         generation = self._generations.get(message.generation)
@@ -374,6 +396,8 @@ class NodeMachine(Inspection):
             elif 0 <= message.entry < len(generation.vertices):
                 self._doubts.doubt(generation.vertices[message.entry])
             self._awaited = None
+        elif isinstance(message, Suspend | Suspended):
+            self._rebinding.hear_of_suspension(neighbour, generation, message)
         elif neighbour in generation.dead:
             self._receive_from_lost(neighbour, generation, message)
         else:
@@ -384,6 +408,8 @@ class NodeMachine(Inspection):
             self._dead_ends.hear(neighbour, generation, message)
         elif isinstance(message, InBand):
             self._closing.receive(neighbour, generation, message)
+        elif isinstance(message, Leave):
+            self._rebinding.hear_leave(generation, neighbour, message)
         elif isinstance(message, BarrierReply):
             self._closing.barriers.hear_reply(message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:
@@ -484,8 +510,9 @@ class NodeMachine(Inspection):
         # The ports of an invitation are guarded only once its notice has been acted on.
         if not self._notices:
             self._enter_strays()
-        if not closing.settled:
+        while not closing.settled:
             closing.settle()
+            self._outages.move_on()
             self._awaited = None
         notices: list[Notice] = [*self._notices, *traffic.for_hosts, *[Changed()] * closing.changed]
         self._notices, closing.changed = [], False
@@ -548,6 +575,7 @@ class NodeMachine(Inspection):
             self._closing.waits.needs_tick
             or self._closing.deliveries.needs_tick
             or self._closing.barriers.needs_tick
+            or self._closing.leaves.emptying
             or self._custody.gates.needs_tick
             or self._dead_ends.needs_tick
             or self._doubts.needs_tick
@@ -561,6 +589,7 @@ class NodeMachine(Inspection):
         if self._awaited is None:
             self._awaited = self._probes.neighbours.union(
                 self._closing.deliveries.awaited(),
+                self._closing.barriers.awaited(),
                 self._doubts.awaited(),
                 *[g.awaited() for g in self._generations.values()],
             )
@@ -585,7 +614,12 @@ class NodeMachine(Inspection):
         check_routes(routes, self._name, self._traffic.links.numbers, self._traffic.vertices)
         generation = Generation(routes, routes.first_tags.get(self._name, 0))
         generation.is_by_invitation = is_by_invitation
-        self._bind_segments(generation)
+        self._custody.add(generation)
+        try:
+            self._bind_segments(generation)
+        except Exception:
+            self._custody.remove(generation)
+            raise
         self._generations[generation.number] = generation
         self.reports_passing_packets |= bool(routes.copiers)
         self._newest_held = max(self._newest_held, generation.number)
@@ -596,18 +630,29 @@ class NodeMachine(Inspection):
 
     def _bind_segments(self, generation: Generation) -> None:
         runners = generation.runners
-        self._custody.add(generation)
-        try:
-            for vertex in generation.vertices:
-                if isinstance(run := vertex.entry.action, Run):
-                    if run.segment not in runners:
-                        binding = generation.routes.bindings[run.segment]
-                        runners[run.segment] = self._segments(binding, self._custody.cells_of(vertex))
-                        generation.digests[run.segment] = tuple(self._digests(binding))
-                    vertex.runner = runners[run.segment]
-        except Exception:
-            self._custody.remove(generation)
-            raise
+        for vertex in generation.vertices:
+            if isinstance(run := vertex.entry.action, Run):
+                if run.segment not in runners:
+                    binding = generation.routes.bindings[run.segment]
+                    runners[run.segment] = self._segments(binding, self._custody.cells_of(vertex))
+                    generation.digests[run.segment] = tuple(self._digests(binding))
+                vertex.runner = runners[run.segment]
+
+    def _unload(self, generation: Generation) -> None:
+        self._custody.reclaim(generation)
+        generation.is_unloaded = True
+        generation.runners.clear()
+        generation.digests.clear()
+        for vertex in generation.vertices:
+            vertex.runner = None
+            self._traffic.loop.set_rule(vertex.tag, None)
+        self._note_change()
+
+    def _load(self, generation: Generation) -> None:
+        """Its entries get their rules again as their sources are rebound."""
+        self._bind_segments(generation)
+        generation.is_unloaded = False
+        self._note_change()
 
     def _wake(self, generation: Generation) -> None:
         for neighbour in sorted(generation.unbound - generation.dead):

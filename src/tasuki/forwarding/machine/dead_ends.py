@@ -35,6 +35,8 @@ class DeadEnds:
 
     def give_up(self, generation: Generation, neighbour: str) -> None:
         """Takes in that a lost neighbour will not return to a generation."""
+        if neighbour in generation.away:
+            return  # It had been vacated, so no packet awaits it.
         self._closing.account()
         for vertex in generation.vertices:
             if vertex.is_open and any(hop.node == neighbour for hop in _hops_without_a_way(vertex)):

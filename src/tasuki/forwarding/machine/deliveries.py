@@ -145,7 +145,7 @@ class Deliveries:
     def _seen_here(self, deployment: str, rack: str, number: int) -> Ending:
         """Says what this node can tell of a rack's deliveries in the generations up to `number`."""
         older = [each for each in self._generations_of(deployment) if each.number <= number]
-        is_hit = any(rack in each.dead or each.cut & each.dead for each in older)
+        is_hit = any(rack in each.failed or each.cut & each.failed for each in older)
         least = Ending.IN_DOUBT if is_hit else Ending.AWAITED
         if rack != self._traffic.node:
             return least

@@ -15,6 +15,7 @@ from tasuki.forwarding.entries import (
     Deliver,
     Entry,
     Export,
+    Forward,
     Hop,
     Import,
     Ingress,
@@ -39,6 +40,13 @@ class Recovery(enum.Enum):
     DOWN = enum.auto()
     RECALLED = enum.auto()
     PROMISED = enum.auto()
+    SUSPENDING = enum.auto()
+    """This switch has sent `Suspend`, and awaits the answer."""
+    AWAY = enum.auto()
+    """The neighbour has sent `Suspend`. It is neither dialled nor probed, and will recall this node."""
+
+
+_AWAITING_AN_ANSWER = (Recovery.RECALLED, Recovery.PROMISED, Recovery.SUSPENDING)
 
 
 class Digests(Protocol):
@@ -64,7 +72,10 @@ class Duty(enum.Enum):
 
 @dataclass(slots=True)
 class Lot:
-    """What has come to a gate before the export with this stamp. `on_outcome` is a controller's."""
+    """What has come to a gate before the export with this stamp. `on_outcome` is a controller's.
+
+    Its `followers` are barriers, which go on once it has gone.
+    """
 
     stamp: Stamp
     pieces: list[Batch]
@@ -72,6 +83,7 @@ class Lot:
     exported_bytes: int
     on_outcome: Callable[[bool], None] | None
     ticks: int = 0
+    followers: list[Callable[[], None]] = field(default_factory=list)
 
 
 @dataclass(eq=False, slots=True)
@@ -105,18 +117,22 @@ class Vertex:
     time. `deferred_from_s` is then what its generation's `run_s` was at its first turn since.
 
     `sent_to` and `received_from` have the neighbours with which it has exchanged packets, and `hops_in_use`
-    the hop that each group has last chosen. The groups in `leaving` await a barrier, and an entry `is_passed`
+    the hop that each group has last chosen. The groups in `moving` await a barrier, and an entry `is_passed`
     from when later packets may pass its own until it gets more. See `barriers.py`. An `Ingress` at a dead end
     `is_held_back`. A `Run` that `is_handed_on` leaves its packets to a later generation. See `waits.py`.
 
     `flushes` has the last `Flush.missed` of each edge that leads here, and `flushed_for` the last that has
     come by all of them. `waited_s` is the age of the last packets of an entry that `is_relocating`.
+
+    `vacated_by` has the sources that have answered its `Leave`, or are suspended. The groups in `displaced`
+    have a leaving hop, or have yet to return to one. Their moves are planned. See `leaving.py`.
     """
 
     __slots__ = (
         "arrivals",
         "closed",
         "deferred_from_s",
+        "displaced",
         "duty",
         "entry",
         "flushed_for",
@@ -137,10 +153,13 @@ class Vertex:
         "is_a_dead_end",
         "is_handed_on",
         "is_held_back",
+        "is_leaving",
         "is_passed",
         "is_unsorted",
+        "is_vacated",
         "lanes",
-        "leaving",
+        "leave_serial",
+        "moving",
         "received_from",
         "refuses_for_a_receipt",
         "registers",
@@ -148,6 +167,7 @@ class Vertex:
         "sent_to",
         "sources",
         "tag",
+        "vacated_by",
         "vni",
         "waited_s",
     )
@@ -171,7 +191,11 @@ class Vertex:
         self.held: deque[Batch] = deque()
         self.has_backlog = False
         self.hops_in_use: dict[int, Hop] = {}
-        self.leaving: frozenset[int] = _NONE
+        self.moving: frozenset[int] = _NONE
+        self.displaced: frozenset[int] = _NONE
+        self.is_leaving = self.is_vacated = False
+        self.leave_serial = 0
+        self.vacated_by: frozenset[str] = _NONE
         self.is_passed = entry.is_passed
         self.arrivals = 0
         self.is_a_dead_end = self.is_held_back = self.is_handed_on = False
@@ -206,6 +230,15 @@ class Vertex:
     @property
     def is_relocating(self) -> bool:
         return self.index in self.generation.routes.relocating
+
+    @property
+    def may_leave(self) -> bool:
+        """Whether it can ask its sources to use other hops. Resumed packets just go on, until they end."""
+        return isinstance(self.entry.action, Forward | Run) and not (self.entry.watched or self.entry.turn)
+
+    @property
+    def standing_leave(self) -> int:
+        return self.leave_serial if self.is_leaving else 0
 
     @property
     def deferred_s(self) -> float:
@@ -262,10 +295,10 @@ class Vertex:
 
     def has_a_hop(self, group: int) -> bool:
         """Whether a group sends packets on, or will as soon as its barrier has ended."""
-        return group in self.leaving or bool(self.next_hop(group))
+        return group in self.moving or bool(self.next_hop(group))
 
     def next_hop(self, group: int) -> Hop | None:
-        """The first live hop, unless it refuses. It has earlier packets, which a backup's would overtake.
+        """The first of its `ways`, unless that refuses. A backup's packets would overtake earlier ones there.
 
         A soft refusal counts only if some other hop does not refuse, since waiting would otherwise save no
         packet. It also does not count if the hop has a twin: its earlier packets have run every segment, and
@@ -274,9 +307,9 @@ class Vertex:
         With a register ahead, a backup is kept while it lives. A better hop that has returned may be faster,
         and the packets on the backup would be lost as overtaken. See `waits.py` for a backup that refuses.
         """
-        if self.is_held_back or group in self.leaving:
+        if self.is_held_back or group in self.moving:
             return None
-        live, refused = list(filter(self.is_live, self.entry.groups.get(group, ()))), self.generation.refused
+        live, refused = self.ways(group), self.generation.refused
         if (kept := self.kept_backup(group)) is not None:
             return None if kept in refused else kept
         if not live or live[0] not in refused:
@@ -288,9 +321,24 @@ class Vertex:
             return live[0]
         return willing[0] if refusal.has_a_twin else None
 
+    def ways(self, group: int) -> list[Hop]:
+        """A group's live hops that are not leaving, or as a last resort one that is, and is not vacated."""
+        generation = self.generation
+        live = list(filter(self.is_live, self.entry.groups.get(group, ())))
+        if not generation.leaves:
+            return live
+        staying = [hop for hop in live if hop not in generation.leaves]
+        if self.is_vacated or (staying and staying[0] not in generation.refused):
+            return staying
+        last_resorts = [hop for hop in live if hop not in staying and hop not in generation.vacated_hops]
+        if (used := self.hops_in_use.get(group)) in last_resorts:
+            return staying if staying and used in generation.refused else [used]
+        return staying or last_resorts[:1]
+
     def kept_backup(self, group: int) -> Hop | None:
-        """The backup that an ordered group has sent packets to, if it lives and so does a better hop."""
-        kept = self.hops_in_use.get(group) if group in self.ordered_groups else None
+        """The backup that a failure has left an ordered group on, if it lives and so does a better hop."""
+        is_keeping = group in self.ordered_groups and group not in self.displaced
+        kept = self.hops_in_use.get(group) if is_keeping else None
         if kept is None or kept.node not in self.sent_to or not self.is_live(kept):
             return None
         return kept if kept != next(filter(self.is_live, self.entry.groups[group])) else None
@@ -318,11 +366,13 @@ class Vertex:
         """Whether it has lost its cells or the hops of all its groups, and could only buffer a packet."""
         if self.duty is Duty.BUFFER:
             return True
-        groups = []
-        for group, hops in self.entry.groups.items():
-            if hops and (group == TO_STANDBY) == (self.duty is Duty.PASS):
-                groups.append(group)
+        groups = self.groups_on_duty()
         return bool(groups) and not any(map(self._takes_packets, groups))
+
+    def groups_on_duty(self) -> list[int]:
+        """The groups with hops that its next packets may take."""
+        is_passing, groups = self.duty is Duty.PASS, self.entry.groups
+        return [group for group, hops in groups.items() if hops and (group == TO_STANDBY) == is_passing]
 
     @property
     def buffers_all(self) -> bool:
@@ -348,6 +398,10 @@ class Generation:
     `unjoined` has the far end of each link of an invited endpoint, until that link first comes up. `refused`
     has the hops that want no packets for now, with their `Refuse` messages. `loading` has each neighbour that
     is yet to bind after its outage, with the messages that wait for that.
+
+    `leaves` has each hop that is leaving, with the serial of its `Leave`, or 0 if its link is suspended. This
+    node sends nothing to the `vacated_hops`. The dead neighbours in `away` were suspended, and have not
+    failed. `outages.py` explains the `order`, and the stages that follow it.
     """
 
     def __init__(self, routes: NodeRoutes, first_tag: int) -> None:
@@ -363,6 +417,11 @@ class Generation:
         self.restored: dict[str, int] = {}
         self.unjoined: set[str] = set()
         self.refused: dict[Hop, Refuse] = {}
+        self.leaves: dict[Hop, int] = {}
+        self.vacated_hops: set[Hop] = set()
+        self.away: set[str] = set()
+        self.order = 0
+        self.is_sealed = self.is_empty = self.is_unloaded = False
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
@@ -394,8 +453,9 @@ class Generation:
 
     def progress(self, has_successor: Callable[[Vertex], bool]) -> Progress:
         """The packets of an `Ingress` that `has_successor` need no leader, and are not reported."""
-        if not (self.dead or self.cut or self.restored or self.buffered):
+        if not (self.dead or self.cut or self.restored or self.buffered or self.is_empty):
             return self._faultless_progress()
+        failed = self.failed
         places = ((self.vertices[index], group) for index, group in self.buffered)
         return Progress(
             self.phase,
@@ -405,11 +465,18 @@ class Generation:
             buffered=frozenset(
                 filter(None, (_stuck_at(*place) for place in places if not has_successor(place[0])))
             ),
-            severed={neighbour: self.net_sent[neighbour] for neighbour in self.dead},
-            restored={each: lost for each, lost in self.restored.items() if each not in self.dead},
+            severed={neighbour: self.net_sent[neighbour] for neighbour in failed},
+            restored={each: lost for each, lost in self.restored.items() if each not in failed},
             copier_exits=self.copier_exits,
-            received_from_severed={neighbour: self.received[neighbour] for neighbour in self.dead},
+            received_from_severed={neighbour: self.received[neighbour] for neighbour in failed},
+            left_for=self.order if self.is_empty else 0,
+            is_unloaded=self.is_unloaded,
+            away={neighbour: self.net_sent[neighbour] for neighbour in self.away},
         )
+
+    @property
+    def failed(self) -> set[str]:
+        return self.dead - self.away
 
     def _faultless_progress(self) -> Progress:
         """Gives the very same object until it changes. A spine may hold hundreds of idle generations."""
@@ -434,6 +501,45 @@ class Generation:
     def has_open_edge(self, neighbour: str) -> bool:
         return self.inbound[neighbour] > 0 or self.outbound[neighbour] > 0
 
+    def hops_on(self, neighbour: str) -> list[Hop]:
+        hops = (hop for vertex in self.vertices for hop in vertex.hops() if hop.node == neighbour)
+        return list(dict.fromkeys(hops))
+
+    def note_leave(self, hop: Hop, serial: int) -> None:
+        self.vacated_hops.discard(hop)
+        if serial:
+            self._displace(hop, serial)
+        else:
+            self.leaves.pop(hop, None)
+
+    def _displace(self, hop: Hop, serial: int) -> None:
+        self.leaves[hop] = serial
+        for vertex in self.vertices:
+            if groups := [group for group, hops in vertex.entry.groups.items() if hop in hops]:
+                vertex.displaced = vertex.displaced.union(groups)
+
+    def await_answers_from(self, neighbour: str) -> None:
+        """What a source has said on an earlier session binds it no more."""
+        for vertex in self.vertices:
+            if neighbour in vertex.vacated_by:
+                vertex.vacated_by -= {neighbour}
+
+    def suspend(self, neighbour: str, recovery: Recovery) -> None:
+        """Takes a neighbour's edges down with no failure. They count as leaving and vacated until rebound."""
+        if neighbour not in self.dead:
+            self.away.add(neighbour)
+        self._cut(neighbour)
+        self.recovering[neighbour] = recovery
+        if recovery is Recovery.SUSPENDING:
+            self.unconfirmed.add(neighbour)
+        self.refused = {hop: word for hop, word in self.refused.items() if hop.node != neighbour}
+        for hop in self.hops_on(neighbour):
+            self._displace(hop, 0)
+            self.vacated_hops.add(hop)
+        for vertex in self.vertices:
+            if neighbour in vertex.entry.sources:
+                vertex.vacated_by |= {neighbour}
+
     def start_down(self, neighbour: str) -> None:
         """Starts with a neighbour's edges down, because one of the two is invited. Nothing has failed."""
         self.take_down(neighbour)
@@ -456,7 +562,9 @@ class Generation:
         """Brings a neighbour's edges up again. Gives the far end of each that this node has closed."""
         del self.recovering[neighbour]
         self.dead.remove(neighbour)
-        self.restored[neighbour] = lost_packets
+        if lost_packets or neighbour not in self.away:
+            self.restored[neighbour] = lost_packets
+        self.away.discard(neighbour)
         self.unjoined.discard(neighbour)
         if neighbour in self.routes.invitations:
             self.admitted.setdefault(neighbour, 0)
@@ -475,7 +583,7 @@ class Generation:
         return closed
 
     def _cut(self, neighbour: str) -> None:
-        if self.has_open_edge(neighbour):
+        if self.has_open_edge(neighbour) and neighbour not in self.away:
             self.cut.add(neighbour)
         self.dead.add(neighbour)
         self.loading.pop(neighbour, None)
@@ -485,7 +593,7 @@ class Generation:
     def awaited(self) -> Iterable[str]:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
         is_wholly_open = self.awake and not self.superseded and 0 < self.open_vertices == len(self.vertices)
-        is_unsettled = self.unbound or self.recovering or self.refused or self.is_doubted
+        is_unsettled = self.unbound or self.recovering or self.refused or self.is_doubted or self.order
         if is_wholly_open and not (is_unsettled or self._has_turns):
             # This is the case for all but a few of the hundreds of generations on a spine.
             return self._stream_neighbours
@@ -493,7 +601,7 @@ class Generation:
 
     def _awaited_amid_changes(self) -> Iterator[str]:
         yield from self.unbound.difference(self.dead, self.loading)
-        yield from (neighbour for neighbour, step in self.recovering.items() if step is not Recovery.DOWN)
+        yield from (neighbour for neighbour, step in self.recovering.items() if step in _AWAITING_AN_ANSWER)
         if self.superseded or not self.open_vertices:
             yield from self.unconfirmed
             yield from +self.inbound
@@ -507,3 +615,5 @@ class Generation:
                 yield from (each for each in vertex.neighbours() if each not in self.recovering)
             elif vertex.entry.turn:  # A port may be waiting for it to close.
                 yield from set(vertex.sources) - self.dead
+            elif self.order and vertex.is_leaving:
+                yield from set(vertex.sources) - self.dead - vertex.vacated_by

@@ -123,10 +123,14 @@ class Inspection:
         return {
             generation.routes.bindings[action.segment].segment
             for generation in self._generations.values()
-            if generation.runners
+            if generation.runners and not generation.is_sealed
             for vertex in generation.vertices
             if isinstance(action := vertex.entry.action, Run) and not vertex.closed
         }
+
+    def unloaded(self) -> list[NodeRoutes]:
+        """Returns the shares that this switch had left when it was reprogrammed, and has yet to install."""
+        return [generation.routes for generation in self._generations.values() if generation.is_unloaded]
 
     def runner(self, number: int, segment: int) -> Runner | None:
         """Returns what runs a segment of a generation here, if anything does."""

@@ -18,6 +18,8 @@ sender repeats every one.
 
 **Losses stay counted.** Each `Rebind` says how many packets its sender has put into the link, less those it
 took out. Nothing crosses meanwhile, so the sum of the two is what the link has lost.
+
+A switch that has left for a planned outage *suspends* its links, and returns the same way: see `outages.py`.
 """
 
 from collections import defaultdict
@@ -32,9 +34,12 @@ from tasuki.forwarding.messages import (
     Commit,
     Doubt,
     Invite,
+    Leave,
     Rebind,
     Recall,
     Refuse,
+    Suspend,
+    Suspended,
     Unbind,
 )
 
@@ -52,12 +57,15 @@ class Rebinding:
         """Takes a neighbour's edges down after its session has ended, or could not be opened."""
         # The neighbour repeats the refusals that stand, ahead of its next `Rebind`.
         generation.refused = {hop: word for hop, word in generation.refused.items() if hop.node != neighbour}
+        if generation.recovering.get(neighbour) is Recovery.AWAY:
+            return
         if neighbour in generation.recovering:
             self._stop_awaiting(generation, neighbour)
             may_return = True
         elif neighbour in generation.live_neighbours() and neighbour not in generation.loading:
             may_return = neighbour not in generation.unbound and generation.has_open_edge(neighbour)
             self._closing.barriers.lose_source(generation, neighbour)
+            generation.await_answers_from(neighbour)
         else:
             return
         if generation.superseded or not may_return:
@@ -75,10 +83,10 @@ class Rebinding:
         self._refresh(generation)
 
     def supersede(self, generation: Generation) -> None:
-        """Gives up every lost neighbour, except any that have been promised the generation."""
+        """Gives up every lost neighbour, except any that owes the answer to a promise or a suspension."""
         generation.superseded = True
         for neighbour, recovery in list(generation.recovering.items()):
-            if recovery is not Recovery.PROMISED:
+            if recovery not in (Recovery.PROMISED, Recovery.SUSPENDING):
                 self.give_up(generation, neighbour)
 
     def recall(self, generation: Generation) -> None:
@@ -87,7 +95,7 @@ class Rebinding:
         An invited endpoint waits to be asked, since a switch may not have installed the generation yet.
         """
         for neighbour, recovery in generation.recovering.items():
-            if recovery is not Recovery.DOWN:
+            if recovery is not Recovery.DOWN or generation.is_sealed:
                 continue
             if neighbour not in generation.unjoined:
                 self._traffic.send(neighbour, Recall(generation.number))
@@ -102,11 +110,42 @@ class Rebinding:
         if neighbour not in generation.recovering:
             self._traffic.send(neighbour, Unbind(generation.number))
             return
+        if generation.recovering[neighbour] is Recovery.SUSPENDING:
+            return
+        if generation.is_sealed:
+            if isinstance(message, Rebind):  # The neighbour could not close while its promise stood.
+                self.suspend(generation, neighbour)
+            return
         self._closing.account()
         if generation.recovering[neighbour] is not Recovery.PROMISED:
             self._promise(generation, neighbour)
         if isinstance(message, Rebind):
-            self._restore(generation, neighbour, generation.net_sent[neighbour] + message.net_sent)
+            self._restore(generation, neighbour, message)
+
+    def suspend(self, generation: Generation, neighbour: str) -> None:
+        self._traffic.send(neighbour, Suspend(generation.number))
+        generation.suspend(neighbour, Recovery.SUSPENDING)
+        self._refresh(generation)
+
+    def hear_of_suspension(self, neighbour: str, generation: Generation, word: Suspend | Suspended) -> None:
+        """Two switches may suspend each other at once. Each then answers, and awaits the other's answer."""
+        recovery = generation.recovering.get(neighbour)
+        if (recovery is Recovery.SUSPENDING) != isinstance(word, Suspended):
+            return
+        if recovery is None and neighbour not in generation.live_neighbours():
+            return
+        self._closing.account()
+        generation.suspend(neighbour, Recovery.AWAY if isinstance(word, Suspend) else Recovery.DOWN)
+        if generation.superseded:
+            generation.give_up(neighbour)
+        self._refresh(generation)
+        if isinstance(word, Suspended):
+            self.recall(generation)
+
+    def hear_leave(self, generation: Generation, neighbour: str, leave: Leave) -> None:
+        self._traffic.sort_output()
+        generation.note_leave(Hop(neighbour, leave.entry), leave.serial)
+        self._reroute(generation)
 
     def hear_refusal(self, generation: Generation, neighbour: str, refusal: Refuse) -> None:
         """Sends no packets to a hop while it refuses them. Its edge stays open, and closes as any other."""
@@ -145,13 +184,17 @@ class Rebinding:
         for vertex in generation.vertices:
             if vertex.has_refused and neighbour in vertex.entry.sources:
                 self._traffic.send(neighbour, vertex.refusal)
-        self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour]))
+        leaves = {vertex.index: vertex.leave_serial for vertex in generation.vertices if vertex.is_leaving}
+        self._traffic.send(neighbour, Rebind(generation.number, generation.net_sent[neighbour], leaves))
         generation.recovering[neighbour] = Recovery.PROMISED
+        generation.await_answers_from(neighbour)
+        self._closing.examine(vertex for vertex in generation.vertices if vertex.is_leaving)
 
-    def _restore(self, generation: Generation, neighbour: str, lost_packets: int) -> None:
+    def _restore(self, generation: Generation, neighbour: str, rebind: Rebind) -> None:
         self._stop_awaiting(generation, neighbour)
-        for hop in generation.restore(neighbour, lost_packets):
+        for hop in generation.restore(neighbour, generation.net_sent[neighbour] + rebind.net_sent):
             self._traffic.send(neighbour, Close(generation.number, hop.entry))
+        self._closing.leaves.repeat_answers(generation, neighbour, rebind.leaves)
         self._closing.repeat_flushes(generation, neighbour)
         self._closing.deliveries.repeat(generation.routes.deployment, neighbour)
         self._refresh(generation)
@@ -163,6 +206,12 @@ class Rebinding:
             self._closing.changed = True
 
     def _refresh(self, generation: Generation) -> None:
+        """Takes in a change of a neighbour's edges, which the leader may need to know of."""
+        self._reroute(generation)
+        self._closing.deliveries.review()
+        self._closing.changed = True
+
+    def _reroute(self, generation: Generation) -> None:
         """Brings the packet loop's rules up to date, and has every entry examined."""
         self._closing.account()  # A group's hop depends on where it has sent packets.
         for vertex in generation.vertices:
@@ -170,5 +219,3 @@ class Rebinding:
                 self._closing.barriers.review_hops(vertex)
                 self._traffic.open(vertex)
         self._closing.examine(generation.vertices)
-        self._closing.deliveries.review()
-        self._closing.changed = True

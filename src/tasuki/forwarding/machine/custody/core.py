@@ -410,6 +410,19 @@ class Custody:
         elif on_outcome:
             on_outcome(False)
 
+    def reclaim(self, generation: Generation) -> None:
+        """Take in all that the loop has done, the packets at the fast path's gates included."""
+        self.offload.reclaim(generation.routes.deployment)
+        self.account()
+
+    def when_let_out(self, run: Vertex, then: Callable[[], None]) -> None:
+        """Call `then` once all that an entry has run so far has left its gate, or has been dropped there."""
+        self.reclaim(run.generation)
+        if run.gate and run.gate.lots:
+            run.gate.lots[-1].followers.append(then)
+        else:
+            then()
+
     def _holder_of(self, run: Vertex) -> Holder:
         return self._shares[run.generation.number].holder_of[run.registers[0].id]
 

@@ -120,6 +120,8 @@ class Gates:
                 books.uncounted = books.has_dropped = True
         if lot.on_outcome:
             lot.on_outcome(is_safe)
+        for go_on in lot.followers:
+            go_on()
 
     def _review(self, gate: Gate) -> None:
         is_overdue = bool(gate.lots) and gate.lots[0].ticks >= OVERDUE_TICKS + 2 * gate.lag_ticks

@@ -86,11 +86,11 @@ class Rules:
 
     def exit(self, vertex: Vertex, group: int) -> Exit:
         """Chains a group's live hops, so that the loop can turn to the next as soon as a link dies."""
-        exit_, hops = None, vertex.entry.groups.get(group, ())
+        exit_, hops = None, vertex.ways(group)
         first = hops.index(chosen) if (chosen := vertex.next_hop(group)) else 0
         if chosen:
             vertex.hops_in_use[group] = chosen
-        for hop in filter(vertex.is_live, reversed(hops[first:])):
+        for hop in reversed(hops[first:]):
             tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
             exit_ = Exit(self._links.numbers[hop.node], tag, self._links.most_bytes[hop.node], backup=exit_)
         return exit_ or Exit(NO_ROUTE_OUTLET, vertex.tag)

@@ -1,0 +1,131 @@
+"""Moves flows off the entries that are leaving, in order and with none lost, and proves those entries idle.
+
+An entry is *leaving* if its switch is (`outages.py`), or if one of its groups has a leaving hop and no other
+that lives. It then sends `Leave` to its sources. So the request travels back to the group that has a choice,
+which takes its first hop that is not leaving, behind a barrier.
+
+**No flow stops for it.** A group with no other hop goes on using a leaving one, until its own sources have
+moved. An `Ingress` has no sources, and never gives up its last hop.
+
+**A vacated entry gets no packet.** A node answers `Vacated` behind its last packet, once none of its entries
+uses the hop, and does not use it again while that `Leave` stands. An entry is vacated when each source has
+answered its present `Leave`, has closed or is suspended, and it has no packet and no barrier left. A source
+that is only cut off has not answered, and a `Leave` outlasts a cut.
+
+`tests/model/rideout` checks these rules, and refutes simpler ones.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+
+from tasuki.forwarding.entries import TO_STANDBY, Hop
+from tasuki.forwarding.machine.barriers import Barriers
+from tasuki.forwarding.machine.custody import Custody
+from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
+from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.messages import Leave, Vacated
+
+
+class Leaves:
+    """`emptying` has the entries that only their own packets keep from being vacated."""
+
+    def __init__(
+        self,
+        traffic: Traffic,
+        custody: Custody,
+        barriers: Barriers,
+        examine: Callable[[Iterable[Vertex]], None],
+    ) -> None:
+        self.emptying: dict[Vertex, None] = {}
+        self._traffic, self._custody, self._barriers, self._examine = traffic, custody, barriers, examine
+
+    def review(self, vertex: Vertex) -> None:
+        """Takes an open entry's next steps, both as one that may be leaving and as a source."""
+        generation = vertex.generation
+        if generation.order or generation.leaves or vertex.is_leaving:
+            self._custody.account()
+            self._review_leave(vertex)
+            self._review_vacancy(vertex)
+            self._vacate_hops(vertex)
+
+    def retire(self, vertex: Vertex) -> None:
+        """An entry that closes may have been the last here to use a hop."""
+        self.emptying.pop(vertex, None)
+        if vertex.generation.leaves:
+            self._examine(vertex.generation.vertices)
+
+    def hear_vacated(self, neighbour: str, vertex: Vertex, word: Vacated) -> None:
+        if vertex.is_leaving and word.serial == vertex.leave_serial:
+            vertex.vacated_by |= {neighbour}
+            self._examine([vertex])
+
+    def repeat_answers(self, generation: Generation, neighbour: str, standing: Mapping[int, int]) -> None:
+        """Takes the `Leave`s that stand at a neighbour that is rebound. Its vacated entries stay so."""
+        for hop in generation.hops_on(neighbour):
+            was_vacated = hop in generation.vacated_hops
+            generation.note_leave(hop, standing.get(hop.entry, 0))
+            if was_vacated and hop in generation.leaves:
+                self._vacate(generation, hop)
+
+    def _review_leave(self, vertex: Vertex) -> None:
+        generation = vertex.generation
+        is_leaving = vertex.may_leave and (bool(generation.order) or _is_left_without_a_way(vertex))
+        if is_leaving == vertex.is_leaving:
+            return
+        vertex.is_leaving = is_leaving
+        vertex.leave_serial += is_leaving
+        for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
+            vertex.vacated_by -= {source}
+            self._traffic.send(source, Leave(generation.number, vertex.index, vertex.standing_leave))
+
+    def _review_vacancy(self, vertex: Vertex) -> None:
+        gets_no_packet = vertex.is_leaving and vertex.vacated_by.issuperset(vertex.sources)
+        is_vacated = gets_no_packet and not self._has_work(vertex)
+        if gets_no_packet and not is_vacated:
+            self.emptying[vertex] = None
+        else:
+            self.emptying.pop(vertex, None)
+        if is_vacated == vertex.is_vacated:
+            return
+        vertex.is_vacated = is_vacated
+        if is_vacated:
+            vertex.hops_in_use.clear()  # The barriers of its sources have seen its last packets arrive.
+        self._traffic.open(vertex)
+        self._examine([vertex])
+
+    def _has_work(self, vertex: Vertex) -> bool:
+        if vertex.gate:
+            self._custody.reclaim(vertex.generation)
+        if vertex.held or vertex.gated_packets or self._traffic.buffer.places_of(vertex):
+            return True
+        return self._traffic.links.has_packets_of(vertex) or self._barriers.are_at(vertex)
+
+    def _vacate_hops(self, vertex: Vertex) -> None:
+        generation = vertex.generation
+        asking = [hop for hop in vertex.live_hops() if hop in generation.leaves]
+        if unanswered := [hop for hop in asking if hop not in generation.vacated_hops]:
+            in_use = {hop for each in generation.vertices if each.is_open for hop in self._in_use(each)}
+            for hop in unanswered:
+                if hop not in in_use:
+                    self._vacate(generation, hop)
+
+    def _in_use(self, vertex: Vertex) -> Iterator[Hop]:
+        """Yields the hops that have an entry's earlier packets or its barriers, or would get its next."""
+        yield from self._barriers.hops_awaited_by(vertex)
+        for group in vertex.entry.groups:
+            if group != TO_STANDBY or vertex.duty is Duty.PASS:
+                yield from vertex.ways(group)[:1]
+                yield from filter(None, [vertex.hops_in_use.get(group)])
+
+    def _vacate(self, generation: Generation, hop: Hop) -> None:
+        generation.vacated_hops.add(hop)
+        self._traffic.send(hop.node, Vacated(generation.number, hop.entry, generation.leaves[hop]))
+
+
+def _is_left_without_a_way(vertex: Vertex) -> bool:
+    """Whether a group that takes its packets has a leaving or suspended hop, and no other live one."""
+    leaves = vertex.generation.leaves
+    for hops in map(vertex.entry.groups.__getitem__, vertex.groups_on_duty()):
+        staying = [hop for hop in hops if hop not in leaves]
+        if len(staying) < len(hops) and not any(map(vertex.is_live, staying)):
+            return True
+    return False

@@ -1,0 +1,62 @@
+"""Takes a switch out of a generation for a planned outage, and back in, with no new generation.
+
+1. The leader's *order* makes all the switch's entries leave: see `leaving.py`.
+2. Once all are vacated, the switch *seals* the generation. It suspends each link, and makes no new promise.
+3. It is *empty* when each neighbour has answered, or has lost its session. No packet can come: every source
+   has promised to send none, and can be released from that only by rebinding.
+4. Reprogramming *unloads* the share. The switch keeps its counts, and the newest commit that it has heard of.
+5. Once the share is installed again and the order has ended, the switch recalls its neighbours. An entry goes
+   on leaving until it has a hop, and its sources then return behind barriers.
+
+**A stale entry cannot come back to life.** The way back is ordinary rebinding, so a neighbour that has
+superseded or removed the generation meanwhile answers `Unbind`. A superseded generation gives up suspended
+edges as it does down ones, and closes without the switch. A switch that restarts takes nothing back.
+"""
+
+from collections.abc import Mapping
+
+from tasuki.forwarding.machine.closing import Closing
+from tasuki.forwarding.machine.generation import Generation, Recovery
+from tasuki.forwarding.machine.rebinding import Rebinding
+
+
+class Outages:
+    def __init__(self, generations: Mapping[int, Generation], closing: Closing, rebinding: Rebinding) -> None:
+        self._generations, self._closing, self._rebinding = generations, closing, rebinding
+        self._ordered: dict[int, None] = {}
+
+    def follow(self, orders: Mapping[int, int]) -> None:
+        """Leaves the generations that have an order, and returns to all others."""
+        for number in self._ordered | dict.fromkeys(orders):
+            generation = self._generations.get(number)
+            if generation is None or generation.order == orders.get(number, 0):
+                continue
+            generation.order = orders.get(number, 0)
+            if not generation.order:
+                self._return_to(generation)
+            self._closing.examine(generation.vertices)
+            self._closing.changed = True
+        self._ordered = dict.fromkeys(orders)
+
+    def move_on(self) -> None:
+        """Seals what is vacated, and notes what is empty. Every entry must have been examined."""
+        for generation in filter(None, map(self._generations.get, self._ordered)):
+            if generation.order and not generation.is_sealed and self._is_vacated(generation):
+                generation.is_sealed = True
+                for neighbour in generation.listeners():
+                    self._rebinding.suspend(generation, neighbour)
+            has_all_answers = Recovery.SUSPENDING not in generation.recovering.values()
+            if generation.is_sealed and has_all_answers and not generation.is_empty:
+                generation.is_empty = self._closing.changed = True
+
+    def _is_vacated(self, generation: Generation) -> bool:
+        is_idle = all(vertex.closed or vertex.is_vacated for vertex in generation.vertices)
+        return generation.awake and is_idle and not generation.buffered
+
+    def _return_to(self, generation: Generation) -> None:
+        """Recalls all its lost neighbours afresh, since it may have ignored their recalls."""
+        generation.is_sealed = generation.is_empty = False
+        for neighbour, recovery in generation.recovering.items():
+            if recovery in (Recovery.RECALLED, Recovery.AWAY):
+                generation.recovering[neighbour] = Recovery.DOWN
+        self._rebinding.recall(generation)
