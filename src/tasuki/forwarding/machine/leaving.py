@@ -84,13 +84,12 @@ class Leaves:
             self.emptying[vertex] = None
         else:
             self.emptying.pop(vertex, None)
-        if is_vacated == vertex.is_vacated:
-            return
-        vertex.is_vacated = is_vacated
+        if is_vacated != vertex.is_vacated:
+            vertex.is_vacated = is_vacated
+            self._traffic.open(vertex)
+            self._examine([vertex])
         if is_vacated:
             vertex.hops_in_use.clear()  # The barriers of its sources have seen its last packets arrive.
-        self._traffic.open(vertex)
-        self._examine([vertex])
 
     def _has_work(self, vertex: Vertex) -> bool:
         if vertex.gate:
