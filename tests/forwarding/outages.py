@@ -7,7 +7,7 @@ runs the segment. With registers, `P` is their owner, `Q` their standby and `w` 
 
 import graphlib
 import random
-from itertools import combinations
+from itertools import combinations, permutations
 
 from tasuki.fabric import Endpoint, Fabric, Link, Switch
 from tasuki.forwarding import (
@@ -18,16 +18,18 @@ from tasuki.forwarding import (
     Forward,
     Ingress,
     Phase,
+    Progress,
     Purpose,
     Run,
 )
+from tasuki.forwarding.messages import Barrier, Leave, Rebind, Refuse, Suspend, Suspended, Vacated
 from tasuki.forwarding.terms import ReplicaSet
 from tasuki.workload import RMT
 from tests.forwarding.test_machine import Scene
 from tests.support.graphs import COUNT, VNI, Graph
 from tests.support.network import Network, frame
 
-NOT_EMPTY = "a packet has come to a switch that was said to be empty"
+NOT_EMPTY = "a packet has come to a switch that has sealed"
 STALE = "a packet has come to a tag that was given up"
 MISCOUNTED = "the ends of the links disagree with what those have lost"
 LOST = "a packet was lost or late with no failure"
@@ -40,15 +42,8 @@ NEVER_RETURNS = "the flows do not return to their first hops"
 FORK = "a write that was shown has been lost"
 
 RACKS = {"i": "west", "o": "east"}
-
-
-class BrokenPromiseError(AssertionError):
-    pass
-
-
-def require(condition, promise):
-    if not condition:
-        raise BrokenPromiseError(promise)
+_FLOWS = (0, 1, 256, 1024)
+"""Two for each of an ingress's two groups."""
 
 
 def node_of(entry):
@@ -84,28 +79,38 @@ def routes_of(text, generation, streams=()):
 def full_mesh(names):
     switches = {name: Switch(name, RMT, "all") for name in sorted(names - {*RACKS.values()})}
     links = tuple(Link(a, b, 1000.0) for a, b in combinations(switches, 2))
-    return Fabric("mesh", 48, 1514, switches, links, {r: Endpoint(r, tuple(switches)) for r in RACKS.values()})
+    return Fabric(
+        "mesh", 48, 1514, switches, links, {r: Endpoint(r, tuple(switches)) for r in RACKS.values()}
+    )
 
 
 class Outages(Scene):
-    """Plays the leader. `orders` has the switches that are to be out, and `carried` the links in use."""
+    """Plays the leader, and collects the `broken` promises. `orders` has the switches that are to be out."""
 
     def __init__(self, text, seed=0, streams=()):
         self.text, self.streams, self.groups = text, streams, parse(text)
         self.shares = routes_of(text, 1, streams)
         Network.__init__(self, full_mesh(self.shares.keys()))
         self.rng, self.sent, self.committed = random.Random(seed), 0, ()
-        self.orders, self.carried, self.crashed = {}, set(), set()
+        self.orders, self.carried, self.crashed, self.broken = {}, set(), set(), set()
         self.outages = self._last_order = 0
         self.has_failed = False
         self.prepare(self.shares)
         self.flip(self.shares)
         self.run(self.rng)
 
+    def _require(self, condition, promise):
+        if not condition:
+            self.broken.add(promise)
+
     def step(self, sender, receiver):
         if isinstance(self.queues[sender, receiver][0], Batch):
             self.carried.add((sender, receiver))
-            require(len(self.committed) > 1 or not self.is_empty(receiver), NOT_EMPTY)
+            generation = self.nodes[receiver]._generations.get(1)
+            self._require(not (generation and generation.is_sealed), NOT_EMPTY)
+        self._require(
+            self.has_failed or not isinstance(self.queues[sender, receiver][0], Refuse), FALSE_ALARM
+        )
         super().step(sender, receiver)
 
     def progress_at(self, name):
@@ -174,8 +179,11 @@ class Outages(Scene):
 
     # Failures
 
-    def fail(self, kind):
+    def cut(self, a, b):
         self.has_failed = True
+        super().cut(a, b)
+
+    def fail(self, kind):
         name = self.rng.choice(sorted(self.fabric.switches))
         if kind == "crash":
             self.crashed.add(name)
@@ -187,22 +195,33 @@ class Outages(Scene):
         for neighbour in neighbours if kind == "pause" else self.rng.sample(neighbours, bool(neighbours)):
             self.rng.choice((self.cut, self.sever))(name, neighbour)
 
+    def _cut_a_link_with(self, kind):
+        for link, queue in self.queues.items():
+            if any(isinstance(item, kind) for item in queue):
+                self.cut(*link)
+                return True
+        return False
+
     # Schedules
 
     def stir(self, switches, turns, failures=()):
         """Some links are far slower than others for a while, so that packets can overtake."""
         due = {self.rng.randrange(turns): kind for kind in failures}
-        slow = set()
+        slow, aimed_at = set(), None
         for turn in range(turns):
-            if turn in due:
+            if due.get(turn) == "cut" and self.rng.random() < 0.5:
+                aimed_at = self.rng.choice((Leave, Vacated, Barrier, Suspend, Suspended, Rebind))
+            elif turn in due:
                 self.supersede() if due[turn] == "commit" else self.fail(due[turn])
+            if aimed_at and self._cut_a_link_with(aimed_at):
+                aimed_at = None
             draw, name = self.rng.random(), self.rng.choice(sorted(self.nodes))
             if draw < 0.03:
-                slow = {link for link in self.busy_links() if self.rng.random() < 0.4}
+                slow = {link for link in permutations(self.nodes, 2) if self.rng.random() < 0.15}
             elif draw < 0.1:
                 self.lead(switches)
             elif draw < 0.25 and len(self.committed) == 1:
-                self.send_one()
+                self.traffic(1)
             elif draw < 0.3:
                 self.retry(name)
             elif draw < 0.32:
@@ -214,15 +233,17 @@ class Outages(Scene):
             elif links := [link for link in self.busy_links() if link not in slow]:
                 self.step(*self.rng.choice(links))
             if not (self.has_failed or len(self.committed) > 1):
-                self._require_calm(self.progress_at(name))
+                self._require_calm(self.progress_at(name) or Progress(Phase.CLOSED))
 
-    def send_one(self):
-        self.send("west", VNI, frame(self.rng.randrange(4), self.sent))
-        self.sent += 1
+    def traffic(self, packets):
+        for _ in range(packets):
+            self.send("west", VNI, frame(self.rng.choice(_FLOWS), self.sent))
+            self.sent += 1
 
     def _require_calm(self, progress):
         troubles = progress.cut, progress.severed, progress.restored, progress.lacking
-        require(not any(troubles), FALSE_ALARM)
+        self._require(not any(troubles), FALSE_ALARM)
+        self._require(not progress.buffered, STALLED)
 
     def rest(self):
         """Lets the nodes do all that they can with no leader, and judges the outcome."""
@@ -235,24 +256,27 @@ class Outages(Scene):
         for _ in range(50 if self.has_failed else 1):
             self.tick_all()
         counts = self.counts("tenant")
-        require(not self.counts(NO_DEPLOYMENT) and "unknown_tag" not in counts, STALE)
+        self._require(not self.counts(NO_DEPLOYMENT) and "unknown_tag" not in counts, STALE)
         if self.streams:
             self._require_one_history()
         if not self.has_failed:
-            require(counts.keys() <= {"entered", "delivered"}, LOST)
+            self._require(counts.keys() <= {"entered", "delivered"}, LOST)
             numbers = [[packet.number for packet in flow] for flow in self.flows()]
-            require(all(flow == sorted(flow) for flow in numbers), REORDERED)
-        if not self.crashed and len(self.committed) == 1:
-            require(not any(node.waiting_packets() for node in self.nodes.values()), STALLED)
-            require(self.has_failed or len(self.delivered) == self.sent, LOST)
-            require(not self.orders or any(map(self.is_empty, self.orders)), NEVER_EMPTY)
+            self._require(all(flow == sorted(flow) for flow in numbers), REORDERED)
+        may_await_a_switch = (
+            self.has_failed and self.streams and self.orders
+        )  # The holders have changed places.
+        if not (self.crashed or may_await_a_switch) and len(self.committed) == 1:
+            self._require(not any(node.waiting_packets() for node in self.nodes.values()), STALLED)
+            self._require(self.has_failed or len(self.delivered) == self.sent, LOST)
+            self._require(not self.orders or any(map(self.is_empty, self.orders)), NEVER_EMPTY)
 
     def _require_one_history(self):
         for flow in self.flows():
             met = sorted((packet.number, packet.steps[0].counts["count"]) for packet in flow)
             counts = [count for _, count in met]
-            require(counts == sorted(set(counts)), FORK)
-            require(self.has_failed or counts == list(range(1, len(counts) + 1)), FORK)
+            self._require(counts == sorted(set(counts)), FORK)
+            self._require(self.has_failed or counts == list(range(1, len(counts) + 1)), FORK)
 
     def finish(self):
         self.rest()
@@ -266,21 +290,23 @@ class Outages(Scene):
             self.rest()
             progress = self.progress(1).values()
             is_stuck = self.has_failed and any(each.buffered for each in progress)
-            require(is_stuck or all(each.phase is Phase.CLOSED for each in progress), NEVER_CLOSES)
+            self._require(is_stuck or all(each.phase is Phase.CLOSED for each in progress), NEVER_CLOSES)
         elif not self.crashed:
             self._require_return()
+        return self.broken
 
     def _require_return(self):
         progress = self.progress(1).values()
-        require(not any(each.away or each.down or each.left_for for each in progress), NEVER_RETURNS)
-        lost = sum(sum(each.restored.values()) for each in progress)  # Both ends of a link report its loss.
-        require(lost == 2 * sum(each.balance for each in progress), MISCOUNTED)
+        self._require(not any(each.away or each.down or each.left_for for each in progress), NEVER_RETURNS)
+        lost = [packets for each in progress for packets in each.restored.values()]  # At both ends of a link.
+        self._require(sum(lost) == 2 * sum(each.balance for each in progress), MISCOUNTED)
+        self._require(min(lost, default=0) >= 0, MISCOUNTED)
         if not self.has_failed:
             self.carried.clear()
             self.traffic(16)
             self.rest()
-            require(self.carried <= self._first_links("i"), NEVER_RETURNS)
-            require(not any(node.needs_retry for node in self.nodes.values()), NEVER_RETURNS)
+            self._require(self.carried <= self._first_links("i"), NEVER_RETURNS)
+            self._require(not any(node.needs_retry for node in self.nodes.values()), NEVER_RETURNS)
 
     def _first_links(self, entry):
         firsts = [hops[0] for hops in (self.groups[entry][:1] if entry.isupper() else self.groups[entry])]

@@ -278,7 +278,7 @@ class Closing:
             is_stuck, is_soft = True, not self.firm_refusal_ticks.setdefault(vertex, FIRM_REFUSAL_TICKS)
         else:
             self.firm_refusal_ticks.pop(vertex, None)
-        if vertex.is_vacated:
+        if vertex.was_vacated:
             is_stuck = is_soft = False
         refusal = is_stuck, is_soft, is_stuck and not is_soft and self._awaits_a_receipt(vertex)
         if refusal != (vertex.has_refused, vertex.has_softened, vertex.refuses_for_a_receipt):

@@ -125,7 +125,8 @@ class Vertex:
     come by all of them. `waited_s` is the age of the last packets of an entry that `is_relocating`.
 
     `vacated_by` has the sources that have answered its `Leave`, or are suspended. The groups in `displaced`
-    have a leaving hop, or have yet to return to one. Their moves are planned. See `leaving.py`.
+    have a leaving hop, or have yet to return to one. Their moves are planned. An entry that `was_vacated`
+    since it began to leave gets no packet, although its sources may have to say so again. See `leaving.py`.
     """
 
     __slots__ = (
@@ -170,6 +171,7 @@ class Vertex:
         "vacated_by",
         "vni",
         "waited_s",
+        "was_vacated",
     )
 
     def __init__(self, generation: "Generation", entry: Entry, index: int, tag: int) -> None:
@@ -193,7 +195,7 @@ class Vertex:
         self.hops_in_use: dict[int, Hop] = {}
         self.moving: frozenset[int] = _NONE
         self.displaced: frozenset[int] = _NONE
-        self.is_leaving = self.is_vacated = False
+        self.is_leaving = self.is_vacated = self.was_vacated = False
         self.leave_serial = 0
         self.vacated_by: frozenset[str] = _NONE
         self.is_passed = entry.is_passed

@@ -71,7 +71,7 @@ class Leaves:
         is_leaving = vertex.may_leave and (bool(generation.order) or _is_left_without_a_way(vertex))
         if is_leaving == vertex.is_leaving:
             return
-        vertex.is_leaving = is_leaving
+        vertex.is_leaving, vertex.was_vacated = is_leaving, False
         vertex.leave_serial += is_leaving
         for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
             vertex.vacated_by -= {source}
@@ -89,6 +89,7 @@ class Leaves:
             self._traffic.open(vertex)
             self._examine([vertex])
         if is_vacated:
+            vertex.was_vacated = True
             vertex.hops_in_use.clear()  # The barriers of its sources have seen its last packets arrive.
 
     def _has_work(self, vertex: Vertex) -> bool:
