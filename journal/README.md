@@ -72,6 +72,7 @@ One that is *superseded in part* says at its top by what.
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
+- [Pacing a drain under load](decisions/pacing-drains.md)
 - [Riding out an outage on the backups](decisions/riding-out-an-outage.md), *modelled and not built*
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
 - [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md)
@@ -133,6 +134,7 @@ One that is *superseded in part* says at its top by what.
 - [Indexes for up to a million rows, searched for 16 keys at once](decisions/indexes-for-many-lanes.md)
 - [Bounding the work for one packet, and ending a switch that hangs](decisions/work-for-one-packet.md)
 - [When a node wakes up](decisions/batching.md)
+- [The batch interval follows the packet rate](decisions/batch-interval.md)
 - [Taking Python off the packet's path](decisions/datapath.md)
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
