@@ -42,6 +42,7 @@ from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.plans import unsettled
 from tasuki.rollout.view.jobs import Job
 from tasuki.rollout.wishes import intent
+from tasuki.writes import Writer
 
 SAVE_S = 0.009
 """What a commit to etcd takes."""
@@ -61,6 +62,7 @@ class Cluster:
         self.nodes = InstantNodes(fabric, self.later, self._hear)
         self._reconciler = Reconciler(self.network, State(), self.now_s, splitters=1, policy=policy)
         self._observer = Observer(fabric.neighbours)
+        self._writer = Writer({}, self._reconciler.situation())
         self._serials = count(1)
         self._agenda: list[tuple[float, int, Callable[[], None]]] = []
         self._inbox: list[reconciler.Input] = []
@@ -151,7 +153,9 @@ class Cluster:
     def _turn(self) -> None:
         events, self._inbox, self._is_woken = self._inbox, [], False
         with self._as_leader():
-            events += [reconciler.Reported(self._observer.observed()), reconciler.Tick()]
+            observed = self._observer.observed()
+            self._writer.follow(Situation(self.network, self.state, observed, self.now_s))
+            events += [reconciler.Reported(observed), reconciler.Tick()]
         for event in events:
             with self._as_leader():
                 outputs = self._reconciler.handle(event, self.now_s)

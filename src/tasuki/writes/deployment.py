@@ -464,6 +464,8 @@ class DeploymentWrites:
 
     def forget_old_notes(self, now_s: float) -> None:
         """Forget by their age the receipts that have no record in the log, which no compaction reaches."""
+        if not self._undated and len(self._noted_s) <= KEPT_RECEIPTS:
+            return
         self._noted_s.update(dict.fromkeys(self._undated, now_s))
         self._undated.clear()
         surplus = itertools.islice(self._noted_s.items(), max(0, len(self._noted_s) - KEPT_RECEIPTS))

@@ -17,7 +17,7 @@ from itertools import islice
 
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.forwarding.feeds import Fed, Feed, Record
-from tasuki.rollout import Situation, Stage, buffers_begun_packets
+from tasuki.rollout import Observed, Situation, Stage, buffers_begun_packets
 from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.plans import Plan, plans_of
 from tasuki.writes import log
@@ -137,7 +137,7 @@ class Writer:
         self._plans: Mapping[str, Plan] = {}
         self._changing: dict[str, None] = {}
         """The deployments with a pending or a superseded generation."""
-        self._seen_news: int | None = None
+        self._seen = Observed()
         self._looked_at_all_s = -math.inf
         self._compactions: dict[str, Compact] = {}
         """One at most for each deployment, in the order in which they run. The first is under way."""
@@ -248,14 +248,19 @@ class Writer:
 
     def _to_look_at(self, situation: Situation, changed: list[str]) -> Iterable[str]:
         """Name the deployments that a change or a report may concern, and all of them now and then."""
-        seen_news, self._seen_news = self._seen_news, situation.observed.news
+        seen, observed = self._seen, situation.observed
+        self._seen = observed
         if not 0 <= situation.now_s - self._looked_at_all_s < _LOOK_AT_ALL_EVERY_S:
             self._looked_at_all_s = situation.now_s
             return self._deployments
-        if seen_news == self._seen_news:
+        if seen.news == observed.news:
             return changed
         waiting = filter(self._deployments.__contains__, self._not_live)
-        return dict.fromkeys((*changed, *self._changing, *waiting))
+        if seen.mishaps != observed.mishaps:
+            return dict.fromkeys((*changed, *self._changing, *waiting))
+        moved = (self._owners.get(number) for number in differences(seen.moved_on, observed.moved_on))
+        changing = (writes.id for writes in moved if writes and writes.id in self._changing)
+        return dict.fromkeys((*changed, *changing, *waiting))
 
     def _follow_plans(self, situation: Situation) -> list[str]:
         """Take in each deployment's releases and generations. Returns the deployments whose have changed."""

@@ -89,12 +89,11 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
         if progress.admitted:
             admitted[number] = progress.admitted
     left = state.generations.keys() & {*tally.left, *(report.generations if report.has_left else ())}
-    kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
     state.tallies[node] = Tally(
         boot=report.boot,
         sequence=report.sequence,
         pipeline=report.pipeline,
-        counts=kept,
+        counts=_kept_counts(state, report),
         balances=balances,
         counters={**tally.counters, **report.idle_counters},
         admitted=admitted,
@@ -286,19 +285,25 @@ def with_latest_counts(given: State, observed: Observed) -> State:
     for node, tally in given.tallies.items():
         for report in (observed.reports.get(node), observed.before_restart.get(node)):
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
-                kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
-                balances = _with_buffered(tally.balances, report)
-                state.tallies[node] = structs.replace(
+                latest = structs.replace(
                     tally,
-                    counts=kept,
-                    balances=balances,
+                    counts=_kept_counts(state, report),
+                    balances=_with_buffered(tally.balances, report),
                     strays=report.strays,
                     queued_packet_ins=report.queued_packet_ins,
                     queued_digests=_queued_digests(state, node, report),
                     sealed_queues=_sealed_queues(report, tally.void_queues),
                     waiting=report.waiting,
                 )
+                if latest != state.tallies[node]:  # Each new record is encoded and stored.
+                    state.tallies[node] = latest
     return state
+
+
+def _kept_counts(state: State, report: NodeReport) -> Mapping[str, Mapping[str, int]]:
+    if report.counts.keys() <= state.deployments.keys():
+        return report.counts
+    return {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
 
 
 def _with_buffered(balances: Mapping[int, int], report: NodeReport) -> Mapping[int, int]:

@@ -275,7 +275,8 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     outage = situation.outage()
     away, chosen = {*outage.nodes, *outage.draining}, []
     returning = set(situation.reprogramming())
-    needs, maintained = needs_by_switch(situation, switches), situation.state.under_maintenance()
+    needs = yield from needs_by_switch(situation, switches)
+    maintained = situation.state.under_maintenance()
     for switch in switches:
         yield ForSlice()
         unmet = [need for need in needs.get(switch, ()) if need.one_of - away == {switch}]

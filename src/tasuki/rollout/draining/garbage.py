@@ -5,7 +5,10 @@ fabric at rest, an edit of entries and a refusal reprogram nothing.
 """
 
 from collections import Counter
+from collections.abc import Mapping
 
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.room import stale_switches
@@ -29,7 +32,7 @@ def stale_to_collect(situation: Situation) -> list[str]:
         return []
     in_use = len(state.nodes.with_segments)
     excess = len(stale) - int(policy.stale_tolerated_share * in_use)
-    carried, crossed = _crossings(state)
+    carried, crossed = _crossings(state, set(stale))
     budget = situation.memory.collecting
     needed = _in_flux(state) if excess > 0 and budget.allows(situation.now_s) else crossed.keys()
     wave_ms = max(switches[switch].model.reprogram_ms for switch in wave)
@@ -88,12 +91,17 @@ def _in_flux(state: State) -> set[str]:
     return switches
 
 
-def _crossings(state: State) -> tuple[Counter[str], Counter[str]]:
-    """Count the generations that send traffic through each switch, and those with any route there."""
+@inverted
+def _releases_by_routed_node(release: Release) -> Mapping[str, bool]:
+    return dict.fromkeys(release.placement.route_entries, True)
+
+
+def _crossings(state: State, switches: set[str]) -> tuple[Counter[str], Counter[str]]:
+    """Count the generations that send traffic through each of these switches, and those with any route there."""
     carried, crossed = Counter[str](), Counter[str]()
-    for generation in state.generations.values():
-        carried.update(generation.routing.carrying)
-        crossed.update(generation.routing.entries.keys())
-    for release in state.releases.values():
-        crossed.update(release.placement.route_entries.keys())
+    for generation in state.generations.on(*switches):
+        carried.update(switches & generation.routing.carrying)
+        crossed.update(switches & generation.routing.entries.keys())
+    reserving = _releases_by_routed_node(state.releases)
+    crossed.update({switch: len(reserving[switch]) for switch in switches if switch in reserving})
     return carried, crossed

@@ -9,6 +9,7 @@ from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import Plan, plans_of
+from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
 
 
@@ -19,13 +20,16 @@ class Necessity(NamedTuple):
     reason: Reason
 
 
-def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[str, list[Necessity]]:
+def needs_by_switch(
+    situation: Situation, switches: Collection[str]
+) -> Procedure[Mapping[str, list[Necessity]]]:
     """List for each switch the segments of which it runs a copy, and the endpoints that it serves."""
     state, needs = situation.state, defaultdict(list)
     fabric, users = situation.fabric, _serving_by_host_or_rack(plans_of(state))
     racks = fabric.endpoints.keys() & set[str]().union(*(fabric.neighbours[switch] for switch in switches))
     nearby = {name: each for node in (*switches, *racks) for name, each in users.get(node, {}).items()}
     for _, serving in sorted(nearby.items()):
+        yield ForSlice()
         for need in _necessities(situation, serving):
             for switch in need.one_of:
                 needs[switch].append(need)

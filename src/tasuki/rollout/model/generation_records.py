@@ -130,6 +130,11 @@ def _unusual_generations(generation: Generation) -> Generation | None:
     return None if generation.is_usual else generation
 
 
+@mapped
+def _closed_generations(generation: Generation) -> Generation | None:
+    return generation if generation.stage is Stage.CLOSED else None
+
+
 class Generations(IndexedTable[int, Generation]):
     @cached_property
     def by_deployment(self) -> IndexedTable[str, list[Generation]]:
@@ -139,6 +144,11 @@ class Generations(IndexedTable[int, Generation]):
     def unusual(self) -> list[Generation]:
         """The generations that are not `is_usual`, oldest first."""
         return [self[number] for number in sorted(_unusual_generations(self))]
+
+    @cached_property
+    def closed(self) -> list[Generation]:
+        """The closed generations, oldest first."""
+        return [self[number] for number in sorted(_closed_generations(self))]
 
     @cached_property
     def entries_by_node(self) -> Mapping[str, Mapping[int, Sized]]:

@@ -6,16 +6,15 @@ only the `plans` that have changed.
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence, Set
-from itertools import filterfalse
 from typing import TypeVar
 
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import GENERATIONS, Occupancy, Placement, Routing
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Stage
-from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, mapped
+from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, keys_where, mapped
 from tasuki.rollout.model.plans import Plan, plans_of, unsettled
-from tasuki.rollout.model.state import State
+from tasuki.rollout.model.state import Node, State
 from tasuki.rollout.model.sums import Amount
 
 Key = TypeVar("Key")
@@ -106,8 +105,13 @@ def _programs(release: Release) -> dict[str, str]:
 
 def stale_switches(state: State, *, among: Set[str] | None = None) -> frozenset[str]:
     """Return the switches that hold retired segments and no others."""
-    holding = state.nodes.with_segments if among is None else state.nodes.with_segments & among
-    return frozenset(filterfalse(releases_by_host(state.releases).__contains__, holding))
+    stale = _stale(state.nodes, releases_by_host(state.releases))
+    return stale if among is None else stale & frozenset(among)
+
+
+@keys_where
+def _stale(node: Node | None, releases: Mapping[int, Release] | None) -> bool:
+    return bool(node and node.pipeline.segments and not releases)
 
 
 @inverted

@@ -24,7 +24,7 @@ from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.operations.deadlines import STOPPED
 from tasuki.rollout.routing import early_routes, rest
 from tasuki.rollout.routing.phases import phases_of
-from tasuki.rollout.view.jobs import Compiled, Procedure, in_worker
+from tasuki.rollout.view.jobs import Compiled, Procedure, in_worker, run_here
 from tasuki.rollout.view.memory import Memory
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent, tenancy
@@ -101,7 +101,7 @@ def _time_to_load_s(situation: Situation, switch: str, generation_s: float) -> f
 
 def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:
     """Group switches so that no wave takes all copies of a segment, or all switches of an endpoint in use."""
-    needs = needs_by_switch(situation, waiting)
+    needs = run_here(needs_by_switch(situation, waiting), situation.network)
     while waiting:
         wave = {waiting[0]}
         for switch in waiting:

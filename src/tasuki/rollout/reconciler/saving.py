@@ -79,6 +79,7 @@ class Saving:
             self.under_way = Write(state, counted=counted)
             return Save(self.stored, state)
         self.counts_stored = self._counts_in_force = counted
+        self._counts_saved_s = situation.now_s  # Or every round of a long step would compare all tallies.
         return None
 
     def finish(self, now_s: float) -> Write:

@@ -289,8 +289,8 @@ def others_routes_at(
 
     A rack knows nothing of deployments. Until it hears otherwise, it gives a VNI to the routes that had it.
     """
-    for other in situation.state.generations.unusual:
-        if other.deployment != deployment and other.stage is Stage.CLOSED:
+    for other in situation.state.generations.closed:
+        if other.deployment != deployment:
             shared = {rack for rack, _ in vnis & vnis_of(situation.state, other)}
             if shared and (racks := shared.intersection(admitting_racks(situation, other))):
                 yield other, racks

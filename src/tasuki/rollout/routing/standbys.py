@@ -19,6 +19,7 @@ from tasuki.place.network import FAR
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation
 from tasuki.rollout.model.indexed import cached_while_alive, inverted, mapped
+from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing.custody import is_the_tenants
 from tasuki.rollout.view.giving_up import is_going
@@ -160,8 +161,8 @@ def _all_blocks(network: Network) -> Mapping[str, int]:
 
 
 def _beside_its_next_pipeline(situation: Situation, release: Release, switch: str) -> int:
-    """A switch that is loading a segment of no stored release has no room that can be counted on."""
-    releases = (release, *situation.state.releases.values())
+    """A switch that is loading a segment that no release puts there has no room that can be counted on."""
+    releases = (release, *releases_by_host(situation.state.releases).get(switch, {}).values())
     needs = {segment.id: segment.needs for each in releases for segment in each.chain.segments}
     segments = situation.state.node(switch).pipeline.segments
     if not all(segment.id in needs for segment in segments):

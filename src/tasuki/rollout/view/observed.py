@@ -54,6 +54,8 @@ class Observed:
     """Rises with those changes that are worth a step of the planner at once."""
     stirred: IndexedTable[str | int, int] = field(default_factory=IndexedTable)
     """By node and by generation, the number of the last `news` of it that was pressing."""
+    moved_on: IndexedTable[int, int] = field(default_factory=IndexedTable)
+    """By generation, the number of the last `news` of it, pressing or not."""
     is_outranked: bool = False
     """A node or a controller has seen a later leader: this one is deposed, or the store has gone back."""
     lagging: frozenset[int] = frozenset()
@@ -143,6 +145,7 @@ class Observer:
         self._pipelines = Stamp()
         self._news = self._minor_news = 0
         self._stirred = IndexedTable[str | int, int]()
+        self._moved_on = IndexedTable[int, int]()
         self._is_outranked = False
         self._lagging: frozenset[int] = frozenset()
         self._outlived: frozenset[int] = frozenset()
@@ -164,6 +167,7 @@ class Observer:
                 news=self._news,
                 pressing_news=self._news - self._minor_news,
                 stirred=self._stirred.snapshot,
+                moved_on=self._moved_on.snapshot,
                 pipelines=self._pipelines,
                 outlines=self._outlines.snapshot,
                 sram_blocks=self._sram_blocks.snapshot,
@@ -218,6 +222,8 @@ class Observer:
         self._news += 1
         self._index(node, report, changed)
         self._mishaps += not goes_well or node in self._ailing
+        for number in changed:
+            self._moved_on.put(number, self._news if number in self._faultless else None)
         if self._troubles or self._troubled_since_s:
             self._date_troubles(now_s)
         elif state and goes_well and not is_news and self._can_wait(state, node, moved_on, live_before):

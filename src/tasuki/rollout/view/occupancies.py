@@ -12,7 +12,7 @@ from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.plans import Plan, plans_of, unsettled
+from tasuki.rollout.model.plans import Plan, plans_of, unsettled, users_of_releases
 from tasuki.rollout.model.room import charges_of, releases_by_host, stale_switches
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.sums import others_of
@@ -34,9 +34,12 @@ def occupancy(situation: Situation, *, besides: str | None) -> Occupancy:
 def occupancy_on(situation: Situation, switches: frozenset[str], *, besides: str) -> Occupancy:
     """Add up only what the gate asks about a placement on these switches, which costs far less."""
     state = situation.state
-    uses, stages = _stages_by_switch(_plans_without(state, [besides])), {}
-    for switch in switches & uses.keys():
-        stages[switch] = sum_stage_use(uses[switch].values())
+    plans, by_host, stages = plans_of(state), releases_by_host(state.releases), {}
+    users = users_of_releases(plans)
+    for switch in switches:
+        others = {name for serial in by_host.get(switch, ()) for name in users.get(serial, ())} - {besides}
+        if uses := [use for name in others if (use := _stage_uses(*plans[name].releases).get(switch))]:
+            stages[switch] = sum_stage_use(uses)
     return replace(others_of(charges_of(state), besides), stages=stages)
 
 
@@ -68,7 +71,7 @@ def _occupancy(
     """Complete an occupancy of links with the stages of all deployments but some."""
     state, switches = situation.state, situation.fabric.switches.keys()
     plans = _plans_without(state, without)
-    crossings = _only(switches, _counted(_by_primary_switch(plans)))
+    crossings = _only(switches, _crossing_counts(_by_primary_switch(plans)))
     for switch in situation.switches_in(AdminState.REPROGRAMMING):
         # A copy would have to wait for a switch that is being emptied, so that counts as crossed.
         if not state.node(switch).pipeline.segments:
@@ -79,7 +82,7 @@ def _occupancy(
         crossings=crossings,
         pinned=frozenset(pinned & switches),
         stale=frozenset(stale_switches(state) & switches),
-        routed=_only(switches, _counted(_by_routed_node(plans))),
+        routed=_only(switches, _routed_counts(_by_routed_node(plans))),
         busy=frozenset(_busy(situation) & switches),
         needed_open=needed_open(state, besides=besides),
     )
@@ -115,9 +118,8 @@ def _in_use(plan: Plan) -> list[Routing]:
     return [each.routing for each in plan.generations if each.stage is not Stage.PENDING][-1:]
 
 
-@mapped
-def _counted(by_deployment: Mapping[str, bool]) -> int:
-    return len(by_deployment)
+# A derived table follows one source. Given two in turn, it would be rebuilt at every call.
+_crossing_counts, _routed_counts = mapped(len), mapped(len)
 
 
 @cached_while_alive
