@@ -5,6 +5,7 @@ import os
 import shlex
 import subprocess
 import sys
+import threading
 from xml.etree import ElementTree
 
 import pytest
@@ -15,7 +16,8 @@ from typer.testing import CliRunner
 from tasuki.cli import remote
 from tasuki.cli.display import plain
 from tasuki.cli.root import app
-from tasuki.errors import ConflictError, InputError
+from tasuki.client import Client
+from tasuki.errors import ConflictError, InputError, TasukiError
 from tasuki.p4c import has_p4c
 from tests.support import language
 from tests.support.cluster import DEPTH, FABRIC, RACKS, deployment
@@ -175,6 +177,39 @@ def test_plan_and_apply_name_each_table_that_writes_keep_different_from_the_file
     assert json.loads(tasuki(f"apply {file} -o json"))["drift"]["step0"]["missing"] == 1
     file = write(tmp_path, "drifted", deployment(vni, keep_entries=False))
     assert not any("differ" in tasuki(f"{command} {file}") for command in ("plan", "apply"))
+
+
+def _files(folder, **documents):
+    for name, keys in documents.items():
+        (folder / f"{name}.json").write_text(json.dumps(keys))
+    return " ".join(str(folder / f"{name}.json") for name in documents)
+
+
+def test_several_files_are_sent_side_by_side_and_answered_in_order(rig, tasuki, tmp_path, monkeypatch):
+    files = _files(tmp_path, **{name: deployment(rig.vni()) for name in ("third", "first", "second")})
+    all_are_sent, apply = threading.Barrier(3, timeout=30), Client.apply
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            Client, "apply", lambda *given, **more: all_are_sent.wait() * 0 or apply(*given, **more)
+        )
+        said = tasuki(f"apply {files} --wait")
+    assert [line.partition(":")[0] for line in said.splitlines()] == ["third", "first", "second"]
+    assert said.count("acknowledged and live") == 3
+    assert tasuki(f"apply {files}").count("nothing was sent") == 3
+
+
+def test_a_file_may_take_the_vni_that_an_earlier_file_of_the_same_command_gives_up(rig, tasuki, tmp_path):
+    vni = rig.vni()
+    tasuki(f"apply {_files(tmp_path, giver=deployment(vni))} --wait")
+    files = _files(tmp_path, giver=deployment(rig.vni(), size=32), taker=deployment(vni))
+    assert tasuki(f"apply {files} --wait").count("acknowledged and live") == 2
+
+
+def test_an_error_in_one_of_several_files_names_it_and_the_others_are_applied(rig, tasuki, tmp_path):
+    files = _files(tmp_path, unsound=deployment(rig.vni(), copies=-1), sound=deployment(rig.vni()))
+    with pytest.raises(TasukiError, match=r"^unsound: "):
+        tasuki(f"apply {files}")
+    assert rig.client.deployment("sound").version == 1
 
 
 def test_plan_tells_deleting_every_entry_from_changing_nothing(rig, tasuki, tmp_path):

@@ -148,6 +148,7 @@ def apply(
     """Submit a new version of a deployment. Exits with 3 if it is refused, which changes nothing.
 
     A file names its program and entries by paths relative to itself. A .p4 program needs p4c on PATH.
+    Several files are sent side by side, unless they are guarded.
 
     Examples:
       tasuki apply firewall.yaml --wait
@@ -157,6 +158,7 @@ def apply(
     """
     from functools import partial
 
+    from tasuki.cli.remote import several
     from tasuki.cli.remote.guarding import GuardedEdit
     from tasuki.client.files import read_deployment
 
@@ -166,30 +168,75 @@ def apply(
         raise typer.BadParameter("--watch needs --undo-if-drops")
     with session.progress("Reading"):
         given = preprocessing(defines, include_dirs)
-        wanted = [
-            read_deployment(
-                file, name=name, preprocessing=given, parses_large_entries=False, accept_loss=accept_loss
-            )
-            for file in files
-        ]
-    wait_s, is_any_refused = timeout_s if wait or undo_if_drops is not None else None, False
-    for each, body in wanted:
-        same = None if force else session.client.version_that_is(each, body)
-        if same and base_version in (None, same.number):
-            if _passes_its_tests(session, each, body):
-                _say_unchanged(session, each, same, wait_s=wait_s)
-            else:
-                is_any_refused = True
-            continue
+        read = partial(
+            read_deployment,
+            name=name,
+            preprocessing=given,
+            parses_large_entries=False,
+            accept_loss=accept_loss,
+        )
+        wanted = several.map_side_by_side(read, files)
+    wait_s = timeout_s if wait or undo_if_drops is not None else None
+
+    def version_like(file: tuple[str, bytes]) -> "api.Version | None":
+        same = None if force else session.client.version_that_is(*file)
+        return same if same and base_version in (None, same.number) else None
+
+    def apply_in_turn(each: str, body: bytes) -> bool:
+        if same := version_like((each, body)):
+            return _test_unchanged(session, each, body, same, wait_s=wait_s)
         send = partial(_upload, session, each, body, base_version, message)
         if undo_if_drops is None:
-            is_any_refused |= not submit(session, each, send, wait_s=wait_s)
-            continue
+            return submit(session, each, send, wait_s=wait_s)
         guarded = GuardedEdit(session, each, undo_if_drops, watch_s or _USUAL_WATCH_S, timeout_s)
-        is_any_refused |= not submit(session, each, send, wait_s=wait_s, afterwards=guarded.watch)
+        is_accepted = submit(session, each, send, wait_s=wait_s, afterwards=guarded.watch)
         guarded.raise_if_failed()
-    if is_any_refused:
+        return is_accepted
+
+    if len(dict(wanted)) == len(wanted) > 1 and undo_if_drops is None:
+        sames = several.map_side_by_side(version_like, wanted)
+        accepted = _apply_side_by_side(session, wanted, sames, message, wait_s)
+    else:
+        accepted = [apply_in_turn(*each) for each in wanted]
+    if not all(accepted):
         raise typer.Exit(ExitCode.REFUSED)
+
+
+def _apply_side_by_side(
+    session: "Session",
+    wanted: "Sequence[tuple[str, bytes]]",
+    sames: "Sequence[api.Version | None]",
+    message: str | None,
+    wait_s: float | None,
+) -> list[bool]:
+    """Show every answer, in the order of the files. Errors come last, since the other files are sent."""
+    from functools import partial
+
+    from tasuki.cli.remote import several
+
+    changed = [file for file, same in zip(wanted, sames, strict=True) if same is None]
+    sends = [partial(session.client.apply, name, body, message=message) for name, body in changed]
+    accepted, failures = [], []
+    with several.sent_side_by_side(sends) as answers:
+        for (name, body), same in zip(wanted, sames, strict=True):
+            try:
+                if same:
+                    accepted.append(_test_unchanged(session, name, body, same, wait_s=wait_s))
+                else:
+                    accepted.append(submit(session, name, next(answers), wait_s=wait_s))
+            except TasukiError as error:
+                failures.append(f"{name}: {error}")
+    if failures:
+        raise TasukiError(" ".join(failures))
+    return accepted
+
+
+def _test_unchanged(
+    session: "Session", name: str, body: bytes, same: "api.Version", *, wait_s: float | None
+) -> bool:
+    if has_passed := _passes_its_tests(session, name, body):
+        _say_unchanged(session, name, same, wait_s=wait_s)
+    return has_passed
 
 
 def _upload(
