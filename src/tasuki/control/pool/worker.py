@@ -20,9 +20,9 @@ from multiprocessing import connection, get_context, parent_process
 from multiprocessing.context import ForkServerContext, SpawnContext
 from multiprocessing.process import BaseProcess
 from multiprocessing.reduction import ForkingPickler
-from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, cast
 
+from tasuki.child_processes import progress_of
 from tasuki.control.pool.mailbox import Mailbox
 from tasuki.errors import InputError, TasukiError, UnavailableError
 
@@ -110,7 +110,7 @@ class Worker:
         first_s, last_s, idle_looks = None, None, 0
         while self._process:
             await asyncio.sleep(_LOOK_EVERY_S)
-            is_runnable, used_s = _progress_of(self._process.pid)
+            is_runnable, used_s = progress_of(self._process.pid)
             first_s = used_s if first_s is None else first_s
             idle_looks = 0 if is_runnable or used_s != last_s else idle_looks + 1
             last_s = used_s
@@ -145,21 +145,6 @@ class Worker:
             ours.close()
             raise
         return *await asyncio.open_unix_connection(sock=ours), mailbox
-
-
-def _progress_of(pid: int | None) -> tuple[bool, float]:
-    """Say whether any thread of a process runs or waits for a core, and give its processor time."""
-    is_runnable, used_s = False, 0.0
-    with contextlib.suppress(OSError):
-        user_ticks, system_ticks = _status_in(Path(f"/proc/{pid}/stat"))[11:13]
-        used_s = (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
-        is_runnable = any(_status_in(each)[0] == "R" for each in Path(f"/proc/{pid}/task").glob("*/stat"))
-    return is_runnable, used_s
-
-
-def _status_in(path: Path) -> list[str]:
-    """Return the fields of a `stat` file that follow the command's name."""
-    return path.read_text().rpartition(")")[2].split()
 
 
 def _pickled(message: object) -> memoryview:
