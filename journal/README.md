@@ -70,6 +70,7 @@ One that is *superseded in part* says at its top by what.
 - [An edit inside the outage](decisions/an-edit-inside-the-outage.md)
 - [A backbone, and a pool of uncrossed switches](decisions/a-backbone-and-a-pool.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
+- [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)

@@ -1,0 +1,74 @@
+# What leaves the leader's thread
+
+## The problem
+
+One thread serves the API, holds all rows and makes every change. It takes seven edits a second, and 60 at once take 7 s while most cores idle.
+The plan was a small allocator with the one fenced log, and *owner* processes that each run a share of the deployments. Owners were first to take
+requests, programs, rows and admission, and generations only later.
+
+## What the thread does
+
+py-spy, on the leader's thread, with etcd, one run each. It samples wall time, so a write that wakes another process is charged for the wait behind that process.
+`kestrel` ran on a slow and shared host of 32 cores, and `medium` on four of them.
+
+| share of the samples | `kestrel`: 60 at once | two a second | first deployments | `medium`: four bursts |
+|---|---|---|---|---|
+| the thread's time for an edit | 142 ms | 340 ms | 110 ms | 360 ms |
+| the store's client | 15% | 14% | 13% | 19% |
+| workers' messages | 12% | 5% | 11% | 5% |
+| the planner's steps | 10% | 18% | 14% | 20% |
+| reports | 7% | 7% | 6% | 6% |
+| configs | 7% | 5% | 10% | 8% |
+| HTTP | 7% | 4% | 4% | 4% |
+| admission, with its merge | 8% | 3% | 8% | 1% |
+| rows and counts, mostly following generations | 6% | 5% | 4% | 4% |
+| the collector | 6% | 7% | 5% | 5% |
+| the rest of the reconciler, and encoding records | 5% | 9% | 8% | 10% |
+| the event loop, and small items | 17% | 23% | 17% | 18% |
+
+With no edit at all, and 100 packets a second, the thread took 22% of a core. The burst took 164 core-s on the whole machine, so 32 such cores could not end it in 3 s
+with a leader that costs nothing.
+
+## The options
+
+| | takes off the thread | why, or why not |
+|---|---|---|
+| Owners that take requests, programs, rows and admission | 8 to 18%, less what their mirrors cost | Most of admission is the gate, which stays. A status needs the counts, and a write needs each host's progress. So every owner needs a mirror of the state and of the reports, and a place in each step, since no node may hear of a release before its writer has. Not built. |
+| Owners that take generations too | most of it | The only way to 30 edits a second. [Its design](#owners-when-they-take-generations) is below. |
+| The whole term in a process: fence, log and blobs | 13 to 19% | The heartbeat would no longer show that the leader lives. The store's room and the blobs in use would have to be mirrored. |
+| **etcd's client in a relay process** | about two thirds of that | The fence, the heartbeat and the log stay where they are. A lost relay is an unknown outcome, which the fence was built for. |
+
+So the thread is first divided by function, into helpers that keep nothing. Killing or pausing one costs time, and moves no invariant.
+
+## The relay
+
+`python -m benchmarks.control.store_thread`, three members with TLS, two runs. The busy loop works in slices of 25 ms.
+
+| | the thread's time, ms | on an idle loop, ms | on a busy loop, ms |
+|---|---|---|---|
+| confirming the term, as each request does | 1.6 and 4.5, now 0.3 and 0.7 | 2.4 and 5.4, now 3.5 and 7.1 | 206, now 127 |
+| a commit | 1.3, now 0.5 | 3.1, now 4.0 | 134, now 133 |
+| an edit's blobs | 6.5, now 2.2 | 14, now 17 | 495, now 415 |
+
+In the bursts the client's share of the samples fell from 19% to 11%. What is left is mostly the wait behind the relay that a write wakes, on four full cores.
+The price is 1 ms on each call of an idle leader, and one more process for each orchestrator. A cluster on SQLite has no relay.
+
+A relay that stands still is told from a starved one as a worker is: by the kernel's word on whether it is runnable. It is replaced after 0.8 s, well within
+the 3.5 s after which the leader would be.
+
+## Owners, when they take generations
+
+- **What moves.** An owner has whole deployments: their requests, rows, generations, custody and counts. The allocator keeps sums, tags, VNIs and each switch's state.
+- **Who writes what.** Only the allocator writes to the store. An owner sends a claim with its encoded records, and may tell nodes and clients only once the allocator says that they are durable.
+- **The fence.** Each owner has an *incarnation*, which the allocator raises in the log before it gives the share to another process. It refuses a claim of any earlier
+  incarnation, and controllers refuse such an owner's configs, as nodes refuse an earlier epoch. A read confirms the incarnation, as it confirms the term today.
+  So a paused owner that returns can change nothing and show nothing, and its successor loads its share from the log.
+- **One address.** The orchestrator reads a request's head, and passes the connection's bytes to the owner of the deployment that it names. TLS and an operator's
+  connection, which names many deployments, rule out handing the socket over.
+- **Small clusters** have one owner, in the allocator's process.
+
+## Wrong guesses
+
+- The model's row "I/O off the thread" assumed that two thirds of the thread would go. The store, HTTP and workers' messages are a third at most.
+- A neighbour's edit takes 4 s beside a tenant that loads five million rows, and that was put down to the leader. Its longest stall was 0.4 s. The edit was acknowledged
+  at once, and then waited 3.8 s for a switch that it shares with one of the large tables.
