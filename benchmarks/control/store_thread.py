@@ -57,7 +57,7 @@ async def measure(url: str, relay_name: str | None) -> None:
             _, busy_ms = await time_ms(call, 10)
             busy.cancel()
             how = "relayed" if relay_name else "direct"
-            print(f"{how}, {name}: {thread_ms:.2f} ms of the thread; {idle_ms:.1f} ms idle, {busy_ms:.0f} busy")
+            print(f"{how}, {name}: thread {thread_ms:.2f} ms; idle {idle_ms:.1f} ms; busy {busy_ms:.0f} ms")
         await term.resign()
 
 

@@ -8,6 +8,7 @@ import random
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -51,7 +52,7 @@ async def test_every_commit_takes_effect_once_while_relays_fail(store, url, faul
     await term.resign()
 
     assert len(relays) == 3
-    assert not any(os.path.exists(f"/proc/{each}") for each in relays)  # noqa: ASYNC240
+    assert not any(Path(f"/proc/{each}").exists() for each in relays)  # noqa: ASYNC240
     async with open_store(url) as direct:
         successor = await campaign(direct, "b", "127.0.0.1:2")
         assert answered.items() <= (stored := await successor.load()).items()

@@ -1,4 +1,4 @@
-"""The relay's process: `python -m tasuki.store.relay NAME URL`, with its parent's socket as standard input."""
+"""The relay: `python -m tasuki.store.relay NAME URL`, with its parent's socket as standard input."""
 
 import asyncio
 import gc
