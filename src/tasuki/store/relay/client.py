@@ -83,7 +83,7 @@ class _Relay:
             for end in (ours, theirs):  # A write should leave in one turn of a busy event loop.
                 end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 * MAX_WRITE_BYTES)
             try:
-                self._process = subprocess.Popen(command, stdin=theirs)
+                self._process = subprocess.Popen(command, stdin=theirs.fileno())
             except OSError:
                 ours.close()
                 raise
