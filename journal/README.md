@@ -43,6 +43,7 @@ One that is *superseded in part* says at its top by what.
 
 - [Choosing hosts](decisions/choosing-hosts.md), *superseded in part*
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
+- [A witness for the register log](decisions/a-witness-for-the-register-log.md)
 - [Spare copies in place of pins](decisions/spare-copies-for-pins.md)
 - [No program is blamed for a failure](decisions/no-program-is-blamed-for-a-failure.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)

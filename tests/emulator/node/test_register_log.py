@@ -75,8 +75,7 @@ async def test_a_loss_of_power_keeps_a_controllers_write_and_is_known(counting, 
 
     def lose_power() -> None:
         os.truncate(file := tmp_path / "b" / "cells", synced[file.stat().st_ino] + 3)
-        (tmp_path / "boot").write_text("another")
-        monkeypatch.setattr(files, "_BOOT_ID", tmp_path / "boot")
+        files.witness_of(tmp_path / "b").unlink()
 
     synced = {}
     monkeypatch.setattr(os, "fdatasync", fdatasync)

@@ -207,6 +207,9 @@ def read_ring(ring: mmap | bytes, /) -> tuple[int, bytes]:
 def take_from_ring(ring: mmap, position: int, /) -> None:
     """Frees the bytes before a position. Only the thread that appends may name one beyond the last byte."""
 
+def give_ring_a_witness(ring: mmap, descriptor: int, /) -> None:
+    """From now on, keep the ring's end in the first word of another file too."""
+
 def touch_ring(ring: mmap, length: int, /) -> None:
     """Takes the page faults of the next bytes to be appended, and changes none."""
 

@@ -268,6 +268,7 @@ static PyModuleDef definition = {
         {"record_checksum", record_checksum, METH_VARARGS, NULL},
         {"read_ring", read_ring, METH_VARARGS, NULL},
         {"take_from_ring", take_from_ring, METH_VARARGS, NULL},
+        {"give_ring_a_witness", give_ring_a_witness, METH_VARARGS, NULL},
         {"touch_ring", touch_ring, METH_VARARGS, NULL},
         {"build_index", build_index, METH_VARARGS, NULL},
         {"vector_bits", vector_bits, METH_NOARGS, NULL},

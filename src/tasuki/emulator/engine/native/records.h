@@ -149,6 +149,7 @@ PyObject *append_to_ring(PyObject *module, PyObject *arguments);
 PyObject *record_checksum(PyObject *module, PyObject *arguments);
 PyObject *read_ring(PyObject *module, PyObject *arguments);
 PyObject *take_from_ring(PyObject *module, PyObject *arguments);
+PyObject *give_ring_a_witness(PyObject *module, PyObject *arguments);
 PyObject *touch_ring(PyObject *module, PyObject *arguments);
 
 extern PyTypeObject LoopType, DatapathType;

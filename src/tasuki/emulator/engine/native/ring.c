@@ -1,6 +1,8 @@
 /* See ring.h. */
 #include "ring.h"
 
+#include <sys/mman.h>
+
 enum { PAGE_BYTES = 4096 };
 static const u64 GOLDEN_RATIO = 0x9E3779B97F4A7C15;
 
@@ -44,6 +46,11 @@ bool is_ring(Py_buffer *ring) {
     return true;
 }
 
+static void set_appended(Py_buffer *ring, u64 position) {
+    __atomic_store_n(&((RingHead *)ring->buf)->appended, position, __ATOMIC_RELEASE);
+    __atomic_store_n((u64 *)((u8 *)ring->buf + RING_WITNESS_AT), position, __ATOMIC_RELEASE);
+}
+
 bool ring_append(Py_buffer *ring, Frame record) {
     RingHead *head = ring->buf;
     if (!head)
@@ -54,8 +61,7 @@ bool ring_append(Py_buffer *ring, Frame record) {
     RecordHead first = {htole32(record.length), htole64(checksum(start, record))};
     copy_in(ring, start, (u8 *)&first, sizeof first);
     copy_in(ring, start + sizeof first, record.bytes, record.length);
-    __atomic_store_n(&head->appended, end, __ATOMIC_RELEASE);
-    __atomic_store_n(&head->echo, end, __ATOMIC_RELEASE);
+    set_appended(ring, end);
     return true;
 }
 
@@ -110,7 +116,20 @@ PyObject *take_from_ring(PyObject *Py_UNUSED(module), PyObject *arguments) {
     RingHead *head = ring.buf;
     __atomic_store_n(&head->taken, position, __ATOMIC_RELEASE);
     if (position > __atomic_load_n(&head->appended, __ATOMIC_ACQUIRE))
-        __atomic_store_n(&head->appended, position, __ATOMIC_RELEASE);
+        set_appended(&ring, position);
+    return finish(&ring, Py_NewRef(Py_None));
+}
+
+PyObject *give_ring_a_witness(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer ring;
+    int descriptor;
+    if (!PyArg_ParseTuple(arguments, "w*i", &ring, &descriptor))
+        return NULL;
+    if (!is_ring(&ring))
+        return finish(&ring, NULL);
+    u8 *page = (u8 *)ring.buf + RING_WITNESS_AT;
+    if (mmap(page, sizeof(u64), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0) == MAP_FAILED)
+        return finish(&ring, PyErr_SetFromErrno(PyExc_OSError));
     return finish(&ring, Py_NewRef(Py_None));
 }
 

@@ -6,10 +6,9 @@
 #pragma once
 #include "records.h"
 
-/* The buffer begins with these positions in the log. The bytes from `taken` to `appended` are in the ring.
- * `echo` is set to `appended` just after it, so an `appended` below its echo has been damaged. */
+/* The buffer begins with these positions in the log. The bytes from `taken` to `appended` are in the ring. */
 typedef struct {
-    u64 appended, taken, echo;
+    u64 appended, taken;
 } RingHead;
 
 /* Each record comes after this, little-endian. */
@@ -18,7 +17,9 @@ typedef struct __attribute__((packed)) {
     u64 checksum;
 } RecordHead;
 
-enum { RING_HEAD_BYTES = 4096 };
+/* The word at `RING_WITNESS_AT` is set to `appended` just after it. It has a page of its own, of any size, so that
+ * another file can be mapped there. */
+enum { RING_WITNESS_AT = 1 << 16, RING_HEAD_BYTES = 2 * RING_WITNESS_AT };
 
 /* Needs the GIL. */
 bool is_ring(Py_buffer *);

@@ -2,7 +2,7 @@
 
 ```
 core    when the log is moved, synced and compacted: start here
-files   its three files, and what a next process makes of them
+files   its files, and what a next process makes of them
 ```
 """
 

@@ -5,14 +5,13 @@ A log is a stream of records, each after its length and its checksum. A *positio
 ```
 cells        a header, a frame with a checkpoint, and frames with the stream from the checkpoint's position on
 cells.ring   the end of the stream, which `cells` may lack. It is mapped, and never synced.
-cells.seal   empty. The ring names the time at which it was made.
+the witness  the log's name, and the position of its end. It is one mapped page in the machine's memory.
 ```
 
-    **A log is whole only if its ring goes on from `cells`, on the same boot of the machine, and is no copy.**
+    **A log is whole only if its ring goes on from `cells`, as far as the witness has seen it go.**
 
-A loss of power leaves any mix of the ring's pages, and changes the kernel's boot id. A disk that is put back
-from a copy may be of any age. Its seal's change time is new or, if only changed files were put back, its
-ring's inode.
+Nothing on a disk can show that the whole disk was set back, as by a snapshot. So the witness is on no disk.
+It outlives every process, and ends with the power, whose loss leaves any mix of the ring's pages.
 """
 
 import hashlib
@@ -30,22 +29,23 @@ import msgspec
 import structlog
 import zstandard
 
-from tasuki.emulator.engine import read_ring, record_checksum, take_from_ring
+from tasuki.emulator.engine import give_ring_a_witness, read_ring, record_checksum, take_from_ring
 from tasuki.emulator.node.register_log import old_cells
 from tasuki.forwarding.machine.custody.log import Checkpoint, Record
 from tasuki.private_files import create_private, sync_folder
 from tasuki.wire.process_probe import CELLS_FILE, RING_FILE
 
 NAME_BYTES = 16
-"""A log's name is random, and ties its ring to it."""
-DRAFT, LAST_DRAFT, _SEAL = (f"{CELLS_FILE}.{kind}" for kind in ("draft", "last", "seal"))
+"""A log's name is random, and ties its ring and its witness to it."""
+DRAFT, LAST_DRAFT = (f"{CELLS_FILE}.{kind}" for kind in ("draft", "last"))
 RING_BYTES = 4 << 20
 _MAGIC = b"tasuki cells 1\n"
 _FRAME = struct.Struct("<QQ")  # Its position, and the length of its compressed content.
 _RECORD_HEAD = struct.Struct("<IQ")
-_RING_HEAD_BYTES = 4096  # As in engine/native/ring.h. The proof follows the three positions there.
-_POSITIONS, _PROOF = struct.Struct("=QQQ"), slice(64, 96)
-_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+_RING_HEAD_BYTES = 128 << 10  # As in engine/native/ring.h. The name follows the two positions there.
+_POSITIONS, _NAME = struct.Struct("=QQ"), slice(64, 64 + NAME_BYTES)
+_WITNESS = struct.Struct(f"=Q{NAME_BYTES}s")
+_SHARED_MEMORY = Path("/dev/shm")
 _FAST_LEVEL = -3
 
 log = structlog.get_logger()
@@ -104,15 +104,31 @@ def ring_in_memory() -> mmap.mmap:
 
 def ring_on_disk(folder: Path, name: bytes, position: int) -> mmap.mmap:
     """Return an empty ring. Its blocks are allotted now, since a full disk kills a mapping's writer."""
-    create_private(folder / _SEAL).close()
     with create_private(folder / RING_FILE) as file:
         os.posix_fallocate(file.fileno(), 0, _RING_HEAD_BYTES + RING_BYTES)
     with (folder / RING_FILE).open("r+b") as file:
         ring = mmap.mmap(file.fileno(), 0)
     ring.madvise(mmap.MADV_RANDOM)  # Reading ahead would give an idle ring all its pages.
     take_from_ring(ring, position)
-    ring[_PROOF] = _proof(folder, name)
+    ring[_NAME] = name
+    try:
+        with create_private(witness_of(folder)) as file:
+            file.write(_WITNESS.pack(position, name))
+        with os.fdopen(os.open(witness_of(folder), os.O_RDWR | os.O_NOFOLLOW), "r+b") as file:
+            give_ring_a_witness(ring, file.fileno())
+    except OSError as error:
+        log.error("a crash will be reported as a loss of registers' writes", error=str(error))
+        _remove_witness(folder)
     return ring
+
+
+def witness_of(folder: Path) -> Path:
+    return _SHARED_MEMORY / f"tasuki-{hashlib.sha256(bytes(folder.resolve())).hexdigest()[:32]}"
+
+
+def _remove_witness(folder: Path) -> None:
+    with suppress(FileNotFoundError, PermissionError):  # Another user may have taken its name.
+        witness_of(folder).unlink()
 
 
 def end_of(ring: mmap.mmap) -> int:
@@ -126,8 +142,9 @@ def remove(folder: Path) -> None:
 
 
 def remove_all_but_the_log(folder: Path) -> None:
-    for name in (DRAFT, LAST_DRAFT, RING_FILE, _SEAL):
+    for name in (DRAFT, LAST_DRAFT, RING_FILE):
         (folder / name).unlink(missing_ok=True)
+    _remove_witness(folder)
 
 
 def read(folder: Path) -> tuple[Checkpoint, list[Record], bool]:
@@ -155,7 +172,9 @@ def read(folder: Path) -> tuple[Checkpoint, list[Record], bool]:
         if not add(position, more):
             break
     in_the_ring = _read_ring(folder, name)
-    is_whole = in_the_ring is not None and add(*in_the_ring)
+    is_whole = (
+        in_the_ring is not None and add(*in_the_ring) and _is_witnessed(folder, name, start + len(stream))
+    )
     records: list[Record] = []
     try:
         records.extend(_records(start, memoryview(stream)))
@@ -175,16 +194,18 @@ def _frames(file: BinaryIO) -> Iterator[tuple[int, bytes]]:
 def _read_ring(folder: Path, name: bytes) -> tuple[int, bytes] | None:
     with suppress(OSError):
         ring = (folder / RING_FILE).read_bytes()
-        if len(ring) == _RING_HEAD_BYTES + RING_BYTES and ring[_PROOF] == _proof(folder, name):
-            appended, taken, echo = _POSITIONS.unpack_from(ring)
-            if max(taken, echo) <= appended <= taken + RING_BYTES:
+        if len(ring) == _RING_HEAD_BYTES + RING_BYTES and ring[_NAME] == name:
+            appended, taken = _POSITIONS.unpack_from(ring)
+            if taken <= appended <= taken + RING_BYTES:
                 return read_ring(ring)
     return None
 
 
-def _proof(folder: Path, name: bytes) -> bytes:
-    made_ns, inode = (folder / _SEAL).stat().st_ctime_ns, (folder / RING_FILE).stat().st_ino
-    return hashlib.sha256(name + _BOOT_ID.read_bytes() + made_ns.to_bytes(16) + inode.to_bytes(16)).digest()
+def _is_witnessed(folder: Path, name: bytes, end: int) -> bool:
+    with suppress(OSError, struct.error), os.fdopen(os.open(witness_of(folder), os.O_NONBLOCK), "rb") as file:
+        seen_end, seen_name = _WITNESS.unpack(os.read(file.fileno(), _WITNESS.size))
+        return bool(seen_name == name and seen_end <= end)
+    return False
 
 
 def _records(position: int, stream: memoryview) -> Iterator[Record]:
