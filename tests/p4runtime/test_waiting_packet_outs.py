@@ -29,6 +29,10 @@ def shown(switch):
     return switch.rig.client.deployment(switch.name)
 
 
+def held_in_the_store(switch) -> int:
+    return sum(sum(each.values()) for each in held_packet_outs(stored_state(switch.rig)).values())
+
+
 def signal_racks(switch, number: int) -> None:
     processes = switch.rig.cluster.processes()
     switch.rig.cluster.signal(number, *(name for name, each in processes.items() if each.role == "endpoint"))
@@ -88,16 +92,27 @@ def test_a_former_primarys_packet_outs_enter_before_the_next_ones(switch):
 def test_packet_outs_that_wait_in_a_leader_that_dies_are_counted_by_the_next(switch):
     try:
         send_after_a_signal(switch, signal.SIGSTOP, 5)
-        eventually(
-            lambda: (
-                sum(sum(each.values()) for each in held_packet_outs(stored_state(switch.rig)).values()) == 5
-            )
-        )
+        eventually(lambda: held_in_the_store(switch) == 5)
         switch.rig.cluster.stop("orchestrator-0")
         switch.rig.cluster.start("orchestrator-0")
     finally:
         signal_racks(switch, signal.SIGCONT)
     eventually(lambda: (shown(switch).drops, shown(switch).waiting) == ({"switch_failure": 5}, 0))
+
+
+def test_packet_outs_are_in_the_store_before_their_first_offer_has_failed(switch):
+    controller = switch.primary()
+    controller.send(packet=packet_out(0))
+    assert switch.delivered() == frame(0)
+    try:
+        signal_racks(switch, signal.SIGSTOP)
+        for sent in (1, 2, 3):
+            controller.send(packet=packet_out(sent))
+            eventually(lambda sent=sent: held_in_the_store(switch) == sent)
+        assert all(each.state != "down" for each in switch.rig.client.endpoints())
+    finally:
+        signal_racks(switch, signal.SIGCONT)
+    eventually(lambda: (shown(switch).entered, shown(switch).drops, held_in_the_store(switch)) == (4, {}, 0))
 
 
 def test_packet_outs_in_a_stop_are_counted(switch):

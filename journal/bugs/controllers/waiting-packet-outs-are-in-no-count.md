@@ -14,4 +14,8 @@ Packets that cannot have entered are known drops, as `no_path`. A dead rack is g
 
 **Cost.** A write to the store each second while packet-outs are given up.
 
-**Still open.** The record is in the leader's memory. If the leader fails, only a relay sends the packets again. To count the others would take a write to the store before each packet-out is offered.
+**If the leader fails**, only a relay sends the packets again. The others are counted by the next leader, from a number in the store. That was at first stored only after an offer had failed, and once a second, so up to 2 s of packet-outs were in no count.
+A task of its own now stores it once a packet-out has waited for 50 ms, which takes at most twice that. The number only rises until none is left, so a stream that is always full costs a few writes.
+
+**What is left is a limit.** A packet-out reaches the leader's machine at one moment, and a record of it is durable at a later one. If the machine dies in between, no survivor has seen it, and the controller expects no acknowledgement.
+To store before each offer would not end that: the packets behind it would wait in the socket, and die there.

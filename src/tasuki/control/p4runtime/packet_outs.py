@@ -7,7 +7,7 @@ offer, it cannot know, and skips that packet too. So no packet enters twice.
 **A packet-out that was accepted is shown as waiting until it has entered, or has been counted as dropped**,
 even if its stream ends. It waits like any buffered packet: for as long as the control plane is at fault, and
 for 14 s if its rack is. One that is given up is counted before a relay may forget it. The
-store knows how many have had to wait with no relay behind them, so that the next leader can count those.
+store is told how many have waited for 0.1 s with no relay behind them, for the next leader to count.
 
 A role's packet-outs enter in the order in which they were accepted, whichever of its primaries sent them.
 """
@@ -51,6 +51,8 @@ _MOST_LEFT_BEHIND = 4 * _MOST_WAITING
 _RETRY_AFTER_S = 0.05
 _GIVE_UP_EVERY_S = 1.0
 """Each time takes a write to the store."""
+_STORE_AFTER_S = 0.05
+"""Most packet-outs have entered by then, and so cost no write to the store."""
 _endings: set[asyncio.Task[None]] = set()
 _acceptances = itertools.count()
 
@@ -82,7 +84,8 @@ class PacketOuts:
         self._changed = asyncio.Condition()
         self._offering = asyncio.Lock()
         self._sending: asyncio.Task[None] | None = None
-        self._deaf_until_s = self._gave_up_s = self._stored_s = 0.0
+        self._storing: asyncio.Task[None] | None = None
+        self._deaf_until_s = self._gave_up_s = 0.0
         self._held = 0
         """How many the store takes to be waiting."""
 
@@ -97,6 +100,8 @@ class PacketOuts:
         self._switch.leader.fleet.waiting_packet_outs[self._key] = self._waiting
         self._switch.controllers.next_packet_outs[self] = self._next_in_line
         self._sending = asyncio.create_task(self._send_all(), context=contextvars.Context())
+        if not self.is_relayed:
+            self._storing = asyncio.create_task(self._store_held(), context=contextvars.Context())
 
     # Taking
 
@@ -197,7 +202,6 @@ class PacketOuts:
             async with self._changed:
                 await self._changed.wait_for(lambda: self._waiting)
             if not (numbers := self._whose_turn_it_is()):
-                await self._store_held()
                 await asyncio.sleep(_RETRY_AFTER_S)
                 continue
             next_turn_s = time.monotonic() + len(numbers) / MOST_PPS
@@ -206,7 +210,6 @@ class PacketOuts:
                     await self._send_once(numbers)
                 except (ConflictError, UnavailableError) as error:
                     await self._give_up(self._waiting_in_vain(), str(error))
-                    await self._store_held()
                     next_turn_s = time.monotonic() + _RETRY_AFTER_S
                 except NotFoundError as error:
                     await self._give_up(numbers, str(error))
@@ -315,12 +318,21 @@ class PacketOuts:
         self._outbox.offer([stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
 
     async def _store_held(self) -> None:
-        """Have the store know how many wait, unless a relay has them too."""
-        is_due = time.monotonic() >= self._stored_s + _GIVE_UP_EVERY_S
-        if is_due and not self.is_relayed and self._held != len(self._waiting):
-            self._stored_s = time.monotonic()
-            with contextlib.suppress(UnavailableError):  # They can wait without the store.
-                await self._count(held=len(self._waiting))
+        """Have the store know how many wait, even while an offer has no answer.
+
+        The number falls only when none is left, so a stream that is always full costs few writes.
+        """
+        while True:
+            async with self._changed:
+                await self._changed.wait_for(lambda: len(self._waiting) > self._held)
+            await asyncio.sleep(_STORE_AFTER_S)
+            if len(self._waiting) <= (held := self._held):
+                continue
+            if next(iter(self._waiting.values())).since_s <= time.monotonic() - _STORE_AFTER_S:
+                try:
+                    await self._count(held=len(self._waiting))
+                except TasukiError:  # They can wait without the store.
+                    self._held = min(self._held, held)
 
     async def _count(self, doubtful: int = 0, *, pathless: int = 0, held: int = 0) -> None:
         self._held = held
@@ -344,8 +356,10 @@ class PacketOuts:
                     await self.join()
         async with self._offering:
             self._sending.cancel()
+        if self._storing:
+            self._storing.cancel()
         del self._switch.controllers.next_packet_outs[self]
-        del self._sending, self._confirm  # Both refer back to this, and a cycle would pin the whole call.
+        del self._sending, self._storing, self._confirm  # A cycle with this would pin the whole call.
         if not self._is_newest_stream:
             return  # The relay's next stream has them.
         shown[self._key] = left = list(self._waiting)
