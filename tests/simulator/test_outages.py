@@ -3,7 +3,6 @@ import pytest
 from tasuki.forwarding.machine.custody.log import Membership
 from tests.simulator.outages import OutageWorld
 from tests.simulator.promises import BrokenPromiseError
-from tests.support.known_issues import expect_once_mended, known_issue
 
 
 @pytest.mark.parametrize("first", range(0, 48, 12))
@@ -20,10 +19,5 @@ def test_a_log_that_is_trusted_after_a_loss_of_power_is_found(monkeypatch):
             OutageWorld(seed).run()
 
 
-@known_issue("The racks' last counts are lost in the restores. Not traced further.")
-def test_every_drop_is_counted_although_the_store_is_restored_between_two_crashes_of_every_node():
-    try:
-        OutageWorld(7019).run()
-    except BrokenPromiseError as error:
-        expect_once_mended("uncounted" not in str(error))
-        raise
+def test_a_process_that_no_leader_heard_has_its_drops_counted_although_the_one_before_lost_its_counts():
+    OutageWorld(7019).run()

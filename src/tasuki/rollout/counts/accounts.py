@@ -106,6 +106,7 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
         counting=_counting(state, node, tally, report),
         strays=report.strays,
         recovered_boots=tally.recovered_boots,
+        earlier_boots=last_counts.boots_before(tally, report),
         last_transfer=max(tally.last_transfer, report.last_transfer),
         heard_s=now_s,
         queued_packet_ins=report.queued_packet_ins,
@@ -120,22 +121,23 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
 def _with_last_counts(situation: Situation, node: str, report: NodeReport) -> Tally:
     """Complete the tally of a boot that has ended. Add later boots that were never heard to the totals.
 
-    A restore counts the packets of the routes that it ends by itself. So it takes only the counters, unless
-    it still awaits this rack's final counts.
+    A restore counts the packets of the routes that it ends by itself. So of the ended boot it takes only the
+    counters, unless it still awaits this rack's final counts.
     """
     state = situation.state
-    if ended := last_counts.unheard(state.tallies[node], report):
-        take_last_counters(state, node, ended[0])
+    if ended := last_counts.of_its_boot(state.tallies[node], report):
+        take_last_counters(state, node, ended)
     tally = state.tallies[node]
-    stand_ins = map(state.generations.get, tally.stand_ins.values())
-    if not (ended and all(each and node in each.unheard for each in stand_ins)):
-        return structs.replace(tally, recovered_boots=())
-    for never_heard in ended[1:]:
+    later = last_counts.never_heard(tally, report)
+    for never_heard in later:
         _count_lost_strays(state, node, never_heard.strays)
         for deployment, counts in never_heard.counts.items():
             add_to_totals(state, deployment, counts=counts)
-    tally = last_counts.with_packet_counts(situation, node, tally, ended[0])
-    return structs.replace(tally, recovered_boots=tuple(each.boot for each in ended))
+    stand_ins = map(state.generations.get, tally.stand_ins.values())
+    if not (ended and all(each and node in each.unheard for each in stand_ins)):
+        return structs.replace(tally, recovered_boots=())
+    tally = last_counts.with_packet_counts(situation, node, tally, ended)
+    return structs.replace(tally, recovered_boots=tuple(each.boot for each in (ended, *later)))
 
 
 def _sealed_queues(report: NodeReport, void: tuple[str, ...]) -> Mapping[str, QueueSummary]:

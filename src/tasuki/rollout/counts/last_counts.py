@@ -20,14 +20,32 @@ from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import is_kept
 from tasuki.rollout.view.situation import Situation
 
+_MOST_EARLIER_BOOTS = 16
 
-def unheard(tally: Tally, report: NodeReport) -> Sequence[LastCounts]:
-    """Return the last counts of a tally's boot and of each later one, or none if the report lacks the first.
 
-    Any others may be in the totals already, as when a node has run on another machine meanwhile.
+def of_its_boot(tally: Tally, report: NodeReport) -> LastCounts | None:
+    return next((each for each in report.last_counts if each.boot == tally.boot), None)
+
+
+def never_heard(tally: Tally, report: NodeReport) -> Sequence[LastCounts]:
+    """Return the last counts of the boots that are sure to be in no total.
+
+    Those after the tally's boot are. If its counts are lost, the others may be older, as when a node has run
+    on another machine meanwhile. Only a list of all earlier boots can then tell.
     """
     boots = [each.boot for each in report.last_counts]
-    return report.last_counts[boots.index(tally.boot) :] if tally.boot in boots else ()
+    if tally.boot in boots:
+        return report.last_counts[boots.index(tally.boot) + 1 :]
+    has_them_all = bool(tally.boot) and len(tally.earlier_boots) < _MOST_EARLIER_BOOTS
+    return [each for each in report.last_counts if has_them_all and each.boot not in tally.earlier_boots]
+
+
+def boots_before(tally: Tally, report: NodeReport) -> tuple[str, ...]:
+    """Return the `earlier_boots` of a tally that has taken in this report."""
+    if report.boot == tally.boot:
+        return tally.earlier_boots
+    boots = (*tally.earlier_boots, tally.boot, *(each.boot for each in report.last_counts))
+    return tuple(dict.fromkeys(filter(None, boots)))[-_MOST_EARLIER_BOOTS:]
 
 
 def with_packet_counts(situation: Situation, node: str, tally: Tally, last: LastCounts) -> Tally:

@@ -54,6 +54,8 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     """By VNI, the packets that the node keeps for unopened ports. They are lost if it restarts."""
     recovered_boots: tuple[str, ...] = ()
     """The boots just before this one whose last packet counts are in the totals."""
+    earlier_boots: tuple[str, ...] = ()
+    """The latest of all its earlier boots that have any counts in the totals."""
     last_transfer: int = 0
     """The latest transfer of a VNI that the rack has heard of, in this boot or an earlier one."""
     heard_s: float = 0.0

@@ -279,6 +279,7 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
         state.tallies[node] = structs.replace(
             state.tallies.get(node, Tally(boot=tally.boot)),
             counts=counts,
+            earlier_boots=tally.earlier_boots,
             admitted=tally.admitted,
             stand_ins={n: stand_in_of[g.deployment] for n, g in ended.items() if g.deployment in stand_in_of},
             queued_packet_ins=tally.queued_packet_ins,
