@@ -43,7 +43,6 @@ One that is *superseded in part* says at its top by what.
 
 - [Choosing hosts](decisions/choosing-hosts.md), *superseded in part*
 - [Making room, and fabrics where everything is known to fit](decisions/making-room.md)
-- [A witness for the register log](decisions/a-witness-for-the-register-log.md)
 - [Spare copies in place of pins](decisions/spare-copies-for-pins.md)
 - [No program is blamed for a failure](decisions/no-program-is-blamed-for-a-failure.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
@@ -100,6 +99,7 @@ One that is *superseded in part* says at its top by what.
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
 - [The store also stands in where both holders share a domain or a machine](decisions/the-store-behind-two-holders-in-one-domain.md)
 - [One snapshot, and a log on each node](decisions/one-snapshot-and-a-log.md)
+- [A witness for the register log](decisions/a-witness-for-the-register-log.md)
 - [A lone holder's log is its follower](decisions/a-lone-holders-log-is-its-follower.md)
 
 ### Failures

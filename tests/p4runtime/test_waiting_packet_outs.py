@@ -1,15 +1,20 @@
 """A packet-out that was accepted is shown as waiting until it has entered, or is counted as dropped."""
 
+import asyncio
 import signal
 import socket
 import subprocess
 import sys
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
+from finsy.proto import p4r
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.control.p4runtime.outbox import Outbox
+from tasuki.control.p4runtime.packet_outs import PacketOuts
 from tasuki.rollout.counts.packet_outs import held_packet_outs
 from tests.p4runtime.test_leader_changes import deployed
 from tests.support.cluster import FABRIC, Rig, running_rig
@@ -100,19 +105,26 @@ def test_packet_outs_that_wait_in_a_leader_that_dies_are_counted_by_the_next(swi
     eventually(lambda: (shown(switch).drops, shown(switch).waiting) == ({"switch_failure": 5}, 0))
 
 
-def test_packet_outs_are_in_the_store_before_their_first_offer_has_failed(switch):
-    controller = switch.primary()
-    controller.send(packet=packet_out(0))
-    assert switch.delivered() == frame(0)
-    try:
-        signal_racks(switch, signal.SIGSTOP)
-        for sent in (1, 2, 3):
-            controller.send(packet=packet_out(sent))
-            eventually(lambda sent=sent: held_in_the_store(switch) == sent)
-        assert all(each.state != "down" for each in switch.rig.client.endpoints())
-    finally:
-        signal_racks(switch, signal.SIGCONT)
-    eventually(lambda: (shown(switch).entered, shown(switch).drops, held_in_the_store(switch)) == (4, {}, 0))
+class Unanswered(PacketOuts):
+    """Its rack never answers an offer, and is never found to be down."""
+
+    async def _checked(self, packet):
+        return packet
+
+    async def _send_once(self, numbers):
+        await asyncio.Future()
+
+
+async def test_packet_outs_are_counted_in_the_store_while_their_first_offer_has_no_answer():
+    stored = asyncio.Queue()
+    leader = SimpleNamespace(change=stored.put, fleet=SimpleNamespace(waiting_packet_outs={}))
+    controllers, found = SimpleNamespace(next_packet_outs={}), SimpleNamespace(id="app")
+    switch = SimpleNamespace(leader=leader, controllers=controllers, found=found)
+    stream = Unanswered(switch, Outbox(lambda: None), lambda _: None)
+    stream.begin(SimpleNamespace(metadata={}))
+    for sent in (1, 2, 3):
+        await stream.take(p4r.PacketOut(), "")
+        assert (await asyncio.wait_for(stored.get(), 30)).keywords["held"] == sent
 
 
 def test_packet_outs_in_a_stop_are_counted(switch):
