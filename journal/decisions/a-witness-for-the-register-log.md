@@ -15,7 +15,7 @@ The proof of a whole log was made of the kernel's boot id, the change time of an
 
 The boot id, the empty file and the inode are gone. The witness is named after the disk's path, so each process replaces the last one's, and it has the log's random name, so no other user can forge it.
 
-**The cost.** A node that is killed and never started again leaves 4 KB in `/dev/shm` until a reboot. A restart of a container, or a move of a killed cluster's folder, now counts as a loss of power, and is reported.
+**The cost.** A node that is killed and never started again leaves 4 KB in `/dev/shm`, until its folder is deleted and any cluster starts. A restart of a container, or a move of a killed cluster's folder, now counts as a loss of power, and is reported.
 No write is lost by that, since the ring is replayed with or without its witness. Nothing was timed.
 
 **Test.** `tests/emulator/node/test_rolled_back_disks.py`.

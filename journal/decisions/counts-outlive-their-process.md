@@ -20,6 +20,20 @@ A direct counter's slots move as rows come and go. Each move raises a flag, and 
 
 Reading a hole of a shared file allocates it, unlike private memory. So a reading skips holes with `SEEK_DATA`.
 
+## When the supervisor dies too
+
+Killing every process of a machine took the counts with it, since only the supervisor held their file.
+
+| option | outcome |
+|---|---|
+| A mapped file on the node's disk | Not built, for the reason above. It is also sparse, so a full disk would kill the switch. |
+| A second process that holds the files | Not built. It dies when every process is killed. |
+| System V's shared memory | Not built. It has 4,096 segments by default, and no way to skip holes. |
+| **The same file, with a name in `/dev/shm`** | Chosen (`shared_files.py`). It is the same kind of memory, so the packets' path is unchanged. |
+
+A sparse file in a full `/dev/shm` kills its writer, and a container has 64 MiB there. So the file gets a name only if a quarter of the machine's memory is free there, and the supervisor still holds it.
+A terminated node removes its file. A killed cluster's files are removed by the next start on that machine, once its state folder is gone. `tests/cluster/test_counts_of_a_kill.py` has the case.
+
 ## What it costs
 
 A packet of 256 bytes enters the loop in 35.3 ns without kept counts, and 34.7 ns with them: the best of 60 alternating rounds, on one core of a busy machine. So the difference is below the noise.

@@ -106,7 +106,7 @@ def test_killing_every_process_keeps_a_register_with_one_copy(tmp_path):
 
 
 def kill_everything(supervisor: subprocess.Popen, rig: Rig) -> None:
-    pids = [*(each.pid for each in rig.cluster.processes().values()), supervisor.pid]
+    pids = [*(each.pid for each in rig.cluster.processes().values() if each.running), supervisor.pid]
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             os.kill(pid, number)

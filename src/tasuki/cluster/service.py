@@ -18,7 +18,7 @@ import httpx
 import msgspec
 import structlog
 
-from tasuki import priorities
+from tasuki import priorities, shared_files
 from tasuki.cluster.agent import Agent, TakePort, can_spare, check_software
 from tasuki.cluster.former_seats import FormerSeats
 from tasuki.cluster.layout import membership, rotation
@@ -174,6 +174,7 @@ class Service:
         self, stack: AsyncExitStack, blueprint: Blueprint, inheritance: Inheritance
     ) -> asyncio.TaskGroup:
         """Start this machine's share, for as long as the stack lasts. Return the tasks that look after it."""
+        shared_files.sweep()
         fork_servers = await stack.enter_async_context(
             open_fork_servers(self._state, inheritance.fork_servers)
         )

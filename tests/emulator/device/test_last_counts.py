@@ -12,6 +12,7 @@ from tasuki.emulator.engine.kept_memory import KeptMemory, regions_in
 from tasuki.emulator.engine.memory import Counters
 from tasuki.forwarding.machine.traffic.strays import ANNOUNCED_RETRIES, Strays
 from tasuki.forwarding.packets import record, vxlan_header
+from tasuki.shared_files import SharedFile, has_room_for_sparse_files, sweep
 
 
 class Holder:
@@ -109,4 +110,33 @@ def test_terminated_processes_pass_their_counts_on_until_one_has_had_a_config(tm
     found = [(each.boot, each.counts["app"]["no_path"]) for each in third.inherited]
     assert found == [("first", 5), ("second", 6)]
     third.forget_inherited()
-    assert ([each.boot for each in third.read()], lasting("fourth", tmp_path).inherited) == (["third"], ())
+    assert [each.boot for each in third.read()] == ["third"]
+    SharedFile(tmp_path, "counts").remove()  # The machine reboots.
+    assert lasting("fourth", tmp_path).inherited == ()
+
+
+needs_shared_memory = pytest.mark.skipif(not has_room_for_sparse_files(), reason="/dev/shm is small")
+
+
+@needs_shared_memory
+def test_killed_processes_pass_their_counts_on_with_no_supervisor(tmp_path):
+    for boot in ("first", "second"):
+        (counts := lasting(boot, tmp_path / "node")).add("app", "no_path", len(boot))
+    third = lasting("third", tmp_path / "node")
+    found = [(each.boot, each.counts["app"]["no_path"]) for each in third.inherited]
+    assert (found, counts.inherited[0].boot) == ([("first", 5), ("second", 6)], "first")
+    assert lasting("other", tmp_path / "another").inherited == ()
+
+
+@needs_shared_memory
+@pytest.mark.parametrize("ending", ["terminated", "deleted"])
+def test_no_file_stays_in_shared_memory(tmp_path, ending):
+    counts, path = lasting(disk=(disk := tmp_path / "disks" / "node")), SharedFile(disk, "counts").path
+    sweep()
+    assert path.exists()
+    if ending == "terminated":
+        counts.leave_on_disk()
+    else:
+        disk.parent.rmdir()
+        sweep()
+    assert not list(path.parent.glob(f"{path.name}*"))

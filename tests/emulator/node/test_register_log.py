@@ -75,7 +75,7 @@ async def test_a_loss_of_power_keeps_a_controllers_write_and_is_known(counting, 
 
     def lose_power() -> None:
         os.truncate(file := tmp_path / "b" / "cells", synced[file.stat().st_ino] + 3)
-        files.witness_of(tmp_path / "b").unlink()
+        files.witness_of(tmp_path / "b").remove()
 
     synced = {}
     monkeypatch.setattr(os, "fdatasync", fdatasync)

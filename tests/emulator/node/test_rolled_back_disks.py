@@ -16,7 +16,7 @@ RECORD = Membership("a:r0")
 def disk(tmp_path):
     yield tmp_path
     files.remove(tmp_path)
-    assert not files.witness_of(tmp_path).exists()
+    assert not files.witness_of(tmp_path).path.exists()
 
 
 def begin_a_log(disk: Path, number: int = 0):
@@ -41,5 +41,5 @@ def test_a_log_that_is_set_back_in_place_is_known_to_be_old(disk, has_restarted)
 
 def test_a_ring_with_no_witness_is_replayed_but_not_vouched_for(disk):
     assert append_to_ring(begin_a_log(disk), msgspec.msgpack.encode(RECORD))
-    files.witness_of(disk).unlink()
+    files.witness_of(disk).remove()
     assert files.read(disk) == ((), [RECORD], False)

@@ -1,8 +1,9 @@
 """Lets a node's packet counts and counters outlive its process, so that its next process can report them.
 
-They are made in memory that the machine's supervisor also holds, so keeping them takes no step that a crash
-could cut short. A process that is terminated also writes them to its disk, since its supervisor may end too.
-Such a file is final, and so stays true however old the disk is.
+They are made in a file in the machine's memory, so keeping them takes no step that a crash could cut short.
+It is a `SharedFile`, which outlives every process. The supervisor holds it too, since it has no name where
+shared memory is scarce. A process that is terminated writes its counts to its disk instead. Such a file is
+final, and so stays true however old the disk is.
 
 Each count errs low at a crash: a packet counts as entered before it is sent on, and as delivered after it
 has been sent. The packets of a send that was cut short are of unknown fate.
@@ -26,6 +27,7 @@ from tasuki.forwarding import NO_DEPLOYMENT
 from tasuki.forwarding.kept_counts import KeptCounts
 from tasuki.forwarding.node import UNKNOWN_FATE, LastCounts
 from tasuki.forwarding.packets import Event
+from tasuki.shared_files import SharedFile, has_room_for_sparse_files
 from tasuki.wire.directory import Address
 from tasuki.wire.socket_keeper import share_file, take_file
 
@@ -66,10 +68,17 @@ class LastingCounts(KeptCounts):
 
     def __init__(self, node: str, boot: str, machine: Address | None, disk: Path | None = None) -> None:
         self._file, name = LeftFile(disk, "counts"), f"{node}'s counts"
-        self.inherited = (_take_from_supervisor(machine, name) or _decoded(self._file.read()))[-_MOST_BOOTS:]
-        self._memory = KeptMemory()
+        self._shared = SharedFile(disk, "counts") if disk else None
+        held = take_file(machine, name) if machine else None
+        if held is None and self._shared:
+            held = self._shared.open()
+        self.inherited = (_take(held) or _decoded(self._file.read()))[-_MOST_BOOTS:]
+        self._memory = KeptMemory(draft := self._draft())
         self._boot = self._memory.region(("boot", boot), _BOOT_WORDS)
         self._bequest = self._keep_inherited() if self.inherited else None
+        if self._shared and draft is not None:
+            with contextlib.suppress(OSError):  # Only now, or a crash would lose what it has inherited.
+                self._shared.publish()
         self._owners: dict[int, str] = {}
         self._rows: dict[str, Region] = {}
         self._others = defaultdict[str, dict[str, Region]](dict)
@@ -77,6 +86,14 @@ class LastingCounts(KeptCounts):
         self._strays = KeptCells(_KeptCounter(self._memory, ("strays",), self._boot, weakref.WeakSet()))
         self._machine, self._name, self._offer_again_s = machine, name, 0.0
         self.offer()
+
+    def _draft(self) -> int | None:
+        if self._shared:
+            with contextlib.suppress(OSError):
+                if has_room_for_sparse_files():
+                    return self._shared.draft()
+            self._shared.remove()
+        return None
 
     def offer(self) -> None:
         """To be called often. A supervisor listens late, and after an upgrade it has no files."""
@@ -99,6 +116,8 @@ class LastingCounts(KeptCounts):
     def leave_on_disk(self) -> None:
         """The caller holds the node's turn, and ends the process within it."""
         self._file.write(msgspec.msgpack.encode(self.read()))
+        if self._shared:
+            self._shared.remove()
 
     def read(self) -> tuple[LastCounts, ...]:
         """Return what the next process would inherit if this one ended now."""
@@ -156,8 +175,8 @@ def _signed(region: Region) -> memoryview:
     return region.words.cast("B").cast("q")
 
 
-def _take_from_supervisor(machine: Address | None, name: str) -> tuple[LastCounts, ...]:
-    if machine is None or (descriptor := take_file(machine, name)) is None:
+def _take(descriptor: int | None) -> tuple[LastCounts, ...]:
+    if descriptor is None:
         return ()
     try:
         return _recover(descriptor)

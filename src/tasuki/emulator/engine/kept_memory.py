@@ -1,4 +1,4 @@
-"""Words that outlive their process, in one sparse file in memory which another process also holds open.
+"""Words that outlive their process, in one sparse file in memory.
 
 The file is a sequence of *regions*, each on pages of its own. A region has a header with its size and a
 label, and then its words. No address is used twice, and a region that is gone leaves a hole. So there is no
@@ -68,10 +68,10 @@ class _FileRegion(Region):
 
 
 class KeptMemory:
-    """A region's memory is given back once nothing refers to the region."""
+    """Takes over an empty file, or makes one with no name. A region is freed once nothing refers to it."""
 
-    def __init__(self) -> None:
-        self.descriptor = os.memfd_create("tasuki-counts")
+    def __init__(self, descriptor: int | None = None) -> None:
+        self.descriptor = os.memfd_create("tasuki-counts") if descriptor is None else descriptor
         self._lock = threading.Lock()
         self._file_bytes = 0
         self._window, self._window_at = self._map(_WINDOW_BYTES)

@@ -14,7 +14,6 @@ Nothing on a disk can show that the whole disk was set back, as by a snapshot. S
 It outlives every process, and ends with the power, whose loss leaves any mix of the ring's pages.
 """
 
-import hashlib
 import io
 import itertools
 import mmap
@@ -33,6 +32,7 @@ from tasuki.emulator.engine import give_ring_a_witness, read_ring, record_checks
 from tasuki.emulator.node.register_log import old_cells
 from tasuki.forwarding.machine.custody.log import Checkpoint, Record
 from tasuki.private_files import create_private, sync_folder
+from tasuki.shared_files import SharedFile
 from tasuki.wire.process_probe import CELLS_FILE, RING_FILE
 
 NAME_BYTES = 16
@@ -45,7 +45,6 @@ _RECORD_HEAD = struct.Struct("<IQ")
 _RING_HEAD_BYTES = 128 << 10  # As in engine/native/ring.h. The name follows the two positions there.
 _POSITIONS, _NAME = struct.Struct("=QQ"), slice(64, 64 + NAME_BYTES)
 _WITNESS = struct.Struct(f"=Q{NAME_BYTES}s")
-_SHARED_MEMORY = Path("/dev/shm")
 _FAST_LEVEL = -3
 
 log = structlog.get_logger()
@@ -111,24 +110,20 @@ def ring_on_disk(folder: Path, name: bytes, position: int) -> mmap.mmap:
     ring.madvise(mmap.MADV_RANDOM)  # Reading ahead would give an idle ring all its pages.
     take_from_ring(ring, position)
     ring[_NAME] = name
+    witness = witness_of(folder)
     try:
-        with create_private(witness_of(folder)) as file:
+        with os.fdopen(witness.draft(), "r+b", buffering=0) as file:
             file.write(_WITNESS.pack(position, name))
-        with os.fdopen(os.open(witness_of(folder), os.O_RDWR | os.O_NOFOLLOW), "r+b") as file:
             give_ring_a_witness(ring, file.fileno())
+        witness.publish()
     except OSError as error:
         log.error("a crash will be reported as a loss of registers' writes", error=str(error))
-        _remove_witness(folder)
+        witness.remove()
     return ring
 
 
-def witness_of(folder: Path) -> Path:
-    return _SHARED_MEMORY / f"tasuki-{hashlib.sha256(bytes(folder.resolve())).hexdigest()[:32]}"
-
-
-def _remove_witness(folder: Path) -> None:
-    with suppress(FileNotFoundError, PermissionError):  # Another user may have taken its name.
-        witness_of(folder).unlink()
+def witness_of(folder: Path) -> SharedFile:
+    return SharedFile(folder, "witness")
 
 
 def end_of(ring: mmap.mmap) -> int:
@@ -144,7 +139,7 @@ def remove(folder: Path) -> None:
 def remove_all_but_the_log(folder: Path) -> None:
     for name in (DRAFT, LAST_DRAFT, RING_FILE):
         (folder / name).unlink(missing_ok=True)
-    _remove_witness(folder)
+    witness_of(folder).remove()
 
 
 def read(folder: Path) -> tuple[Checkpoint, list[Record], bool]:
@@ -202,10 +197,11 @@ def _read_ring(folder: Path, name: bytes) -> tuple[int, bytes] | None:
 
 
 def _is_witnessed(folder: Path, name: bytes, end: int) -> bool:
-    with suppress(OSError, struct.error), os.fdopen(os.open(witness_of(folder), os.O_NONBLOCK), "rb") as file:
-        seen_end, seen_name = _WITNESS.unpack(os.read(file.fileno(), _WITNESS.size))
-        return bool(seen_name == name and seen_end <= end)
-    return False
+    if (descriptor := witness_of(folder).open()) is None:
+        return False
+    with os.fdopen(descriptor, "rb") as file:
+        seen_end, seen_name = _WITNESS.unpack(file.read(_WITNESS.size).ljust(_WITNESS.size))
+    return bool(seen_name == name and seen_end <= end)
 
 
 def _records(position: int, stream: memoryview) -> Iterator[Record]:
