@@ -22,8 +22,35 @@ Undos, held versions and writes during a rollout already went through `Follower`
 With JSON alone, a key that the parser sets to 0 or 1 cannot be told from an enum of two members. Such an edit passes if the two programs have the same code, and that key meets the same constants.
 Comparing the constants alone was the old guard's mistake: a sorted `switch` has the same constants, which lead elsewhere.
 
-Three things are assumed of bare JSON, and a .p4 file settles each: a holder whose type nothing shows is of the same named type in both versions; an array's index is a number unless a quote shows an enum;
-and an enum with values exists only if the P4Info or a quote shows it. [A later check](../runs/a-tenant-tries-edits-of-types.md) added the members that are only assigned.
+One thing is assumed of bare JSON, and a .p4 file settles it: a holder whose type nothing shows is of the same named type in both versions.
+
+## Sites in bare JSON
+
+At first an enum with values existed only if a quote named it, and an index was a number. [A later check](../runs/a-tenant-tries-edits-of-types.md) added the members that are only assigned, and left six cases that changed their meaning in silence:
+exchanged names, values that are expressions, members within expressions, in the parser and as an index, and a plain enum as an index.
+
+Now each constant that may be a member has a *site*, whose name outlasts a move of its line. **If a site has another number after an edit, both numbers are in doubt.** Only state that has one of them gets the edit refused.
+
+| a constant in | may be a member if | its site is |
+|---|---|---|
+| an assignment for which p4c quotes a declaration | that is no `const` | the condition that leads to it, and its target |
+| any other statement, a condition or a const entry | the quote has a dotted name that is no field's, or is cut short | the quote, and the constant's place in it |
+| the parser | always, since p4c quotes none of it | the state, and the target or the next state |
+
+So one kind of edit that changes no type is now in doubt: a changed literal in a parser, or on a statement's second line, that some state has too. It has the same JSON as a renumbering, and of the two errors a refusal loses nothing.
+The source settles it, so a compiled program that has such sites now always carries its `declared_types`. For keys and parameters a P4Info settles it too.
+
+**What no reader of the JSON can see.** Tests compile the first two pairs, and find equal JSON but for lines and columns.
+
+| a renumbering of a member that | has the JSON of |
+|---|---|
+| no code names | no edit at all |
+| only a default action names | `default_action = forward(1)` becoming `forward(2)` |
+| is declared as `A = SOME_CONST` | a change of a `const`, whose declaration p4c quotes in both cases |
+
+A function of the two JSON files must treat each pair alike. To refuse the first would refuse every edit of a table with rows, and the others are among the commonest edits. So they pass, and are a stated limit.
+
+No doubt arose in any family's edits, or in 270 deletions of a statement or a parser's case from nine of the public programs. For switch.p4, describing takes 51 ms of CPU in place of 35, and the description 22 KB in place of 6. Each was measured once.
 
 ## What a loss does
 

@@ -40,7 +40,7 @@ or an undo across two such edits, is in doubt although no type has changed. That
 
 ## What still goes wrong
 
-Three of the 34 programs still change their meaning as bare JSON, and a fourth with a P4Info too. They are in [the known issues](../../docs/reference/known-issues.md), and the source settles each.
+Three of the 34 programs still change their meaning as bare JSON, and a fourth with a P4Info too. The source settles each. They have [since been refused](../decisions/state-follows-its-types.md#sites-in-bare-json), where their JSON differs at all.
 
 Two more gave other packets, and were judged right. A key `(bit<8>) meta.e` is a number, and its rows keep their numbers. And p4c's JSON does not extend the sign of an `int<8>` parameter that
 is cast to `int<16>`, so the packet showed `00fc` before that parameter widened and `fffc` after, while the row held -4 throughout.

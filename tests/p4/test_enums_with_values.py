@@ -32,7 +32,6 @@ def test_a_renumbering_in_bare_json_asks_for_the_source(old, new, number, are_ba
     assert "apply the present program from its .p4 source" in recoding(old, new, are_bare).why_lost(number)
 
 
-@pytest.mark.xfail(strict=True, reason="In bare JSON, these look like reordered code or a changed constant.")
 @pytest.mark.parametrize(("old", "new"), [("first", "names_swapped"), ("choice", "choice_swapped")])
 def test_exchanged_names_and_members_within_an_expression_are_in_doubt_in_bare_json(old, new):
     assert recoding(old, new)

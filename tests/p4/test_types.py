@@ -22,7 +22,6 @@ from tasuki.workload import FAMILIES, clos
 from tasuki.workload.families.family import Tenant
 from tests.p4.test_source_entries import SOURCE
 from tests.split.test_rewording import SERVICE
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.programs import retyped
 
 needs_p4c = pytest.mark.skipif(not has_p4c(), reason="p4c-bm2-ss is not on PATH")
@@ -267,9 +266,10 @@ def test_the_examples_edit_changes_no_meaning():
 
 
 @needs_p4c
-@known_issue("Bare JSON has nothing of an enum with values that no statement quotes.")
-def test_bare_json_shows_that_an_enum_which_no_statement_quotes_is_renumbered(tmp_path):
-    def indexed(members: str) -> list[Types]:
+def test_only_the_source_shows_that_an_enum_which_no_statement_names_is_renumbered(tmp_path):
+    bare_programs = []
+
+    def indexed(members: str) -> Types:
         source = f"enum bit<32> side_t {{ {members} }}\n" + SOURCE.replace("LOW .. HIGH", "1 .. 2")
         declared = """register<bit<8>>(4) cells;
         action mark(side_t side) { cells.write((bit<32>) side, 1); }
@@ -277,11 +277,9 @@ def test_bare_json_shows_that_an_enum_which_no_statement_quotes_is_renumbered(tm
         apply { u.apply(); }"""
         (tmp_path / "sides.p4").write_text(source.replace("apply { t.apply(); }", declared))
         compiled = compile_p4(tmp_path / "sides.p4")
-        bare = {name: part for name, part in compiled.items() if name != "declared_types"}
-        return [types_of(json.dumps(each).encode(), None) for each in (compiled, bare)]
+        bare_programs.append({name: part for name, part in compiled.items() if name != "declared_types"})
+        return types_of(json.dumps(compiled).encode(), None)
 
-    holders = (parameter_holder("In.mark", "side"),) * 2
-    pairs = zip(indexed("LEFT = 0, RIGHT = 1"), indexed("LEFT = 1, RIGHT = 0"), strict=True)
-    of_source, of_bare_json = (recoding_between(old, new, holders, (32, 32)) for old, new in pairs)
-    assert of_source
-    expect_once_mended(of_bare_json is not None)
+    old, new = indexed("LEFT = 0, RIGHT = 1"), indexed("LEFT = 1, RIGHT = 0")
+    assert recoding_between(old, new, (parameter_holder("In.mark", "side"),) * 2, (32, 32))
+    assert bare_programs[0] == bare_programs[1]

@@ -71,6 +71,7 @@ def _declarations(info: p4i.P4Info) -> Declarations:
         enums,
         {holder: found[0] for holder, found in leaves.items() if len(found) == 1 and found[0]},
         {each.preamble.name: _leaves(lookup.of(each.type_spec)) for each in info.digests},
+        has_enums_of_tables=True,
     )
 
 

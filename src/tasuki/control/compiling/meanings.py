@@ -120,9 +120,11 @@ def _moved_indexes(old: Request, new: Request) -> Iterator[tuple[str, Reason]]:
         each for each in before.values.keys() & after.values.keys() if each.startswith(INDEX_PREFIX)
     ):
         recoding = recoding_between(before, after, (holder, holder), (0, 0))
-        if recoding and (member := next(filter(None, recoding.changed_members.values()), None)):
-            array = holder.removeprefix(INDEX_PREFIX)
+        if recoding and (members := recoding.changed_members):
+            array, member = holder.removeprefix(INDEX_PREFIX), next(filter(None, members.values()), None)
             why = f"its index is an enum, whose member {member} is gone or gets another number"
+            if recoding.for_doubt or not member:
+                why = f"the index {recoding.why_lost(min(members))}"
             yield array, meaning_lost("The cells of", array, why)
 
 

@@ -35,9 +35,10 @@ class Enum(Record, frozen=True):
 
 
 class UnnamedMembers(Record, frozen=True):
-    """The members of an enum with values that a program assigns to a holder. p4c's JSON does not name them.
+    """The members of an enum with values that a holder may meet. p4c's JSON does not name them.
 
-    `by_action` has their numbers in the order of the code, with "" for all that is outside actions.
+    `by_action` has the assigned ones' numbers in the order of the code, with "" for all that is outside
+    actions. `by_site` has each constant that may be a member, by a digest of its site: see `sites.py`.
     `declaration` is a digest of what p4c quotes of the enum's declaration. The enum `is_listed` if the source
     or a P4Info gives its names. Two versions that both list it are compared by those.
     """
@@ -45,6 +46,7 @@ class UnnamedMembers(Record, frozen=True):
     by_action: tuple[tuple[str, tuple[str, ...]], ...]
     declaration: str
     is_listed: bool = False
+    by_site: tuple[tuple[str, tuple[str, ...]], ...] = ()
 
 
 class ValueType(Record, frozen=True, omit_defaults=True):
@@ -108,7 +110,7 @@ def register_holder(register: str) -> str:
 
 
 def index_holder(array: str) -> str:
-    """Name the index of a register, a counter or a meter. It is described only if it is surely an enum."""
+    """Name the index of a register, a counter or a meter. It is described only if it may be an enum."""
     return f"{INDEX_PREFIX}{array}"
 
 

@@ -50,6 +50,8 @@ class Declarations:
     enums: Mapping[str, Enum] = field(default_factory=dict)
     holders: Mapping[str, str] = field(default_factory=dict)
     digests: Mapping[str, Sequence[str]] = field(default_factory=dict)
+    has_enums_of_tables: bool = False
+    """Whether `enums` has all those with values that a key or a parameter has, as a P4Info does."""
 
 
 def describe(program: bytes, declared: Declarations) -> Types:
@@ -65,12 +67,26 @@ def describe(program: bytes, declared: Declarations) -> Types:
         enums = {**uses.quoted_enums(), **enums}
     types = _Typing(enums)
     values, listed = {}, {**declared.enums, **raw.declared_types.enums}
+
+    def type_at(place: str | tuple[str, str], holder: str) -> ValueType:
+        group, bits, own_type = uses.group(place), uses.bits.get(place, 0), by_holder.get(holder)
+        value = types.of(group, bits, own_type)
+        is_plain_enum = value.is_proven and not enums[value.enums[0]].has_values
+        if own_type in (SIGNED, UNSIGNED) or is_plain_enum or not (group.members or group.sites):
+            return value
+        is_in_a_table = holder.startswith(("key ", "parameter "))
+        own = [listed[name] for name in value.enums if name in listed]
+        if declared.has_enums_of_tables and is_in_a_table and not (own or group.members):
+            return value
+        return replace(value, unnamed=_unnamed_members(group, bits, own))
+
     for holder in uses.holders:
-        value = types.of(uses.group(holder), uses.bits[holder], by_holder.get(holder))
-        if (group := uses.group(holder)).members and by_holder.get(holder) not in (SIGNED, UNSIGNED):
-            own = [listed[name] for name in value.enums if name in listed]
-            value = replace(value, unnamed=_unnamed_members(group, uses.bits[holder], own))
-        if value.is_proven if holder.startswith(INDEX_PREFIX) else value != PLAIN_NUMBER:
+        value = type_at(holder, holder)
+        if holder.startswith(INDEX_PREFIX) and not value.is_proven:
+            found = (value, *(type_at(each, holder) for each in uses.cast_to_index[holder]))
+            possible = (each for each in found if each.enums or each.unnamed)
+            value = PLAIN_NUMBER if raw.declared_types.holders else next(possible, PLAIN_NUMBER)
+        if value != PLAIN_NUMBER:
             values[holder] = (
                 replace(value, bits=uses.bits[holder]) if value.sign in ("signed", "cast") else value
             )
@@ -130,10 +146,7 @@ class _Typing:
         plain = [n for n in plain if not self._enums[n].has_values and self._numbers[n].issuperset(numbers)]
         if len(named := group.names.intersection(plain)) == 1:
             return ValueType(enums=tuple(named), is_proven=True, constants=constants)
-        possible = (
-            *plain * (not group.is_an_index),
-            *(name for name in names if self._enums[name].has_values),
-        )
+        possible = (*plain, *(name for name in names if self._enums[name].has_values))
         return ValueType(sign, () if group.meets_a_literal else possible, constants=constants)
 
 
@@ -147,8 +160,13 @@ def _unnamed_members(group: Group, bits: int, listed: Sequence[Enum]) -> Unnamed
     quoted = [(column, quote) for _, column, quote in sorted({each.declared_at for each in group.members})]
     numbers = tuple((action, tuple(each)) for action, each in sorted(by_action.items()))
     assigned = {digits for each in by_action.values() for digits in each}
+    assigned = assigned or {f"{number % (1 << bits):x}" for _, number in group.sites}
     is_listed = any(assigned.issubset(each.members.values()) for each in listed)
-    return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16], is_listed)
+    by_site = defaultdict[str, set[str]](set)
+    for site, number in group.sites:
+        by_site[digest(site.encode())[:8]].add(f"{number % (1 << bits):x}")
+    sites = tuple((site, tuple(sorted(each))) for site, each in sorted(by_site.items()))
+    return UnnamedMembers(numbers, digest(repr(quoted).encode())[:16], is_listed, sites)
 
 
 def _sign(group: Group) -> Sign:

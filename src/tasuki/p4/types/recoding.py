@@ -6,7 +6,7 @@
 |---|---|
 | an enum in both versions | follows its member's name, and is lost if that member is gone |
 | perhaps an enum | is lost if it would have to change, or be lost, under any enum that it may be |
-| given members that have no names | is lost if it is one of them, and some code now gives it other numbers |
+| perhaps given members that have no names | is lost if it is one of them, and the same code now has others |
 | an enum without values in only one version | is lost |
 | signed in either version | keeps its value, and is lost if the new type lacks that value |
 | perhaps signed, and of another width | is lost if it has the narrower type's top bit, or a higher one |
@@ -182,7 +182,10 @@ def _of_members(old: Types, new: Types, before: ValueType, after: ValueType, kee
 
 
 def _of_unnamed_members(before: UnnamedMembers, after: UnnamedMembers) -> Recoding:
-    """Assignments may be added or removed, and reordered under an enum whose quotes are the same."""
+    """Assignments may be added or removed, and reordered under an enum whose quotes are the same.
+
+    A site may gain or lose numbers, but not both.
+    """
     old, new = dict(before.by_action), dict(after.by_action)
 
     def agrees(action: str) -> bool:
@@ -191,11 +194,18 @@ def _of_unnamed_members(before: UnnamedMembers, after: UnnamedMembers) -> Recodi
         is_reordered = before.declaration == after.declaration and sorted(shorter) == sorted(longer)
         return is_reordered or all(number in rest for number in shorter)
 
-    if (before.is_listed and after.is_listed) or all(map(agrees, old.keys() & new.keys())):
+    if before.is_listed and after.is_listed:
         return _UNCHANGED
-    numbers = {int(digits, 16) for each in (*old.values(), *new.values()) for digits in each}
-    lost = tuple((number, "") for number in sorted(numbers))
-    return Recoding(lost=lost, for_doubt=True, origin=digest(repr(before.by_action).encode())[:16])
+    changed = [] if all(map(agrees, old.keys() & new.keys())) else [*old.values(), *new.values()]
+    new_sites = dict(after.by_site)
+    for site, one in before.by_site:
+        if (other := new_sites.get(site)) and not ({*one} <= {*other} or {*other} <= {*one}):
+            changed += (one, other)
+    if not changed:
+        return _UNCHANGED
+    lost = tuple((number, "") for number in sorted({int(digits, 16) for each in changed for digits in each}))
+    origin = digest(repr((before.by_action, before.by_site)).encode())[:16]
+    return Recoding(lost=lost, for_doubt=True, origin=origin)
 
 
 def _is_numbered_by_p4c(value: ValueType, types: Types) -> bool:

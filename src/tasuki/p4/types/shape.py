@@ -63,6 +63,10 @@ class _Enum(Struct):
     entries: list[tuple[schema.Name, schema.Size]] = []
 
 
+class _Meta(Struct):
+    compiler: str = ""
+
+
 class Program(Struct):
     header_types: list[schema.HeaderType] = []
     headers: list[schema.Header] = []
@@ -75,4 +79,5 @@ class Program(Struct):
     learn_lists: list[schema.LearnList] = []
     enums: list[_Enum] = []
     errors: list[tuple[schema.Name, schema.Size]] = []
+    meta: _Meta = msgspec.field(default_factory=_Meta, name="__meta__")
     declared_types: DeclaredTypes = msgspec.field(default_factory=DeclaredTypes)

@@ -21,6 +21,7 @@ from tasuki.p4.types.description import (
     register_holder,
     value_set_holder,
 )
+from tasuki.p4.types.inference import Declarations, describe
 from tasuki.p4.types.shape import DeclaredTypes
 
 LAST_TYPED_PASS = "FrontEndLast"
@@ -45,12 +46,16 @@ _CASTS = re.compile(r"^(\([\w<>]+\))+")
 
 
 def with_declared_types(program: bytes, printed: str) -> bytes:
-    """A program that has only unsigned numbers in its holders, and no enum, is left as it is."""
+    """A program that has only unsigned numbers in its holders, and seems to have no enum, is left as it is."""
     declared, document = _Reader().read(printed), msgspec.json.decode(program, type=dict[str, msgspec.Raw])
     has_enums = bool(msgspec.json.decode(document.get("enums", b"[]")) or _ENUM_OR_ERROR.search(printed))
-    if not has_enums and set(declared.holders.values()) <= {UNSIGNED}:
+    if not has_enums and set(declared.holders.values()) <= {UNSIGNED} and not _seems_to_have_members(program):
         return program
     return msgspec.json.encode({**document, "declared_types": declared})
+
+
+def _seems_to_have_members(program: bytes) -> bool:
+    return any(each.unnamed for each in describe(program, Declarations()).values.values())
 
 
 class _Reader:

@@ -4,15 +4,19 @@ Places that are copied to or compared with each other, with no cast in between, 
 """
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import msgspec
+
 from tasuki.p4.bmv2 import schema
 from tasuki.p4.bmv2.schema import Operand
+from tasuki.p4.limits import MAX_FIELD_BITS
 from tasuki.p4.program import STANDARD_METADATA
 from tasuki.p4.types.description import (
+    ENUM_BITS,
     ERROR,
     INDEX_PREFIX,
     Enum,
@@ -24,6 +28,7 @@ from tasuki.p4.types.description import (
     value_set_holder,
 )
 from tasuki.p4.types.shape import Action, Conditional, Entry, Program, Statement, Table
+from tasuki.p4.types.sites import guards_of_statements, may_name_a_member
 
 _Place = str | tuple[str, str]
 """A holder, or a header and its field."""
@@ -33,13 +38,16 @@ _COPIES = {"assign": (0, 1), "set": (0, 1), "register_read": (0, 1), "register_w
 """For each primitive that copies a value, the positions of its target and its source."""
 _INDEXES = {"register_read": (1, 2), "register_write": (0, 1), "count": (0, 1), "execute_meter": (0, 1)}
 """For each primitive that uses an array, the positions of the array and of the index."""
+_COMPUTING = ("modify_field_with_hash_based_offset", "modify_field_rng_uniform")
 _OF_ONE_TYPE = frozenset(("+", "-", "*", "&", "|", "^", "<", ">", "<=", ">="))
 _QUOTED_CONSTANT = re.compile(
     r"(?:[\w.\[\]]+ *(?:=|==|!=) *|(?P<write>[\w.]+\.write\([\w. ]*, *))?(?P<name>\w+(?:\.\w+)?)(?(write)\))"
 )
 """The whole of a statement or a condition with one constant. p4c may end its quote before a member's name."""
 _QUOTED_ENTRY = re.compile(r"(?P<name>\w+(?:\.\w+)?) *:(?!:)")
-_QUOTED_DECLARATION = re.compile(r"-?\d\w* *(?:,? *(?:/[/*].*)?|, *\w+ *=[^=].*|,? *\}.*)(?<!;) \.\.\.")
+_QUOTED_DECLARATION = re.compile(
+    r"[-+*/%&|^~<>()\w ]+(?:,? *(?:/[/*].*)?|, *\w+ *=[^=].*|,? *\}.*)(?<!;) \.\.\."
+)
 """For `x = E.A;` p4c quotes the enum's declaration, from the member's value to the end of that line."""
 _TARGET = re.compile(r"\b(\w+)\.[\w.\[\]]+ *=(?!=)")
 _LONGEST_QUOTE = 300
@@ -61,13 +69,13 @@ class Group:
     places: list[_Place]
     constants: list[tuple[int, Operand | schema.Match | schema.Transition]] = field(default_factory=list)
     members: list[MemberUse] = field(default_factory=list)
+    sites: list[tuple[str, int]] = field(default_factory=list)
+    """The constants that may be members of an enum with values, each with its site."""
     signs: set[Sign] = field(default_factory=set)
     names: set[str] = field(default_factory=set)
     """The names by which a declaration or a quote of the source calls the type."""
     is_a_number: bool = False
     """Whether it is used as no enum without values could be."""
-    is_an_index: bool = False
-    """It is then taken for a number, unless it is shown to be an enum."""
     meets_a_literal: bool = False
 
 
@@ -86,6 +94,12 @@ class Uses:
         self._variables: set[str] = set()
         layouts = {each.name: {f.name: f for f in each.fields} for each in raw.header_types}
         self._headers = {each.name: (each, layouts.get(each.header_type, {})) for each in raw.headers}
+        self._fields = {name.rpartition(".")[2] for each in layouts.values() for name in each}
+        self._is_from_p4c = "p4c" in raw.meta.compiler
+        self._site, self._ordinal = "", 0
+        self._casts: dict[_Place, _Place] = {}
+        self.cast_to_index = defaultdict[str, list[_Place]](list)
+        """For an array's index, the places that are cast to it."""
         self.group(_PARSER_ERROR).names.add(ERROR)
         for register in raw.register_arrays:
             group = self._add_holder(register_holder(register.name), register.bitwidth)
@@ -97,14 +111,17 @@ class Uses:
         self.wrappers = [table for table in tables if table.name.startswith("tbl_")]
         self.wrapped = {number for table in self.wrappers for number in table.action_ids or ()}
         """The ids of the actions that p4c has made of the statements outside actions."""
+        guards = guards_of_statements(raw)
         for action in raw.actions:
-            self._read_action(action)
+            self._read_action(action, guards.get(action.id, action.name))
         self._parameters, actions = [], {action.id: action for action in raw.actions}
         for pipeline in raw.pipelines:
             for table in pipeline.tables:
                 self._read_table(table, actions)
             for test in pipeline.conditionals:
+                self._begin_quoted(test)
                 self._read_expression(test.expression, _quoted_name(_QUOTED_CONSTANT.fullmatch, test))
+        self._begin("")
         for each in raw.learn_lists:
             if len(names := digests.get(each.name, ())) == len(each.elements):
                 for element, name in zip(each.elements, names, strict=True):
@@ -157,29 +174,64 @@ class Uses:
             self._add_holder(holder, self.bits.get(target, 0))
             self._merge(holder, target)
 
+    def _begin(self, site: str) -> None:
+        """Name the site of the constants that follow, or give "" if they are shown to be no members."""
+        self._site, self._ordinal = site if self._is_from_p4c else "", 0
+
+    def _begin_quoted(self, part: Statement | Conditional | Entry, within: str = "") -> None:
+        quote = part.source_info.source_fragment[:_LONGEST_QUOTE] if part.source_info else ""
+        self._begin(f"{within} {quote}" if may_name_a_member(quote, self._fields) else "")
+
+    def _note_site(self, group: Group, digits: object) -> None:
+        if self._site and (number := number_in(digits)) is not None:
+            self._ordinal += 1
+            group.sites.append((f"{self._site} {self._ordinal}", number))
+
     def _read_state(self, state: schema.State) -> None:
         for operation in state.parser_ops:
             is_wrapped = operation.op == "primitive" and operation.parameters
             if isinstance(inner := operation.parameters[0] if is_wrapped else operation, Operand):
+                self._begin(f"{state.name} sets {inner.parameters[:1]}")
                 self._read_statement(inner, "")
         keys = [self._place(each) for each in state.transition_key]
         for transition in state.transitions:
             if transition.type == "parse_vset":
                 for position, key in enumerate(keys):
                     self._add_holder_of_field(value_set_holder(transition.value or "", position), key)
-            elif transition.type == "hexstr" and len(keys) == 1 and keys[0] and transition.mask is None:
-                self._meet(self.group(keys[0]), transition)
+            elif transition.type == "hexstr":
+                self._begin(f"{state.name} selects {transition.next_state}")
+                self._read_case(keys, transition)
 
-    def _read_action(self, action: Action) -> None:
+    def _read_case(self, keys: Sequence[_Place | None], case: schema.Transition) -> None:
+        """A case's value has each key's part in whole bytes."""
+        if len(keys) == 1 and keys[0] and case.mask is None:
+            self._meet(self.group(keys[0]), case)
+        elif all(keys) and (rest := number_in(case.value)) is not None:
+            for key in filter(None, reversed(keys)):
+                group, bits = self.group(key), -(-min(self.bits.get(key, 0), MAX_FIELD_BITS) // 8) * 8
+                rest, part = divmod(rest, 1 << max(bits, 0))
+                self._note_site(group, hex(part))
+
+    def _read_action(self, action: Action, guard: str) -> None:
         self._parameters = [parameter_holder(action.name, each.name) for each in action.runtime_data]
         for holder, parameter in zip(self._parameters, action.runtime_data, strict=True):
             self._add_holder(holder, parameter.bitwidth)
+        branch = ""
         for primitive in action.primitives:
-            quote = primitive.source_info.source_fragment if primitive.source_info else ""
-            self._variables.update(_TARGET.findall(quote[:_LONGEST_QUOTE]))
+            quote = primitive.source_info.source_fragment[:_LONGEST_QUOTE] if primitive.source_info else ""
+            self._variables.update(_TARGET.findall(quote))
+            is_declaration = primitive.op == "assign" and _QUOTED_DECLARATION.fullmatch(quote)
+            if is_declaration:
+                self._begin(f"{guard} {branch} {primitive.parameters[:1]}")
+            elif quote.endswith("; ..."):  # It is the declaration of a `const`.
+                self._begin("")
+            else:
+                self._begin_quoted(primitive)
             self._read_statement(primitive, _quoted_name(_QUOTED_CONSTANT.fullmatch, primitive))
-            if primitive.op == "assign" and _QUOTED_DECLARATION.fullmatch(quote[:_LONGEST_QUOTE]):
+            if is_declaration:
                 self._note_member(primitive, "" if action.id in self.wrapped else action.name)
+            if primitive.op.startswith("_jump"):  # Its last operand is where it goes.
+                branch = f"{primitive.op} {msgspec.json.encode(primitive.parameters[:-1])!r}"
 
     def _note_member(self, assignment: Statement, action: str) -> None:
         operands, quote = [o for o in assignment.parameters if isinstance(o, Operand)], assignment.source_info
@@ -199,11 +251,16 @@ class Uses:
             self._variables.add((key.name or "").partition(".")[0])
             for entry in table.entries:
                 name = _quoted_name(_QUOTED_ENTRY.match, entry) if len(table.key) == 1 else ""
+                self._begin_quoted(entry, holder)
                 for part in entry.match_key[position : position + 1]:
                     if part.match_type == "exact":
                         self._meet(self.group(holder), part, name)
-        for call in filter(None, (table.default_entry, *(each.action_entry for each in table.entries))):
-            if action := actions.get(call.action_id):
+                    else:
+                        self._note_site(self.group(holder), part.key or part.start)
+        for listed in (None, *table.entries):
+            self._begin_quoted(listed, table.name) if listed else self._begin("")
+            call = listed.action_entry if listed else table.default_entry
+            if call and (action := actions.get(call.action_id)):
                 for parameter, digits in zip(action.runtime_data, call.action_data, strict=False):
                     group = self.group(parameter_holder(action.name, parameter.name))
                     self._meet(group, Operand("hexstr", digits))
@@ -213,12 +270,37 @@ class Uses:
         copied = [operands[at] for at in _COPIES.get(statement.op, ()) if at < len(operands)]
         self._join(copied, quoted_name, is_quoted=True)
         if (at := _INDEXES.get(statement.op)) and at[1] < len(operands):
-            place = self._place(_unwrapped(operands[at[1]]))
-            self._add_holder_of_field(index_holder(str(operands[at[0]].value)), place)
-            if place:
-                self.group(place).is_an_index = True
+            self._read_index(index_holder(str(operands[at[0]].value)), _unwrapped(operands[at[1]]))
+        if statement.op in _COMPUTING:
+            self._note_numbers(operands[:1])
+        if len(copied) == 2 and (target := self._place(copied[0])):
+            self._casts.pop(target, None)
+            if source := self._place_within_casts(copied[1]):
+                self._casts[target] = source
         for operand in operands:
             self._read_expression(operand, "")
+
+    def _read_index(self, holder: str, index: Operand) -> None:
+        if place := self._place(index):
+            self._add_holder_of_field(holder, place)
+            self.cast_to_index[holder] += [self._casts[place]] if place in self._casts else []
+        elif index.type == "hexstr" and self._site:
+            self._add_holder(holder, ENUM_BITS)
+            self._note_site(self.group(holder), index.value)
+
+    def _place_within_casts(self, operand: Operand) -> _Place | None:
+        """p4c writes a cast to a wider `bit<W>` as a mask."""
+        masks = []
+        while (
+            (operand := _unwrapped(operand)).op == "&" and operand.left and isinstance(operand.right, Operand)
+        ):
+            masks.append(number_in(operand.right.value) or 0)
+            operand = operand.left
+        if not (masks and (place := self._place(operand))):
+            return None
+        self.group(place)
+        is_whole = all(not each & each + 1 and each.bit_length() >= self.bits.get(place, 1) for each in masks)
+        return place if is_whole else None
 
     def _read_expression(self, expression: Operand, quoted_name: str) -> None:
         """The `quoted_name` is of the outermost comparison alone."""
@@ -275,6 +357,7 @@ class Uses:
     ) -> None:
         self._constant_count += 1
         group.constants.append((self._constant_count, constant))
+        self._note_site(group, digits_of(constant))
         if str(digits_of(constant)).startswith("-"):
             group.signs.add("signed")
         if name[:1].isdigit():
@@ -298,10 +381,10 @@ class Uses:
         larger.places += smaller.places
         larger.constants += smaller.constants
         larger.members += smaller.members
+        larger.sites += smaller.sites
         larger.signs |= smaller.signs
         larger.names |= smaller.names
         larger.is_a_number |= smaller.is_a_number
-        larger.is_an_index |= smaller.is_an_index
         larger.meets_a_literal |= smaller.meets_a_literal
         self._groups.update(dict.fromkeys(smaller.places, larger))
 
