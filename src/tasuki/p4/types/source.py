@@ -46,7 +46,7 @@ _CASTS = re.compile(r"^(\([\w<>]+\))+")
 
 
 def with_declared_types(program: bytes, printed: str) -> bytes:
-    """A program that has only unsigned numbers in its holders, and seems to have no enum, is left as it is."""
+    """A program whose holders have only unsigned numbers, and seem to have no enum, is left as it is."""
     declared, document = _Reader().read(printed), msgspec.json.decode(program, type=dict[str, msgspec.Raw])
     has_enums = bool(msgspec.json.decode(document.get("enums", b"[]")) or _ENUM_OR_ERROR.search(printed))
     if not has_enums and set(declared.holders.values()) <= {UNSIGNED} and not _seems_to_have_members(program):
