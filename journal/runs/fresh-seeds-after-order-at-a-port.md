@@ -17,6 +17,7 @@ No class is worse, but 60 seeds would miss a fault that strikes one seed in a hu
 
 **Seed 62 of `--copies`** lost a packet as `too_late` at 9f1c66dd, with no failed node. The new bound on superseded rows was suspected, and is not the cause: it had offered no floor. The older rule by age had, which keeps rows for 1 s in the simulator and for 30 s in a cluster.
 The packet made two passes over long routes, and was 1.6 s old. The promises allow that drop, and the simulator's judge does not. Nothing was changed for it. The seed passes again only because its history has shifted, so another can fail in the same way.
+It is now a known issue, with a test of its own. Only closing a generation proves that no old packet is left, so to forget by that proof alone would give every deployment that is written to new routes every 30 s. That was not built.
 
 **Seed 44 of `--outages`** then counted 69 packets as lost where 68 were. A restore came while a rack was dead, and the rack's last counts were thrown away. They are now taken if the restore still awaits them. They are still thrown away if a leader has already found the rack dead.
 

@@ -14,6 +14,7 @@ from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
 from tests.simulator.world import Weather
 from tests.simulator.writes import TABLES, WritingLeader, WritingWorld
+from tests.support.known_issues import expect_once_mended, known_issue
 
 SEEDS = 96
 SEEDS_PER_TEST = 8
@@ -139,3 +140,18 @@ def test_old_rows_are_kept_while_half_processed_packets_are_buffered():
         world.tick(lambda: None)
     counts = [process.machine.counts().get("a", {}) for process in world.wiring.processes.values()]
     assert not any("too_late" in each for each in counts)
+
+
+@known_issue("Old rows are forgotten by their age, and a packet in a link's queue does not hold that back.")
+def test_old_rows_are_kept_while_half_processed_packets_queue_for_a_link():
+    world = WritingWorld(0, Weather(edits=0, maintenance=0), fabric=small_clos(pods=3))
+    world.settle()
+    world.send_version("a", Scenario.build(world, "a", "xy", blocks=8, copies=1))
+    world.settle()
+    _, [second] = world.leader.state.current("a").hosts
+    world.wiring.crawling = {frozenset((second, each)) for each in world.fabric.neighbours[second]}
+    for value in range(1, 100):
+        world.tick(lambda: [world.send_packets() for _ in range(6)])
+        world.tick(lambda value=value: world.leader.write("a", {(table, 0): value for table in TABLES}))
+    counts = [process.machine.counts().get("a", {}) for process in world.wiring.processes.values()]
+    expect_once_mended(not any("too_late" in each for each in counts))
