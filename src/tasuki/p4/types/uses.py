@@ -98,6 +98,7 @@ class Uses:
         self._is_from_p4c = "p4c" in raw.meta.compiler
         self._site, self._ordinal = "", 0
         self._casts: dict[_Place, _Place] = {}
+        self._constant_indexes: dict[str, Group] = {}
         self.cast_to_index = defaultdict[str, list[_Place]](list)
         """For an array's index, the places that are cast to it."""
         self.group(_PARSER_ERROR).names.add(ERROR)
@@ -121,6 +122,7 @@ class Uses:
             for test in pipeline.conditionals:
                 self._begin_quoted(test)
                 self._read_expression(test.expression, _quoted_name(_QUOTED_CONSTANT.fullmatch, test))
+        self._add_constant_indexes()
         self._begin("")
         for each in raw.learn_lists:
             if len(names := digests.get(each.name, ())) == len(each.elements):
@@ -285,8 +287,15 @@ class Uses:
             self._add_holder_of_field(holder, place)
             self.cast_to_index[holder] += [self._casts[place]] if place in self._casts else []
         elif index.type == "hexstr" and self._site:
-            self._add_holder(holder, ENUM_BITS)
-            self._note_site(self.group(holder), index.value)
+            self._note_site(self._constant_indexes.setdefault(holder, Group([])), index.value)
+
+    def _add_constant_indexes(self) -> None:
+        """An index that is only ever a constant is of no enum unless its sites show one."""
+        for holder, constants in self._constant_indexes.items():
+            if holder not in self.bits:
+                self._add_holder(holder, ENUM_BITS).meets_a_literal = True
+            for place in (holder, *self.cast_to_index[holder]):
+                self.group(place).sites += constants.sites
 
     def _place_within_casts(self, operand: Operand) -> _Place | None:
         """p4c writes a cast to a wider `bit<W>` as a mask."""
