@@ -11,7 +11,7 @@ from tests.forwarding.test_order import TURN_PACKETS, cut_off_and_buffer, ticks
 from tests.forwarding.test_rebinding import retry
 from tests.forwarding.test_standbys import with_a_standby_that_has_missed_writes
 from tests.support.graphs import COUNT, VNI, Graph, stateful, stateless
-from tests.support.network import frame
+from tests.support.network import frame, unsent_packet_bytes
 
 A_WHILE_TICKS = 30
 
@@ -143,9 +143,9 @@ def test_a_hop_that_returns_does_not_divide_a_ports_backlog():
     for _ in range(3):
         west.tick()
         west.advance()
-        if west.waiting["c"].packet_bytes:
+        if unsent_packet_bytes(west, "c"):
             break
-    assert west.waiting["c"].packet_bytes
+    assert unsent_packet_bytes(west, "c")
     assert west.needs_turn
     scene.nodes["a"].receive("west", Recall(2))
     for message in scene.nodes["a"].take("west", math.inf):

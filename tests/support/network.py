@@ -264,3 +264,7 @@ class Network:
         return NodeMachine(
             name, self.fabric, segments=segments, new_cells=DictCells, digests=lambda _: [digests]
         )
+
+
+def unsent_packet_bytes(machine, neighbour):
+    return machine._traffic.links.outboxes.packet_bytes(machine.link_numbers[neighbour])
