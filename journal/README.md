@@ -71,6 +71,7 @@ One that is *superseded in part* says at its top by what.
 - [A backbone, and a pool of uncrossed switches](decisions/a-backbone-and-a-pool.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
+- [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
@@ -101,6 +102,7 @@ One that is *superseded in part* says at its top by what.
 - [A simulator and a model that can judge registers](decisions/a-judge-for-registers.md)
 - [The store also stands in where both holders share a domain or a machine](decisions/the-store-behind-two-holders-in-one-domain.md)
 - [One snapshot, and a log on each node](decisions/one-snapshot-and-a-log.md)
+- [A witness for the register log](decisions/a-witness-for-the-register-log.md)
 - [A lone holder's log is its follower](decisions/a-lone-holders-log-is-its-follower.md)
 
 ### Failures
