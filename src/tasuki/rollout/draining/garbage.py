@@ -97,7 +97,7 @@ def _releases_by_routed_node(release: Release) -> Mapping[str, bool]:
 
 
 def _crossings(state: State, switches: set[str]) -> tuple[Counter[str], Counter[str]]:
-    """Count the generations that send traffic through each of these switches, and those with any route there."""
+    """Count, for each switch, the generations that send traffic through it, and all with routes there."""
     carried, crossed = Counter[str](), Counter[str]()
     for generation in state.generations.on(*switches):
         carried.update(switches & generation.routing.carrying)
