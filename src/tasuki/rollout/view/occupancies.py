@@ -118,8 +118,12 @@ def _in_use(plan: Plan) -> list[Routing]:
     return [each.routing for each in plan.generations if each.stage is not Stage.PENDING][-1:]
 
 
+def _count(by_deployment: Mapping[str, bool]) -> int:
+    return len(by_deployment)
+
+
 # A derived table follows one source. Given two in turn, it would be rebuilt at every call.
-_crossing_counts, _routed_counts = mapped(len), mapped(len)
+_crossing_counts, _routed_counts = mapped(_count), mapped(_count)
 
 
 @cached_while_alive
