@@ -56,9 +56,10 @@ def parse(text):
     return {"o": []} | {name: [group.split(",") for group in hops.split("|")] for name, hops in pairs}
 
 
-def routes_of(text, generation, streams=()):
+def routes_of(text, generation, streams=(), **options):
     """`streams` are the routes of the writes and of the witness, if there are registers."""
-    graph, groups, hops = Graph(generation, registers=(COUNT,) if streams else ()), parse(text), {}
+    graph = Graph(generation, registers=(COUNT,) if streams else (), **options)
+    groups, hops = parse(text), {}
     later = {name: [hop for group in of_entry for hop in group] for name, of_entry in groups.items()}
     for name in graphlib.TopologicalSorter(later).static_order():
         onward = [tuple(map(hops.get, group)) for group in groups[name]]

@@ -69,12 +69,6 @@ class PacedWorld(World):
     policy = replace(ONE_AT_A_TIME, pace_above_pps=0)
 
 
-_CRASHES_TWICE = pytest.mark.xfail(
-    reason="A rack loses its counts, and crashes again unheard. The second boot's counts are not taken in.",
-    strict=False,
-)
-
-
-@pytest.mark.parametrize("seed", [*range(15), pytest.param(15, marks=_CRASHES_TWICE), *range(16, 32)])
+@pytest.mark.parametrize("seed", range(32))
 def test_every_promise_holds_with_one_turn(seed):
     PacedWorld.of(seed).run()
