@@ -307,6 +307,7 @@ def main() -> None:
     )
     parser.add_argument("--breakdown", action="store_true", help="say what each kind of thread did")
     parser.add_argument("--store", choices=["sqlite", "etcd"], default="sqlite")
+    parser.add_argument("--sockets", action="store_true", help="links carry packets with no shared rings")
     parser.add_argument("--processes", type=int, help="of the generator")
     parser.add_argument("--state", type=Path, help="keep the cluster's folder and logs here")
     options = parser.parse_args()
@@ -318,6 +319,7 @@ def main() -> None:
                 options.state or Path(scratch, "state"),
                 store=options.store,
                 orchestrators=1 + ("leader" in options.kill),
+                options=["--no-shared-rings"] * options.sockets,
             ) as cluster,
             Exercise(workload, cluster.state.path) as exercise,
         ):

@@ -50,6 +50,13 @@ ExactTiming = Annotated[
     bool | None,
     typer.Option(help="For measuring delay at low rates: no batching, and no bursts past a link's capacity."),
 ]
+# Without rings, every packet crosses every link through its socket, as it does between machines. That gains
+# an emulation in which switches share no memory. Rings are on because they save three of a hop's four passes
+# over each packet. Turn them off to measure links as sockets. See journal/decisions/shared-rings.md.
+SharedRings = Annotated[
+    bool | None,
+    typer.Option(help="Carry a link's packets in shared memory, not in its socket.", show_default="on"),
+]
 STORE_HELP = "sqlite, etcd (three members are started), or etcd:HOST:PORT,... for one that runs already."
 
 
@@ -64,6 +71,7 @@ def up(
     vxlan_host: VxlanHost = None,
     deliver_to: DeliverTo = None,
     exact_timing: ExactTiming = None,
+    shared_rings: SharedRings = None,
     # Gains a crash that lasts, with no figure measured. It is off because nothing then heals by itself. Turn
     # it on to test faults, or to look at what a dead process left. No journal entry is about it.
     no_restart: Annotated[bool, typer.Option("--no-restart", help="Leave dead processes dead.")] = False,
@@ -97,7 +105,9 @@ def up(
         on_waiting=lambda blueprint: _say_waiting(blueprint, machine),
         on_ready=lambda blueprint: _say_ready(blueprint, folder.info_file),
     )
-    choices = Choices(store, orchestrators, vxlan_host, tuple(deliver_to or ()) or None, exact_timing)
+    choices = Choices(
+        store, orchestrators, vxlan_host, tuple(deliver_to or ()) or None, exact_timing, shared_rings
+    )
     if take_over and rehearse:
         rehearse_taking_over(folder)
         typer.echo(msgspec.json.encode(THIS_SOFTWARE))

@@ -36,6 +36,7 @@ class Choices:
     vxlan_host: str | None = None
     deliver_to_networks: tuple[str, ...] | None = None
     exact_timing: bool | None = None
+    shared_rings: bool | None = None
 
 
 def up_alone(fabric: Fabric, state: StateFolder, conduct: Conduct, choices: Choices) -> None:
@@ -154,6 +155,7 @@ def _as_chosen(blueprint: Blueprint, choices: Choices) -> Blueprint:
         vxlan_host=choices.vxlan_host or blueprint.vxlan_host,
         deliver_to_networks=drafting.networks(choices.deliver_to_networks or blueprint.deliver_to_networks),
         exact_timing=blueprint.exact_timing if choices.exact_timing is None else choices.exact_timing,
+        shared_rings=blueprint.shared_rings if choices.shared_rings is None else choices.shared_rings,
     )
     if blueprint.vxlan_host:
         _check_own_address(blueprint.vxlan_host)

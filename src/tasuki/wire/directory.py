@@ -72,6 +72,8 @@ class Directory:
     default_senders: DefaultSenders = ONLY_LOOPBACK
     senders_file: Path | None = None
     """Where the supervisor keeps the `default_senders` current, as machines are added and removed."""
+    shared_rings: bool = True
+    """Whether links within a machine carry their packets in shared memory."""
 
     def machines(self) -> dict[str, str]:
         """Name the machine of each node."""

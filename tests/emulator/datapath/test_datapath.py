@@ -4,11 +4,8 @@ The test keeps the lock and polls, so that the order of events is its own.
 """
 
 import contextlib
-import fcntl
 import select
 import socket
-import sys
-import termios
 import time
 from collections import Counter
 from random import Random
@@ -32,6 +29,7 @@ from tasuki.forwarding.packets import (
     split_records,
     vxlan_header,
 )
+from tests.emulator.datapath import far_end
 from tests.emulator.datapath.twin import python_datapath
 from tests.support.programs import replicating, samples
 from tests.support.waiting import PATIENCE_S
@@ -55,6 +53,8 @@ class Bench:
     def __init__(self, new_datapath, *, fence_s=1000, credit_bytes=1e9, reserve_bytes=0):
         self.datapath, self.loop, self.outboxes, self.fast_path = new_datapath(48, fence_s)
         self.datapath.lock()
+        if uses_rings := far_end.uses_rings and new_datapath is native_datapath:
+            self.datapath.share_rings()
         self.sockets, self.near_ends, self.far_ends = contextlib.ExitStack(), {}, {}
         for link in (IN, OUT, BACKUP, LAST_BACKUP):
             near, self.far_ends[link] = map(self.sockets.enter_context, socket.socketpair())
@@ -63,6 +63,10 @@ class Bench:
             self.far_ends[link].setblocking(False)
             self.datapath.add_link(link, 0, credit_bytes, reserve_bytes)
             self.datapath.set_session(link, near.fileno())
+            if uses_rings:
+                self.far_ends[link] = far_end.RingEnd(self.far_ends[link])
+                self.sockets.callback(self.far_ends[link].close)
+                self.datapath.poll()
         exits = {0: Exit(OUT, NEXT_TAG, backup=Exit(BACKUP, 30, 100, backup=Exit(LAST_BACKUP, 40)))}
         self.loop.set_rule(TAG, Rule(frozenset({IN}), exits))
         self.loop.set_ingress(VNI, IngressRule(TAG + 2, (), exits, 1500, too_big=99))
@@ -328,7 +332,8 @@ def test_an_elder_socket_is_emptied_first_and_its_trains_are_split(new_bench):
 
 
 def test_only_a_backlog_that_stands_is_reported_as_overload(new_bench):
-    bench, batch = new_bench(), packets(*[bytes(1000)] * 300, tag=TAG + 1)
+    bench = new_bench()
+    batch = b"".join(packets(*[bytes(1000)] * count, tag=TAG + 1) for count in (270, 30))
     bench.far_ends[IN].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
     bench.feed(batch)
     bench.datapath.poll()
@@ -339,10 +344,6 @@ def test_only_a_backlog_that_stands_is_reported_as_overload(new_bench):
     bench.feed(batch)
     ((kind, stood_ms, _),) = bench.upcalls()
     assert (kind, stood_ms >= 150) == (Upcall.OVERLOADED, True)
-
-
-def unread_bytes(bench):
-    return int.from_bytes(fcntl.ioctl(bench.near_ends[IN], termios.FIONREAD, bytes(4)), sys.byteorder)
 
 
 def slow_runner():
@@ -363,7 +364,7 @@ def test_excess_gets_no_more_time_until_a_links_backlog_is_cleared(new_bench):
     mixture = packets(samples.frame(rest=bytes(1400)), tag=TAG | EXCESS) + packets(*[bytes(1400)] * 30, tag=9)
     counts = Counter()
     for _ in range(2000):
-        while unread_bytes(bench) < 256 << 10:
+        while bench.datapath.backlog(IN)[0] < 320 << 10:
             bench.far_ends[IN].sendall(mixture)
         bench.datapath.poll()
         bench.loop.take()
@@ -384,7 +385,7 @@ def test_a_segment_that_takes_a_little_of_every_read_is_deferred_while_its_link_
     bench.loop.set_rule(9, Rule(frozenset({IN}), {}, slow_runner(), may_defer=True))
     mixture = packets(samples.frame(rest=bytes(1400)), tag=9) + packets(*[bytes(1400)] * 30, tag=TAG + 1)
     for _ in range(2000):
-        while unread_bytes(bench) < 256 << 10:
+        while bench.datapath.backlog(IN)[0] < 320 << 10:
             bench.far_ends[IN].sendall(mixture)
         bench.datapath.poll()
         if bench.loop.has_deferred():
@@ -426,7 +427,8 @@ def outcome_of(new_datapath, stream, piece_sizes):
     with contextlib.closing(Bench(new_datapath)) as bench:
         while stream:
             size = next(piece_sizes)
-            bench.feed(stream[:size])
+            bench.far_ends[IN].send(stream[:size])
+            bench.datapath.poll()
             stream = stream[size:]
             while upcalls := bench.datapath.take_upcalls():
                 messages += [upcall for upcall in upcalls if upcall[0] > Upcall.SEGMENT_RAN]

@@ -19,6 +19,7 @@ from tasuki.emulator.node.link import Link
 from tasuki.forwarding import Delivery, HangUp, NodeMachine
 from tasuki.forwarding.machine.custody.log import NO_LOG
 from tasuki.forwarding.packets import split_records
+from tests.emulator.datapath import far_end
 from tests.emulator.node.rig import Packet, counting_segment
 from tests.forwarding.test_machine import Scene
 from tests.support.graphs import VNI
@@ -80,8 +81,8 @@ class WiredScene(Scene):
         for neighbour in self.links[name]:
             stream = bytearray()
             with contextlib.suppress(BlockingIOError):
-                while far_end := self._far_ends.get((name, neighbour)):
-                    stream += far_end.recv(1 << 16)
+                while end := self._far_ends.get((name, neighbour)):
+                    stream += end.recv(1 << 16)
             while stream:
                 size = frames.HEADER.size + len(frames.split_frame(stream)[1])
                 self.queues.setdefault((name, neighbour), deque()).append(bytes(stream[:size]))
@@ -141,14 +142,17 @@ class WiredScene(Scene):
             if (here, there) not in self._far_ends:
                 near, self._far_ends[here, there] = socket.socketpair(type=_NONBLOCKING_STREAM)
                 self.links[here][there].begin(near)
+                if far_end.uses_rings:
+                    self._far_ends[here, there] = far_end.RingEnd(self._far_ends[here, there])
+                    self.datapaths[here].poll()
         if self.datapaths[name].flush():
             self.nodes[name].note_sent()
 
     def _unplug(self, a, b):
         for here, there in ((a, b), (b, a)):
-            if far_end := self._far_ends.pop((here, there), None):
+            if end := self._far_ends.pop((here, there), None):
                 self.links[here][there].end()
-                far_end.close()
+                end.close()
 
     def _heed(self, name, notice):
         if isinstance(notice, Delivery):
@@ -164,6 +168,8 @@ class WiredScene(Scene):
         loop = NativeLoop(self.fabric.metadata_budget_bytes)
         datapath = loop.start_datapath(1e6)
         datapath.lock()
+        if far_end.uses_rings:
+            datapath.share_rings()
         machine = NodeMachine(
             name,
             self.fabric,

@@ -6,12 +6,16 @@ from tests.emulator.node.rig import Rig
 from tests.support.graphs import square
 
 
-@pytest.fixture(params=[native_datapath, python_datapath], ids=["native", "twin"])
+@pytest.fixture(
+    params=[(native_datapath, False), (native_datapath, True), (python_datapath, False)],
+    ids=["native", "rings", "twin"],
+)
 async def start_rig(request):
-    rigs = []
+    rigs, (new_datapath, shared_rings) = [], request.param
 
     async def start(fabric=None, **options):
-        rigs.append(rig := Rig(fabric or square(), new_datapath=request.param, **options))
+        rig = Rig(fabric or square(), new_datapath=new_datapath, shared_rings=shared_rings, **options)
+        rigs.append(rig)
         await rig.start()
         return rig
 

@@ -116,11 +116,14 @@ class Rig:
         keys=None,
         senders_file=None,
         disks=None,
+        shared_rings=True,
         **options,
     ):
         self.fabric = fabric
         self.directory = replace(
-            directory_of(fabric, one_machine=one_machine, keys=keys), senders_file=senders_file
+            directory_of(fabric, one_machine=one_machine, keys=keys),
+            senders_file=senders_file,
+            shared_rings=shared_rings,
         )
         options = {"fence_s": PATIENT_FENCE_S, "segments": segments, "on_change": lambda: None} | options
         names = [name for name in fabric.neighbours if name not in elsewhere]

@@ -100,6 +100,7 @@ class Blueprint:
     fabric: Mapping[str, Any]
     vxlan_host: str | None = None
     exact_timing: bool = False  # For its gain and its price, see `ExactTiming` in cli/cluster.py.
+    shared_rings: bool = True  # See `SharedRings` in cli/cluster.py.
     clock_origin_us: int | None = None
     """The time of day from which programs' timestamps count, unless the store says. See `clock_origin.py`."""
     local_store_tls: bool = False  # No choice: `tasuki up` sets it for every etcd on one machine.
@@ -268,6 +269,7 @@ class Blueprint:
             tls=self.tls(state),
             default_senders=self._default_senders(),
             senders_file=state.senders_file,
+            shared_rings=self.shared_rings,
         )
 
     def _default_senders(self) -> DefaultSenders:

@@ -12,8 +12,11 @@ from tasuki.forwarding.messages import Goodbye, Receipt, Update, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 from tasuki.forwarding.terms import Stamp
 
-PACKETS, MESSAGE, PROBE, ALIVE, STREAM = range(5)
-"""A `STREAM` frame has `Writes` or a `Receipt`. Packets may overtake it, and a datapath may serve it."""
+PACKETS, MESSAGE, PROBE, ALIVE, STREAM, IN_RING = range(6)
+"""A `STREAM` frame has `Writes` or a `Receipt`. Packets may overtake it, and a datapath may serve it.
+
+An `IN_RING` frame says where packets are in the link's ring. Only a receiver that has taken a ring gets one.
+"""
 FENCED = b"\xfffenced"
 """The last bytes of a session that is ended because the neighbour was silent. No frame begins with them."""
 

@@ -127,8 +127,11 @@ class Datapath(Protocol):
     def write(self, link: int, frames: bytes, charged_bytes: float, /) -> None:
         """Sends frames ahead of all that is in the outbox. Raises OSError if the session has died."""
 
-    def read_bytes(self, link: int, /) -> int:
-        """Returns how much it has read of the link's present session."""
+    def backlog(self, link: int, /) -> tuple[int, int]:
+        """Returns how many bytes of a link's session are unread, and how many have been read."""
+
+    def share_rings(self) -> None:
+        """Lets later sessions on this machine carry their packets in shared memory: see shared_rings.h."""
 
     def probe(self, link: int, /) -> None: ...
 

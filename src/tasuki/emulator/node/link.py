@@ -5,10 +5,7 @@ at most that much traffic. The datapath enforces that rule, and keeps the rest i
 """
 
 import contextlib
-import fcntl
 import socket
-import sys
-import termios
 from collections.abc import Callable
 
 from tasuki.emulator.datapath import Datapath, frames
@@ -89,8 +86,7 @@ class Link:
 
     def backlog(self) -> tuple[int, int]:
         """Returns how many bytes of its session are unread, and how many have been read."""
-        unread = fcntl.ioctl(self.session, termios.FIONREAD, bytes(4)) if self.session else b""
-        return int.from_bytes(unread, sys.byteorder), self._datapath.read_bytes(self.number)
+        return self._datapath.backlog(self.number)
 
     def spare_bytes(self) -> float:
         """Returns the credit that excess may use."""

@@ -72,6 +72,8 @@ class Links:
         self._loop = asyncio.get_running_loop()
         self._process_states = ProcessStates(directory)
         self._directory = directory
+        if directory.shared_rings:
+            datapath.share_rings()
         self.recable(cabling, set())
         self._dials: dict[str, asyncio.Task[None]] = {}
         # How much waited for a neighbour with no session, at the end of the last turn.

@@ -127,10 +127,12 @@ class Link:
         The answer to the next probe counts however late it is read, or a starved node would never send.
         """
         has_asked_again = self._probed_at < math.inf and self._stale_bytes >= max(self.read_bytes, 1)
-        if self._socket >= 0 and not has_asked_again and (size := self._unread_bytes()):
+        if not has_asked_again and (size := self.unread_bytes()):
             self._stale_bytes = self.read_bytes + size
 
-    def _unread_bytes(self) -> int:
+    def unread_bytes(self) -> int:
+        if self._socket < 0:
+            return 0
         return int.from_bytes(fcntl.ioctl(self._socket, termios.FIONREAD, bytes(4)), sys.byteorder)
 
     def probe_if_idle(self) -> None:

@@ -219,8 +219,11 @@ class PythonDatapath:
         self._links[link].credit.level -= charged_bytes
         self._links[link].write(frames)
 
-    def read_bytes(self, link: int, /) -> int:
-        return self._links[link].read_bytes
+    def backlog(self, link: int, /) -> tuple[int, int]:
+        return self._links[link].unread_bytes(), self._links[link].read_bytes
+
+    def share_rings(self) -> None:
+        """The twin takes no ring, so its neighbours go on using their sockets."""
 
     def probe(self, link: int, /) -> None:
         self._links[link].probe()

@@ -124,6 +124,8 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
     serve_holders(self);
     empty_outlets(self);
     send_outboxes(self);
+    if (self->now >= self->trim_at)
+        trim_rings(self);
     show_outboxes_to_python(self);
 }
 
@@ -132,7 +134,7 @@ static void set_timer(Datapath *self) {
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->due_at)
             at = Py_MIN(at, intake->due_at);
-    at = fmin(fmin(at, self->shrink_at), fmin(holders_due_at(self), outboxes_due_at(self)));
+    at = fmin(fmin(at, fmin(self->shrink_at, self->trim_at)), fmin(holders_due_at(self), outboxes_due_at(self)));
     if (at == self->timer_at)
         return;
     self->timer_at = at;
@@ -223,9 +225,10 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
     loop->queue_between = queue_between;
     loop->is_offloaded = is_offloaded;
     loop->queue_outlet = queue_outlet;
+    loop->lend_room = lend_room;
     loop->datapath = self;
     self->fence_s = fence_s;
-    self->timer_at = self->shrink_at = self->watch_at = self->silence_at = INFINITY;
+    self->timer_at = self->shrink_at = self->trim_at = self->watch_at = self->silence_at = INFINITY;
     pthread_mutex_init(&self->gate, NULL);
     pthread_mutex_init(&self->lock, NULL);
     if (!(loop->in_thread = start_thread(self))) {
@@ -295,6 +298,7 @@ static void datapath_dealloc(Datapath *self) {
     self->loop->queue_between = NULL;
     self->loop->is_offloaded = NULL;
     self->loop->queue_outlet = NULL;
+    self->loop->lend_room = NULL;
     Py_DECREF(self->loop);
     Py_TYPE(self)->tp_free(self);
 }
@@ -390,9 +394,16 @@ static PyObject *link_state(Datapath *self, PyObject *arguments) {
                          link->outbox.since);
 }
 
-static PyObject *read_bytes(Datapath *self, PyObject *arguments) {
+static PyObject *backlog(Datapath *self, PyObject *arguments) {
     PARSE_LINK("");
-    return PyLong_FromUnsignedLongLong(link->read_bytes);
+    u64 unread = link->socket < 0 ? 0 : unread_bytes(link) + unread_in_ring(&link->ring_in);
+    return Py_BuildValue("KK", unread, link->read_bytes + link->ring_in.taken_bytes);
+}
+
+static PyObject *share_rings(Datapath *self, PyObject *arguments) {
+    PARSE("");
+    self->shares_rings = true;
+    Py_RETURN_NONE;
 }
 
 static PyObject *write_frames(Datapath *self, PyObject *arguments) {
@@ -540,7 +551,8 @@ PyTypeObject DatapathType = {
         METHOD("outbox_sizes", outbox_sizes, METH_VARARGS),
         METHOD("shed_pieces", shed_pieces, METH_VARARGS),
         METHOD("take_pieces", take_pieces, METH_VARARGS),
-        METHOD("read_bytes", read_bytes, METH_VARARGS),
+        METHOD("backlog", backlog, METH_VARARGS),
+        METHOD("share_rings", share_rings, METH_VARARGS),
         METHOD("write", write_frames, METH_VARARGS),
         METHOD("probe", probe_link, METH_VARARGS),
         METHOD("add_relay", add_relay, METH_VARARGS),

@@ -5,6 +5,7 @@
  *   links.c      sessions with neighbours: frames, liveness and capacity
  *   sending.c    what goes over a link, and when
  *   outboxes.h   what waits for a link
+ *   shared_rings.h  memory that carries a link's packets within a machine
  *   hosts.c      datagrams from and to hosts: batching and policing
  *   streams.h    register writes, receipts and gates, while they are steady
  *
@@ -13,6 +14,7 @@
 #pragma once
 #include "loop.h"
 #include "outboxes.h"
+#include "shared_rings.h"
 #include <math.h>
 #include <pthread.h>
 #include <sys/epoll.h>
@@ -23,7 +25,7 @@ enum {
 };
 enum { GATED = 4, DROPPED = 8 }; /* More bits of `wake_on`. */
 /* As in tasuki.emulator.datapath.frames. */
-enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME };
+enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME, IN_RING_FRAME };
 enum { FRAME_HEADER_BYTES = 5 };
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
@@ -54,6 +56,9 @@ typedef struct {
     double sent_packet_bytes, received_packet_bytes, backlog_in_bytes;
     Buffer unread, unsent;
     Outbox outbox;
+    RingWriter ring_out;
+    RingReader ring_in;
+    double offer_at; /* when a ring may next be offered, which is never once one has been */
 } Link;
 
 typedef struct {
@@ -88,9 +93,9 @@ typedef struct {
     pthread_t thread;
     pthread_mutex_t gate, lock;
     int epoll, timer, doorbell;
-    bool running, stopping, wants_python, rang, has_blocked_links;
+    bool running, stopping, shares_rings, wants_python, rang, has_blocked_links;
     unsigned activity, wake_on;
-    double fence_s, now, busy_at, shrink_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
+    double fence_s, now, busy_at, shrink_at, trim_at, timer_at, woke_at, watch_at, silence_at, overloaded_at;
     size_t probe_count; /* of those that are neither answered nor reported */
     Buffer upcalls, spare;
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */
@@ -143,6 +148,10 @@ void watch_links(Datapath *);
 void set_watched(Datapath *, Link *, bool watched);
 bool write_link(Datapath *, Link *, Frame head, Frame body);
 bool write_frame(Datapath *, Link *, u8 kind, Frame body);
+bool write_packets(Datapath *, Link *, Frame records);
+Buffer lend_room(void *datapath, i64 link);
+void trim_rings(Datapath *);
+size_t unread_bytes(Link *); /* in its socket */
 void note_size(double *mean_bytes, Frame records);
 Queue queue_between(void *datapath, i64 in_link, i64 out_link);
 double usable_credit(Datapath *, Link *);

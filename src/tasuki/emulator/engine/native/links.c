@@ -24,7 +24,7 @@ enum { MOST_UPCALL_BYTES = 8 << 20 };
 /* As shares of the fence time: when a receiver speaks unasked, a sender probes, a sender holds packets, a
  * probe's silence is reported, and a watched link is looked at. */
 static const double VOLUNTEER = 0.11, PROBE = 0.15, TRUST = 0.19, SILENCE = 1.0 / 6, WATCH = 0.5;
-static const double SIZE_WEIGHT = 0.125;
+static const double SIZE_WEIGHT = 0.125, OFFER_AGAIN_S = 1, TRIM_EVERY_S = 5;
 
 #define LITTLE_ENDIAN_32(word) (word), (word) >> 8, (word) >> 16, (word) >> 24
 
@@ -55,6 +55,9 @@ void open_session(Datapath *self, Link *link, int socket) {
     link->socket = socket;
     link->heard_at = link->spoke_at = self->now;
     link->stale_bytes = 0;
+    int family = 0;
+    getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &family, &(socklen_t){sizeof family});
+    link->offer_at = self->shares_rings && family == AF_UNIX ? 0 : INFINITY;
     set_interest(self, link);
 }
 
@@ -65,6 +68,11 @@ void close_session(Datapath *self, Link *link) {
     end_probe(self, link);
     release(&link->unread);
     release(&link->unsent);
+    Outlet *outlet = loop_find_outlet(self->loop, INDEX_IN(self->links, link));
+    if (outlet)
+        make_own(&outlet->records);
+    close_ring_writer(&link->ring_out);
+    close_ring_reader(&link->ring_in);
     *link = (Link){.socket = -1, .session = link->session + 1, .watched = link->watched, .tapped = link->tapped,
                    .reserve_bytes = link->reserve_bytes, .credit = link->credit, .inflow = link->inflow,
                    .outbox = link->outbox};
@@ -137,6 +145,67 @@ bool write_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     return write_link(self, link, (Frame){header, sizeof header}, body);
 }
 
+/* A message that carries one file. */
+typedef union {
+    struct cmsghdr header;
+    char bytes[CMSG_SPACE(sizeof(int))];
+} OneFile;
+
+/* The ring's file goes with a frame that says nothing else. Without a ring, the socket carries the packets. */
+static void offer_ring(Datapath *self, Link *link) {
+    link->offer_at = self->now + OFFER_AGAIN_S;
+    int file = make_ring(&link->ring_out);
+    if (file < 0)
+        return;
+    OneFile control = {.header = {.cmsg_len = CMSG_LEN(sizeof file), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS}};
+    memcpy(control.bytes + CMSG_LEN(0), &file, sizeof file);
+    struct iovec frame = {(u8[FRAME_HEADER_BYTES]){ALIVE_FRAME}, FRAME_HEADER_BYTES};
+    struct msghdr message = {.msg_iov = &frame, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = CMSG_LEN(sizeof file)};
+    if (sendmsg(link->socket, &message, MSG_NOSIGNAL) > 0) /* So few bytes go whole or not at all. */
+        link->offer_at = INFINITY;
+    else
+        close_ring_writer(&link->ring_out);
+    close(file);
+}
+
+static const u8 *lent_room(Datapath *self, Link *link) {
+    Outlet *outlet = loop_find_outlet(self->loop, INDEX_IN(self->links, link));
+    return outlet && outlet->records.is_lent ? outlet->records.bytes : NULL;
+}
+
+Buffer lend_room(void *datapath, i64 number) {
+    Link *link = find_link(datapath, number);
+    return link && !link->outbox.count ? room_in_ring(&link->ring_out) : (Buffer){0};
+}
+
+/* Says whether the records are where the ring's next batch goes. They are copied there unless that room is lent. */
+static bool put_in_ring(Datapath *self, Link *link, Frame records) {
+    const u8 *lent = lent_room(self, link);
+    if (lent)
+        return records.bytes == lent;
+    Buffer room = room_in_ring(&link->ring_out);
+    return records.length < room.room && memcpy(room.bytes, records.bytes, records.length);
+}
+
+/* A lent outlet must be emptied next. */
+bool write_packets(Datapath *self, Link *link, Frame records) {
+    if (self->now >= link->offer_at && !link->unsent.used)
+        offer_ring(self, link);
+    if (!put_in_ring(self, link, records))
+        return write_frame(self, link, PACKETS_FRAME, records);
+    RingPlace place = give_batch(&link->ring_out, records.length);
+    self->trim_at = fmin(self->trim_at, self->now + TRIM_EVERY_S);
+    return write_frame(self, link, IN_RING_FRAME, (Frame){(u8 *)&place, sizeof place});
+}
+
+/* No room may be lent. */
+void trim_rings(Datapath *self) {
+    self->trim_at = INFINITY;
+    FOR_EACH(Link, link, self->links)
+        if (trim_ring(&link->ring_out))
+            self->trim_at = self->now + TRIM_EVERY_S;
+}
+
 static void write_unsent(Datapath *self, Link *link) {
     ssize_t sent = send(link->socket, link->unsent.bytes, link->unsent.used, MSG_NOSIGNAL);
     discard(&link->unsent, Py_MAX(sent, 0));
@@ -166,14 +235,34 @@ double usable_credit(Datapath *self, Link *link) {
 
 /* Reading */
 
-static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
+static void take_packets(Datapath *self, Link *link, Frame records) {
+    note_size(&link->received_packet_bytes, records);
+    link->inflow.level = Py_MAX(link->inflow.level - records.length, 0);
+    loop_process(self->loop, INDEX_IN(self->links, link), records);
+    self->activity |= MOVED;
+    if (link->tapped)
+        tell(self, link, RECEIVED, records);
+}
+
+static bool take_shared_packets(Datapath *self, Link *link, Frame body) {
+    RingPlace place;
+    Frame records;
+    if (body.length != sizeof place)
+        return false;
+    memcpy(&place, body.bytes, sizeof place);
+    if (!find_batch(&link->ring_in, place, &records))
+        return false;
+    take_packets(self, link, records);
+    finish_batch(&link->ring_in, place);
+    return true;
+}
+
+/* False if it makes no sense. */
+static bool take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
+    if (kind == IN_RING_FRAME)
+        return take_shared_packets(self, link, body);
     if (kind == PACKETS_FRAME) {
-        note_size(&link->received_packet_bytes, body);
-        link->inflow.level = Py_MAX(link->inflow.level - body.length, 0);
-        loop_process(self->loop, INDEX_IN(self->links, link), body);
-        self->activity |= MOVED;
-        if (link->tapped)
-            tell(self, link, RECEIVED, body);
+        take_packets(self, link, body);
     } else if (kind == MESSAGE_FRAME) {
         tell(self, link, MESSAGE, body);
         link->blocked = true;
@@ -181,6 +270,7 @@ static void take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
         tell(self, link, STREAM, body);
         link->diverted = true;
     }
+    return true;
 }
 
 /* Links pass one buffer round, so that it stays in the cache. Only one with something unread keeps it. */
@@ -189,7 +279,7 @@ static void keep_unread(Datapath *self, Link *link, Frame rest) {
         discard(&link->unread, link->unread.used - rest.length);
         return;
     }
-    self->spare = (Buffer){link->unread.bytes, 0, link->unread.room};
+    self->spare = (Buffer){.bytes = link->unread.bytes, .room = link->unread.room};
     link->unread = (Buffer){0};
 }
 
@@ -200,15 +290,18 @@ static void take_frames(Datapath *self, Link *link) {
         u8 kind = rest.bytes[0];
         u32 length;
         memcpy(&length, rest.bytes + 1, sizeof length);
-        if (kind > STREAM_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
+        if (kind > IN_RING_FRAME || (length = le32toh(length)) > LARGEST_FRAME_BYTES) {
             end_session(self, link);
             return;
         }
-        bool would_overtake = link->blocked && (kind == PACKETS_FRAME || kind == STREAM_FRAME);
+        bool would_overtake = link->blocked && (kind == PACKETS_FRAME || kind == IN_RING_FRAME || kind == STREAM_FRAME);
         link->stalled = would_overtake || self->upcalls.used > MOST_UPCALL_BYTES;
         if (link->stalled || rest.length < FRAME_HEADER_BYTES + length)
             break;
-        take_frame(self, link, kind, slice(rest, FRAME_HEADER_BYTES, length));
+        if (!take_frame(self, link, kind, slice(rest, FRAME_HEADER_BYTES, length))) {
+            end_session(self, link);
+            return;
+        }
         answers |= kind == PROBE_FRAME || (may_volunteer && kind != ALIVE_FRAME);
         rest = from(rest, FRAME_HEADER_BYTES + length);
     }
@@ -219,26 +312,76 @@ static void take_frames(Datapath *self, Link *link) {
         write_frame(self, link, ALIVE_FRAME, (Frame){0});
 }
 
-static void read_link(Datapath *self, Link *link) {
+/* Reads as `recv` does, and takes a ring that is offered. */
+static ssize_t receive(Datapath *self, Link *link, u8 *bytes, size_t most_bytes) {
+    if (link->ring_in.header || !self->shares_rings)
+        return recv(link->socket, bytes, most_bytes, 0);
+    OneFile control;
+    int file;
+    struct msghdr message = {.msg_iov = &(struct iovec){bytes, most_bytes}, .msg_iovlen = 1,
+                             .msg_control = &control, .msg_controllen = CMSG_LEN(sizeof file)};
+    ssize_t size = recvmsg(link->socket, &message, MSG_CMSG_CLOEXEC);
+    if (size > 0 && message.msg_controllen >= CMSG_LEN(sizeof file) && control.header.cmsg_type == SCM_RIGHTS) {
+        memcpy(&file, control.bytes + CMSG_LEN(0), sizeof file);
+        accept_ring(&link->ring_in, file);
+        close(file);
+    }
+    return size;
+}
+
+/* Returns how many bytes it read. */
+static size_t read_frames(Datapath *self, Link *link, size_t most_bytes) {
     if (!link->unread.bytes) {
         link->unread = self->spare;
         self->spare = (Buffer){0};
     }
-    ssize_t size = recv(link->socket, reserve(&link->unread, READ_BYTES), READ_BYTES, 0);
+    ssize_t size = receive(self, link, reserve(&link->unread, READ_BYTES), most_bytes);
     if (size <= 0)
-        return;
+        return 0;
     link->unread.used += size;
     link->read_bytes += size;
-    refill(&link->inflow, self->now, link->inflow.depth);
-    link->backlog_in_bytes = link->inflow.depth - link->inflow.level;
-    self->loop->is_behind |= size == READ_BYTES;
-    note_backlog(self, &link->behind_since, &self->overloaded_at, size == READ_BYTES, (Frame){0});
     if (link->silent)
         tell(self, link, HEARD, (Frame){0});
     if (link->read_bytes > link->stale_bytes)
         link->heard_at = self->now;
     end_probe(self, link);
     take_frames(self, link);
+    return size;
+}
+
+/* Returns how much can be read without taking two batches from the ring. */
+static size_t through_next_batch(Link *link) {
+    u32 length = 0;
+    size_t begun_bytes = link->unread.used;
+    if (begun_bytes < FRAME_HEADER_BYTES)
+        return FRAME_HEADER_BYTES + sizeof(RingPlace) - begun_bytes;
+    memcpy(&length, link->unread.bytes + 1, sizeof length);
+    return FRAME_HEADER_BYTES + le32toh(length) - begun_bytes;
+}
+
+/* A round takes about READ_BYTES from a link, so that the others get their turns. A few bytes of the socket can stand
+ * for all that the ring holds, so a backlog there is read frame by frame. The link is behind if more has been left. */
+static void read_link(Datapath *self, Link *link) {
+    refill(&link->inflow, self->now, link->inflow.depth);
+    link->backlog_in_bytes = link->inflow.depth - link->inflow.level;
+    const u64 enough_bytes = link->read_bytes + link->ring_in.taken_bytes + READ_BYTES;
+    bool is_behind = false;
+    while (link->socket >= 0 && !link->stalled) {
+        const u64 done_bytes = link->read_bytes + link->ring_in.taken_bytes, in_ring = unread_in_ring(&link->ring_in);
+        if (done_bytes >= enough_bytes) {
+            is_behind = in_ring;
+            break;
+        }
+        const size_t left_bytes = enough_bytes - done_bytes;
+        if (in_ring <= left_bytes) {
+            is_behind = read_frames(self, link, left_bytes) == left_bytes;
+            break;
+        }
+        if (!(is_behind = read_frames(self, link, Py_MIN(through_next_batch(link), left_bytes))))
+            break;
+    }
+    self->loop->is_behind |= is_behind;
+    note_backlog(self, &link->behind_since, &self->overloaded_at, is_behind, (Frame){0});
 }
 
 static bool has_ended(Link *link) {
@@ -269,7 +412,7 @@ void resume_links(Datapath *self) {
     }
 }
 
-static int unread_bytes(Link *link) {
+size_t unread_bytes(Link *link) {
     int size = 0;
     ioctl(link->socket, FIONREAD, &size);
     return size;
@@ -277,7 +420,7 @@ static int unread_bytes(Link *link) {
 
 static void distrust_unread(Link *link) {
     bool has_asked_again = link->probed_at && link->stale_bytes && link->stale_bytes >= link->read_bytes;
-    int size = link->socket < 0 || has_asked_again ? 0 : unread_bytes(link);
+    size_t size = link->socket < 0 || has_asked_again ? 0 : unread_bytes(link);
     if (size)
         link->stale_bytes = link->read_bytes + size;
 }
@@ -285,8 +428,11 @@ static void distrust_unread(Link *link) {
 /* Discards what is unread. See its namesake in the twin. */
 static bool ends_with_a_fence(Link *link) {
     u8 unread[MAY_FILL_A_SOCKET_BYTES];
-    ssize_t size = recv(link->socket, unread, sizeof unread, 0), length = sizeof FENCED - 1;
-    return size == sizeof unread || (size >= length && !memcmp(unread + size - length, FENCED, length));
+    size_t size = 0, length = sizeof FENCED - 1;
+    for (ssize_t more; size < sizeof unread && (more = recv(link->socket, unread + size, sizeof unread - size, 0)) > 0;)
+        size += more; /* The offer of a ring ends a read. */
+    bool may_be_full = size + unread_in_ring(&link->ring_in) >= sizeof unread;
+    return may_be_full || (size >= length && !memcmp(unread + size - length, FENCED, length));
 }
 
 static bool has_fenced_us(Link *link, double unread_for_s) {

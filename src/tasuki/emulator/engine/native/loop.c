@@ -25,15 +25,20 @@ static Outlet *open_outlet(Loop *self, Exit *exit) {
         self->outlets = resized(self->outlets, ++self->outlet_room * sizeof(Outlet));
         self->outlets[place] = (Outlet){0};
     }
-    if (place == self->outlet_count)
-        self->outlets[self->outlet_count++].number = exit->outlet;
-    exit->place = place;
-    return &self->outlets[place];
+    Outlet *outlet = &self->outlets[exit->place = place];
+    if (place < self->outlet_count)
+        return outlet;
+    Buffer room = self->lend_room ? self->lend_room(self->datapath, exit->outlet) : (Buffer){0};
+    if (room.is_lent)
+        outlet->set_aside = outlet->records, outlet->records = room;
+    outlet->number = exit->outlet;
+    self->outlet_count++;
+    return outlet;
 }
 
 void loop_clear_outlet(Loop *self, Outlet *outlet) {
+    empty_outlet(outlet);
     Outlet cleared = *outlet;
-    cleared.records.used = cleared.origins.used = cleared.excess_bytes = 0;
     *outlet = self->outlets[--self->outlet_count];
     self->outlets[self->outlet_count] = cleared;
 }

@@ -44,6 +44,7 @@ typedef struct {
     i64 number;
     size_t excess_bytes;
     Buffer records, origins;
+    Buffer set_aside; /* what `records` was before a link's ring lent it room */
 } Outlet;
 
 /* What the next packet with some tag has, unless a marker goes ahead of it. */
@@ -72,6 +73,8 @@ typedef struct {
     bool (*is_offloaded)(void *datapath, i64 holder);
     /* Moves a link's outlet to its outbox, and says whether the outlet is a link's. It is NULL without a datapath. */
     bool (*queue_outlet)(void *datapath, Outlet *);
+    /* Returns room in which a link's next packets need no further copy, or none. It is NULL without a datapath. */
+    Buffer (*lend_room)(void *datapath, i64 link);
     void *datapath;
     Buffer ran; /* the numbers of the holders whose segments have run */
     Rule *counted, untagged, *buckets[BUCKET_COUNT];
@@ -107,6 +110,15 @@ void loop_shrink(Loop *);
 
 /* Whether Python may use the loop now. If not, an exception is set. */
 bool loop_is_ours(Loop *);
+
+static inline void empty_outlet(Outlet *outlet) {
+    if (outlet->records.is_lent || outlet->set_aside.bytes) {
+        release(&outlet->records);
+        outlet->records = outlet->set_aside;
+        outlet->set_aside = (Buffer){0};
+    }
+    outlet->records.used = outlet->origins.used = outlet->excess_bytes = 0;
+}
 
 static inline Rule **find_rule(Loop *self, i64 key) {
     Rule **place = &self->buckets[(u64)key % BUCKET_COUNT];

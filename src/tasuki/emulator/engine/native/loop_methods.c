@@ -61,7 +61,7 @@ static PyObject *loop_take(Loop *self, PyObject *Py_UNUSED(nothing)) {
             continue;
         }
         if (self->queue_outlet && self->queue_outlet(self->datapath, outlet)) {
-            outlet->records.used = outlet->origins.used = outlet->excess_bytes = 0;
+            empty_outlet(outlet);
             continue;
         }
         PyObject *records = bytes_of(&outlet->records), *origins = bytes_of(&outlet->origins);
@@ -297,6 +297,7 @@ static void loop_dealloc(Loop *self) {
         while (self->buckets[i])
             drop_rule(&self->buckets[i]);
     for (size_t i = 0; i < self->outlet_room; i++) {
+        empty_outlet(&self->outlets[i]);
         release(&self->outlets[i].records);
         release(&self->outlets[i].origins);
     }

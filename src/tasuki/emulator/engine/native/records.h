@@ -19,10 +19,11 @@ typedef struct {
     Mark mark;
 } Origin;
 
-/* Bytes that are still being written. */
+/* Bytes that are still being written. A buffer that `is_lent` is in a link's ring, and moves out if it must grow. */
 typedef struct {
     u8 *bytes;
     size_t used, room;
+    bool is_lent;
 } Buffer;
 
 #define FOR_EACH(Type, item, buffer) \
@@ -89,9 +90,15 @@ static inline void *resized(void *memory, size_t size) {
     return memory;
 }
 
+static inline void make_own(Buffer *self) {
+    if (self->is_lent)
+        *self = (Buffer){memcpy(resized(NULL, self->used + 1), self->bytes, self->used), self->used, self->used + 1, false};
+}
+
 /* Makes room for `length` more bytes, and returns where they go. */
 static inline u8 *reserve(Buffer *self, size_t length) {
     if (self->used + length >= self->room) {
+        make_own(self);
         self->room = 2 * self->used + length + 256;
         self->bytes = resized(self->bytes, self->room);
     }
@@ -132,7 +139,8 @@ static inline Frame contents(Buffer buffer) {
 }
 
 static inline void release(Buffer *self) {
-    free(self->bytes);
+    if (!self->is_lent)
+        free(self->bytes);
     *self = (Buffer){0};
 }
 

@@ -55,7 +55,7 @@ static Frame prepare_packets(Datapath *self, Link *link, Frame records, Frame or
 
 /* After a failure the session takes nothing more, and epoll reports its end. */
 static bool write_or_stop(Datapath *self, Link *link, Frame bytes, bool are_packets) {
-    bool has_gone = are_packets ? write_frame(self, link, PACKETS_FRAME, bytes) : write_link(self, link, bytes, (Frame){0});
+    bool has_gone = are_packets ? write_packets(self, link, bytes) : write_link(self, link, bytes, (Frame){0});
     if (has_gone && are_packets && link->tapped)
         upcall(self, SENT, INDEX_IN(self->links, link), bytes);
     if (!has_gone) {
