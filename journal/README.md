@@ -137,6 +137,7 @@ One that is *superseded in part* says at its top by what.
 - [Bounding the work for one packet, and ending a switch that hangs](decisions/work-for-one-packet.md)
 - [When a node wakes up](decisions/batching.md)
 - [The batch interval follows the packet rate](decisions/batch-interval.md)
+- [Shared rings, and runs of one tag](decisions/shared-rings.md)
 - [Taking Python off the packet's path](decisions/datapath.md)
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)

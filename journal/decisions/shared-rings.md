@@ -1,0 +1,36 @@
+# Shared rings, and runs of one tag
+
+**Problem.** At 3 Mpps a packet crosses 11.4 links. Through a socket, each hop passes over it four times: the loop copies it to an outlet, the kernel zeroes
+pages for it, fills them, and copies them out again. Each pass is 8.9 GB/s on the whole machine, and none stays in a cache, because a node wakes only every 40 ms.
+
+## Options
+
+| | |
+|---|---|
+| Sockets alone | Switches share no memory, as real ones do not. It is kept, as `tasuki up --no-shared-rings`, and it is what links between machines use. |
+| **The ring as the wire**, chosen | The sender builds a batch in the ring, and the socket carries 17 bytes that say where. One pass is left. Order, probes, fences and the end of a session are still the socket's. |
+| The ring as the link's queue | A prototype had rings of 128 MB, so that a backlog stayed out of Python. It showed no clear gain on 32 cores. It must always trust the reader, and take unread batches back from a fenced one, which would make a killed switch lose less than a real one. The outbox is native instead. |
+| The whole stream in the ring, with a doorbell only for a sleeping reader | Not built. A reader is nearly always asleep when its batch comes, so it saves no wake-up. |
+| One ring at the ingress, and references from hop to hop | Not built. A switch would read memory of nodes that are not its neighbours. |
+
+## What each gains
+
+Nanoseconds of the datapaths' threads for one packet, by `perf`. `medium` at 300,000 packets a second on four EPYC cores of a busy machine, the last 8 s of one run each.
+Runs differ by a tenth, so the lookups, which did not change, are given as a yardstick.
+
+| | all | kernel | copies in libc | the loop | lookups |
+|---|---|---|---|---|---|
+| sockets | 6,579 | 2,847 | 291 | 502 | 576 |
+| and runs of one tag | 7,020 | 3,070 | 395 | 445 | 649 |
+| and rings | 5,586 | 1,703 | 450 | 463 | 633 |
+
+Runs gain nothing while links are sockets, since `recv` has just brought the batch into the cache. They are for rings, where the loop is the first to read it.
+
+## What a ring had to keep
+
+- **Overload.** A socket is behind when a read fills the buffer. With a ring, one read of 17 bytes can bring megabytes, and a large batch every 40 ms would have counted as a standing queue.
+  So a backlog is read frame by frame, up to the same 256 KB a round, and a link is behind only if more is then left.
+- **Fences.** A node that wakes takes a full socket for a fence, since the word for one may have found no room. I first left the ring's bytes out of that, and a test caught it:
+  a few hundred frames of 17 bytes can fill a socket too.
+- **No new way to fail.** The sender uses a ring only once the receiver has mapped it. So a process that is out of descriptors or address space stays on its socket, and loses nothing.
+- **Memory.** An empty ring starts again at its beginning. Every 5 s it gives back all beyond twice what it has lately used.
