@@ -280,7 +280,7 @@ class RingLog(NoLog):
     """Keeps the machine's records and the datapath's in one stream."""
 
     def __init__(self, ring_bytes):
-        self.ring, self._moved = mmap.mmap(-1, 4096 + ring_bytes), b""
+        self.ring, self._moved = mmap.mmap(-1, files._RING_HEAD_BYTES + ring_bytes), b""
         self.appends_by_python = 0
 
     def append(self, record):
