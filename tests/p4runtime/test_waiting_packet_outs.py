@@ -1,15 +1,20 @@
 """A packet-out that was accepted is shown as waiting until it has entered, or is counted as dropped."""
 
+import asyncio
 import signal
 import socket
 import subprocess
 import sys
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
+from finsy.proto import p4r
 
 from tasuki.client import Client
 from tasuki.cluster import running_cluster
+from tasuki.control.p4runtime.outbox import Outbox
+from tasuki.control.p4runtime.packet_outs import PacketOuts
 from tasuki.rollout.counts.packet_outs import held_packet_outs
 from tests.p4runtime.test_leader_changes import deployed
 from tests.support.cluster import FABRIC, Rig, running_rig
@@ -27,6 +32,10 @@ def switch(tmp_path):
 
 def shown(switch):
     return switch.rig.client.deployment(switch.name)
+
+
+def held_in_the_store(switch) -> int:
+    return sum(sum(each.values()) for each in held_packet_outs(stored_state(switch.rig)).values())
 
 
 def signal_racks(switch, number: int) -> None:
@@ -88,16 +97,34 @@ def test_a_former_primarys_packet_outs_enter_before_the_next_ones(switch):
 def test_packet_outs_that_wait_in_a_leader_that_dies_are_counted_by_the_next(switch):
     try:
         send_after_a_signal(switch, signal.SIGSTOP, 5)
-        eventually(
-            lambda: (
-                sum(sum(each.values()) for each in held_packet_outs(stored_state(switch.rig)).values()) == 5
-            )
-        )
+        eventually(lambda: held_in_the_store(switch) == 5)
         switch.rig.cluster.stop("orchestrator-0")
         switch.rig.cluster.start("orchestrator-0")
     finally:
         signal_racks(switch, signal.SIGCONT)
     eventually(lambda: (shown(switch).drops, shown(switch).waiting) == ({"switch_failure": 5}, 0))
+
+
+class Unanswered(PacketOuts):
+    """Its rack never answers an offer, and is never found to be down."""
+
+    async def _checked(self, packet):
+        return packet
+
+    async def _send_once(self, numbers):
+        await asyncio.Future()
+
+
+async def test_packet_outs_are_counted_in_the_store_while_their_first_offer_has_no_answer():
+    stored = asyncio.Queue()
+    leader = SimpleNamespace(change=stored.put, fleet=SimpleNamespace(waiting_packet_outs={}))
+    controllers, found = SimpleNamespace(next_packet_outs={}), SimpleNamespace(id="app")
+    switch = SimpleNamespace(leader=leader, controllers=controllers, found=found)
+    stream = Unanswered(switch, Outbox(lambda: None), lambda _: None)
+    stream.begin(SimpleNamespace(metadata={}))
+    for sent in (1, 2, 3):
+        await stream.take(p4r.PacketOut(), "")
+        assert (await asyncio.wait_for(stored.get(), 30)).keywords["held"] == sent
 
 
 def test_packet_outs_in_a_stop_are_counted(switch):

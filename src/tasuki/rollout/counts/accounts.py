@@ -89,12 +89,11 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
         if progress.admitted:
             admitted[number] = progress.admitted
     left = state.generations.keys() & {*tally.left, *(report.generations if report.has_left else ())}
-    kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
     state.tallies[node] = Tally(
         boot=report.boot,
         sequence=report.sequence,
         pipeline=report.pipeline,
-        counts=kept,
+        counts=_kept_counts(state, report),
         balances=balances,
         counters={**tally.counters, **report.idle_counters},
         admitted=admitted,
@@ -106,6 +105,7 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
         counting=_counting(state, node, tally, report),
         strays=report.strays,
         recovered_boots=tally.recovered_boots,
+        earlier_boots=last_counts.boots_before(tally, report),
         last_transfer=max(tally.last_transfer, report.last_transfer),
         heard_s=now_s,
         queued_packet_ins=report.queued_packet_ins,
@@ -120,22 +120,23 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
 def _with_last_counts(situation: Situation, node: str, report: NodeReport) -> Tally:
     """Complete the tally of a boot that has ended. Add later boots that were never heard to the totals.
 
-    A restore counts the packets of the routes that it ends by itself. So it takes only the counters, unless
-    it still awaits this rack's final counts.
+    A restore counts the packets of the routes that it ends by itself. So of the ended boot it takes only the
+    counters, unless it still awaits this rack's final counts.
     """
     state = situation.state
-    if ended := last_counts.unheard(state.tallies[node], report):
-        take_last_counters(state, node, ended[0])
+    if ended := last_counts.of_its_boot(state.tallies[node], report):
+        take_last_counters(state, node, ended)
     tally = state.tallies[node]
-    stand_ins = map(state.generations.get, tally.stand_ins.values())
-    if not (ended and all(each and node in each.unheard for each in stand_ins)):
-        return structs.replace(tally, recovered_boots=())
-    for never_heard in ended[1:]:
+    later = last_counts.never_heard(tally, report)
+    for never_heard in later:
         _count_lost_strays(state, node, never_heard.strays)
         for deployment, counts in never_heard.counts.items():
             add_to_totals(state, deployment, counts=counts)
-    tally = last_counts.with_packet_counts(situation, node, tally, ended[0])
-    return structs.replace(tally, recovered_boots=tuple(each.boot for each in ended))
+    stand_ins = map(state.generations.get, tally.stand_ins.values())
+    if not (ended and all(each and node in each.unheard for each in stand_ins)):
+        return structs.replace(tally, recovered_boots=())
+    tally = last_counts.with_packet_counts(situation, node, tally, ended)
+    return structs.replace(tally, recovered_boots=tuple(each.boot for each in (ended, *later)))
 
 
 def _sealed_queues(report: NodeReport, void: tuple[str, ...]) -> Mapping[str, QueueSummary]:
@@ -286,19 +287,25 @@ def with_latest_counts(given: State, observed: Observed) -> State:
     for node, tally in given.tallies.items():
         for report in (observed.reports.get(node), observed.before_restart.get(node)):
             if report and report.boot == tally.boot and report.sequence > tally.sequence:
-                kept = {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
-                balances = _with_buffered(tally.balances, report)
-                state.tallies[node] = structs.replace(
+                latest = structs.replace(
                     tally,
-                    counts=kept,
-                    balances=balances,
+                    counts=_kept_counts(state, report),
+                    balances=_with_buffered(tally.balances, report),
                     strays=report.strays,
                     queued_packet_ins=report.queued_packet_ins,
                     queued_digests=_queued_digests(state, node, report),
                     sealed_queues=_sealed_queues(report, tally.void_queues),
                     waiting=report.waiting,
                 )
+                if latest != state.tallies[node]:  # Each new record is encoded and stored.
+                    state.tallies[node] = latest
     return state
+
+
+def _kept_counts(state: State, report: NodeReport) -> Mapping[str, Mapping[str, int]]:
+    if report.counts.keys() <= state.deployments.keys():
+        return report.counts
+    return {name: counts for name, counts in report.counts.items() if is_kept(state, name)}
 
 
 def _with_buffered(balances: Mapping[int, int], report: NodeReport) -> Mapping[int, int]:
