@@ -113,7 +113,8 @@ def offload(bench, copies, *, is_running, pacing=UNTIMED):
     holder = SteadyHolder(
         TAG, Way(IN, TAG), not is_running, is_running, copies[0].stamp, steady, b"", b"", 1e9
     )
-    NativeFastPath(bench.datapath, pacing).offload(holder)
+    bench.fast_path = NativeFastPath(bench.datapath, pacing)
+    bench.fast_path.offload(holder)
 
 
 def write_at_random(copies, seed):
@@ -258,6 +259,24 @@ def test_steady_traffic_takes_no_message_to_python():
             scene.counts("tenant")
         scene.run()
         assert (len(scene.delivered), scene.heard) == (52, {})
+
+
+def test_an_owner_whose_receipts_are_always_behind_goes_back_to_the_fast_path():
+    with steady_scene() as scene:
+        owner = scene.nodes["b"]
+        scene.paused.add("d")
+        for _ in range(4):
+            owner.stamp(COUNT.id)  # This reclaims the holder.
+            scene.send_one()
+            scene.run()
+            scene.tick("b")
+        scene.paused = {"b"}
+        scene.run()
+        scene.paused.clear()
+        scene.heard.clear()
+        scene.run()
+        assert scene.heard[Receipt] == 1
+        assert [packet.count for _, packet in scene.delivered] == [1, 2, 3, 4, 5, 6]
 
 
 @pytest.mark.parametrize("lost", "bd")

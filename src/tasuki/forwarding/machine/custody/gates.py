@@ -85,7 +85,9 @@ class Gates:
         for export in reclaimed.exports:
             pieces = self._traffic.keep_at_gate(Batch(export.records, export.origins))
             digests = _withhold(gate, export.digests_made)
-            gate.lots.append(Lot(export.updates[0].stamp, pieces, digests, export.cell_bytes, None, export.ticks))
+            gate.lots.append(
+                Lot(export.updates[0].stamp, pieces, digests, export.cell_bytes, None, export.ticks)
+            )
             self._traffic.busy_gates[gate] = None
         self._note_lag(gate, reclaimed.lag_ticks)
         self._review(gate)

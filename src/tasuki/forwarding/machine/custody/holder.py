@@ -535,7 +535,7 @@ class Holder:
             return False
         return gate is None or (
             not (gate.is_overdue or gate.is_slow or gate.runs[0].digests)
-            and stamps == [lot.stamp for lot in gate.lots if not lot.on_outcome]
+            and stamps == [lot.stamp for lot in gate.lots if not (lot.on_outcome or lot.followers)]
             and len(stamps) == len(gate.lots)
         )
 
