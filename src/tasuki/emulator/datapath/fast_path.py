@@ -39,7 +39,7 @@ class NativeFastPath:
         self, datapath: NativeDatapath, pacing: Pacing, python_rest_s: Callable[[], float] = float
     ) -> None:
         self._datapath, self._pacing, self._python_rest_s = datapath, pacing, python_rest_s
-        # By holder, the exports that awaited receipts when it was offloaded. The datapath has only their packets.
+        # By holder, the exports that awaited receipts at its offloading. The datapath has only their packets.
         self._earlier: dict[int, list[Sequence[Update]]] = {}
         self.add_relay, self.remove_relays = datapath.add_relay, datapath.remove_relays
 

@@ -11,7 +11,7 @@ import socket
 import time
 import zlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
@@ -25,7 +25,7 @@ from tasuki.emulator.node.grown import GrownAnswerer
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import MachineLoad
-from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Policer, policer_of
+from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Heard, Policer, policer_of
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
@@ -42,6 +42,8 @@ _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
 _SURGE_PPS = 200
 # Every endpoint hears that cores are short. One with no excess to limit must not spend more of them on that.
 _UNINVOLVED_REST_S = 0.4
+# Counts are collected a little more often than this while packets flow.
+_RATES_GOOD_FOR_S = 0.6
 _LOOK_AT_SENDERS_EVERY_S = 0.25
 
 SOURCE_PORTS = 8
@@ -289,13 +291,17 @@ class Hosts:
         starved_s = notices.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
         if self._load and starved_s:
             self._load.note_starved(starved_s, time.monotonic())
-        with self._turn():
-            self.collect_counts()
-            for vni, policer in self._policers.items():
-                heard = (notices.get((policer.deployment, each), 0) for each in Severity)
-                excess_s, stood_s, full_s, flood = heard
-                policer.step(stood_s, max(excess_s, starved_s), is_full=full_s > 0, flood_bytes_per_s=flood)
-                self._set_policer(vni)
+        # Most notices of a full machine limit only excess, and most ports have none.
+        has_rates = self._next_step and time.monotonic() < self._measured_at + _RATES_GOOD_FOR_S
+        if not has_rates or any(
+            each.heeds(_heard(notices, each.deployment)) for each in self._policers.values()
+        ):
+            with self._turn():
+                self.collect_counts()
+                for vni, policer in self._policers.items():
+                    stood_s, excess_s, is_full, flood = _heard(notices, policer.deployment)
+                    policer.step(stood_s, excess_s, is_full=is_full, flood_bytes_per_s=flood)
+                    self._set_policer(vni)
         is_limiting = any(policer.is_limiting for policer in self._policers.values())
         is_uninvolved = not is_limiting and list(notices) == [(EVERY_DEPLOYMENT, Severity.EXCESS)]
         rest_s = _UNINVOLVED_REST_S if is_uninvolved else STEP_S
@@ -347,3 +353,9 @@ def _send(port: Port, records: bytes) -> int:
     except (OSError, UnicodeError):
         return sum(1 for _ in split_records(records))
     return spread_datagrams(sockets, header, records)
+
+
+def _heard(notices: Mapping[tuple[str, int], float], deployment: str) -> Heard:
+    excess_s, stood_s, full_s, flood_bytes_per_s = (notices.get((deployment, each), 0) for each in Severity)
+    starved_s = notices.get((EVERY_DEPLOYMENT, Severity.EXCESS), 0)
+    return Heard(stood_s, max(excess_s, starved_s), full_s > 0, flood_bytes_per_s)

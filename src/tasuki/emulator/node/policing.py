@@ -9,6 +9,7 @@ worked off, or has no more memory. A port that floods a link is limited as soon 
 """
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tasuki.emulator.datapath import Rate, TrafficClass
 from tasuki.forwarding import NodeRoutes
@@ -89,6 +90,15 @@ class Limit:
             self.pps = None
 
 
+class Heard(NamedTuple):
+    """What one step's notices say to a port: the arguments of `Policer.step`."""
+
+    stood_s: float
+    excess_s: float
+    is_full: bool
+    flood_bytes_per_s: float
+
+
 @dataclass(slots=True)
 class Policer:
     """One port's policer. `limits` is by `TrafficClass`."""
@@ -102,6 +112,12 @@ class Policer:
     @property
     def is_limiting(self) -> bool:
         return any(limit.pps is not None for limit in self.limits)
+
+    def heeds(self, heard: Heard) -> bool:
+        """Says whether a step could move a limit."""
+        has_excess = self.limits[TrafficClass.BEYOND_DEMAND].admitted_pps > 0
+        is_severe = heard.is_full or heard.flood_bytes_per_s > 0 or heard.stood_s >= LONG_OVERLOAD_S
+        return self.is_limiting or has_excess or is_severe
 
     def step(
         self, stood_s: float, excess_s: float = 0, *, is_full: bool = False, flood_bytes_per_s: float = 0

@@ -241,9 +241,12 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
 static PyObject *lock(Datapath *self, PyObject *Py_UNUSED(nothing)) {
     if (!self->loop->in_thread)
         return PyErr_Format(PyExc_RuntimeError, "the datapath's lock is already held");
-    Py_BEGIN_ALLOW_THREADS /* The thread may need the GIL to finish its round. */
-    take_lock(self);
-    Py_END_ALLOW_THREADS
+    /* Whoever gives up the GIL must wait to get it back, and no packet would move meanwhile. */
+    if (!try_lock(self)) {
+        Py_BEGIN_ALLOW_THREADS /* The thread may need the GIL to finish its round. */
+        take_lock(self);
+        Py_END_ALLOW_THREADS
+    }
     self->loop->in_thread = self->rang = false;
     wake(self);
     shrink_if_idle(self);

@@ -69,7 +69,7 @@ class Gates:
             gate.lag_ticks, self._lagging[gate] = min(ticks, _MOST_LAG_TICKS), None
 
     def hand_over(self, gate: Gate) -> tuple[list[tuple[Batch, int]], Batch, int]:
-        """Empty a gate for a datapath. Return each lot's packets and ticks, the later packets, and the lag."""
+        """Empty a gate for a datapath. Return each lot's packets and ticks, later packets, and the lag."""
         lots = [(self._traffic.take_from_gate(lot.pieces), lot.ticks) for lot in gate.lots]
         handed = lots, self._traffic.take_from_gate(gate.unstamped), gate.lag_ticks
         gate.lots.clear()

@@ -526,7 +526,7 @@ class Holder:
 
     @property
     def _awaits_only_usual_receipts(self) -> bool:
-        """Whether it awaits no receipt, or else one for each of its last exports, with only packets behind."""
+        """Whether it awaits no receipt, or one for each of its last exports, with only packets behind."""
         gate, stamps = self.gate, [updates[0].stamp for updates in self._unreceipted]
         if not (stamps or (gate and gate.lots)):
             return True
