@@ -12,6 +12,7 @@ a few cores altogether. That takes no privilege, and leaves the control plane a 
 import contextlib
 import math
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 _CONTROL_AHEAD_BY = 15
@@ -71,14 +72,20 @@ def become_solver() -> None:
 
 
 def become_loader() -> None:
-    """Behind its switch, as solvers are. A drain starts dozens, which would starve busy switches."""
+    """For a loader's worker. It goes behind the switches, as solvers do, or a drain would starve busy ones."""
     os.nice(_NODES_BEHIND_BY)
 
 
-def become_compiler() -> None:
-    """Lets a loader that compiles also use the cores that nodes stay off.
+@contextlib.contextmanager
+def as_compiler() -> Iterator[None]:
+    """While a loader's worker compiles, it may also use the cores that nodes stay off.
 
     Its priority is not lowered further: edits wait for it with copies out of service, and bytecode keeps
     cores busy.
     """
-    os.sched_setaffinity(0, os.sched_getaffinity(0) | _kept_cores)
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores | _kept_cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)

@@ -11,8 +11,9 @@ from pathlib import Path
 
 import uvloop
 
-from tasuki.emulator.device import Device, LoaderSlots, P4RuntimeServer, use_one_heap
+from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
 from tasuki.emulator.hangs import dying_if_hung
+from tasuki.emulator.loader import Loader, own_loader
 from tasuki.emulator.node import FENCE_S
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric
@@ -36,7 +37,7 @@ def run_switch(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     boot: str | None = None,
-    loader_slots: LoaderSlots | None = None,
+    loader: Loader | None = None,
     disk: Path | None = None,
 ) -> None:
     """Runs a switch, which starts empty, until it is killed, hangs or is told to leave.
@@ -45,13 +46,13 @@ def run_switch(
 
     With `exact_timing` no batches are gathered, and links keep next to no unused capacity. The caller may
     name the `boot`, to tell this process from the node's earlier and later ones. It logs its registers in
-    the folder `disk`.
+    the folder `disk`. Without its machine's `loader`, it has one of its own.
     """
     if name not in fabric.switches:
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader_slots, disk))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader, disk))
 
 
 def run_endpoint(
@@ -62,12 +63,13 @@ def run_endpoint(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     boot: str | None = None,
+    loader: Loader | None = None,
     disk: Path | None = None,
 ) -> None:
     """Runs an endpoint. The options are those of `run_switch`."""
     if name not in fabric.endpoints:
         raise NotFoundError(f"The fabric has no endpoint named {name}.")
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, disk=disk))
+    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader, disk))
 
 
 @contextlib.asynccontextmanager
@@ -79,22 +81,22 @@ async def serving(
     fence_s: float = FENCE_S,
     exact_timing: bool = False,
     boot: str | None = None,
-    loader_slots: LoaderSlots | None = None,
+    loader: Loader | None = None,
     disk: Path | None = None,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
-    with contextlib.closing(
-        Device(
+    with contextlib.ExitStack() as stack:
+        device = Device(
             name,
             fabric,
             directory,
             fence_s=fence_s,
             exact_timing=exact_timing,
             boot=boot,
-            loader_slots=loader_slots,
+            loader=loader or stack.enter_context(own_loader()),
             disk=disk,
         )
-    ) as device:
+        stack.callback(device.close)
         await device.node.start(awaits_ports=True)
         async with P4RuntimeServer(device, directory).listening():
             yield device
@@ -127,7 +129,7 @@ async def _serve_for_ever(
     fence_s: float,
     exact_timing: bool,
     boot: str | None,
-    loader_slots: LoaderSlots | None = None,
+    loader: Loader | None = None,
     disk: Path | None = None,
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
@@ -138,7 +140,7 @@ async def _serve_for_ever(
         fence_s=fence_s,
         exact_timing=exact_timing,
         boot=boot,
-        loader_slots=loader_slots,
+        loader=loader,
         disk=disk,
     ) as device:
         with dying_if_hung(device.node.exclusive):

@@ -7,10 +7,10 @@ import signal
 import pytest
 
 from tasuki.emulator.device import loading
-from tasuki.emulator.device.worker import Loader
+from tasuki.emulator.loader import Loader, own_loader
 from tests.control.domain.rig import bank, nodes_in_this_process
 
-STEPS = [loading.stages_used, loading.segment_image, loading.bank_image, loading.fit_together]
+STEPS = [loading.segment_needs, loading.segment_image, loading.bank_image, loading.fit_together]
 
 
 @pytest.fixture
@@ -33,16 +33,15 @@ async def test_a_switch_recovers_from_the_loss_of_its_loader_at_every_step(
 ):
     run, unharmed = Loader.run, set(STEPS)
 
-    def run_failing_once(loader, work, *arguments):
+    def run_failing_once(loader, segment, work, *arguments):
         if work not in unharmed:
-            return run(loader, work, *arguments)
+            return run(loader, segment, work, *arguments)
         unharmed.remove(work)
         if can_fork:
-            return run(loader, die)
-        loader._dismiss()
-        with pytest.MonkeyPatch.context() as patch:
+            return run(loader, segment, die)
+        with pytest.MonkeyPatch.context() as patch, own_loader() as not_yet_started:
             patch.setattr(os, "fork", no_memory)
-            return run(loader, work, *arguments)
+            return run(not_yet_started, segment, work, *arguments)
 
     monkeypatch.setattr(Loader, "run", run_failing_once)
     await leader.deploy(1, bank(11), hosts.address)

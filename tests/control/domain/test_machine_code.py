@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.emulator.device import compiling
-from tasuki.emulator.device.worker import Loader
+from tasuki.emulator.device import compiling, loading
+from tasuki.emulator.loader import Loader
 from tasuki.forwarding import Phase, Pipeline, Run
 from tasuki.rollout.model.generation_records import Wait
 from tasuki.rollout.routing import generations
@@ -27,9 +27,9 @@ async def rig():
 def compiler_may_end(monkeypatch):
     run, may_end = Loader.run, threading.Event()
 
-    def run_late(loader, work, *arguments):
-        if work is not compiling._machine_code:
-            return run(loader, work, *arguments)
+    def run_late(loader, name, work, *arguments):
+        if work is not loading.machine_code:
+            return run(loader, name, work, *arguments)
         may_end.wait()
         raise OSError("The compiler gave up.")
 

@@ -8,9 +8,16 @@ from structlog.testing import capture_logs
 from tasuki import p4
 from tasuki.emulator.device.compiling import BUSY_SEGMENT_RUNS, BackgroundCompiler
 from tasuki.emulator.engine import Segment
+from tasuki.emulator.loader import own_loader
 from tests.support.programs import samples
 
 pytestmark = pytest.mark.timeout(120)
+
+
+@pytest.fixture
+def compiler():
+    with own_loader() as loader:
+        yield BackgroundCompiler(loader)
 
 
 def counting_runner():
@@ -23,8 +30,8 @@ def counting_runner():
     return segment, segment.bind(segment.load_bank(p4.Entries()))
 
 
-def test_a_busy_segment_goes_over_to_machine_code_in_mid_count_and_an_idle_one_is_never_compiled():
-    (idle, _), (busy, runner), compiler = counting_runner(), counting_runner(), BackgroundCompiler()
+def test_a_busy_segment_goes_over_to_machine_code_in_mid_count_and_an_idle_one_is_never_compiled(compiler):
+    (idle, _), (busy, runner) = counting_runner(), counting_runner()
     compiler.start({"idle": idle, "busy": busy})
     assert not compiler.is_worth_awaiting("busy")
     counts, installed = [], False
@@ -38,19 +45,18 @@ def test_a_busy_segment_goes_over_to_machine_code_in_mid_count_and_an_idle_one_i
     assert not idle.machine_code.installed
 
 
-def test_a_long_segment_is_compiled_before_it_has_traffic():
+def test_a_long_segment_is_compiled_before_it_has_traffic(compiler):
     segment = Segment(samples.running(*[p4.Assign(samples.OUT, p4.op("+", samples.OUT, 1))] * 1000))
-    compiler = BackgroundCompiler()
     compiler.start({"long": segment})
     while compiler.is_worth_awaiting("long"):
         time.sleep(0.01)
     assert segment.machine_code.installed
 
 
-def test_a_segment_that_cannot_be_compiled_goes_on_as_bytecode():
+def test_a_segment_that_cannot_be_compiled_goes_on_as_bytecode(compiler):
     segment = Segment(samples.running(*[p4.Assign(samples.OUT, p4.op("+", samples.OUT, 1))] * 15_000))
     with capture_logs() as logs:
-        BackgroundCompiler().start({"huge": segment})
+        compiler.start({"huge": segment})
         while not logs:
             time.sleep(0.01)
     assert logs[0]["event"] == "segment stays bytecode"

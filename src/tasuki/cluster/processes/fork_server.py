@@ -1,7 +1,8 @@
 """The parent of every process of a cluster on this machine.
 
 It imports the emulator and reads the fabric once, so a node starts in milliseconds and shares those
-pages with all the others. It has one thread and no event loop, which makes it safe to fork.
+pages with all the others. It has one thread and no event loop, which makes it safe to fork. It also starts
+the switches' loader, whenever one of them asks and none runs.
 
 Each child leads a process group, which is ended when the child ends: no solver outlives its
 orchestrator, and no temporary file either. When standard input closes, because the supervisor stopped
@@ -20,7 +21,7 @@ import time
 import traceback
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 
@@ -36,6 +37,11 @@ from tasuki.cluster.processes.messages import (
 from tasuki.cluster.processes.roles import NodeRunner
 from tasuki.cluster.state import StateFolder
 
+if TYPE_CHECKING:
+    from tasuki.emulator.loader import LoaderService
+
+_LOADER = "+loader"
+"""No node can have this name. The supervisor is told nothing of the loader."""
 _GRACE_S = 2.0
 _NODES_GRACE_S = 120.0
 """Nodes write their registers to the disk as they end. They are killed only if none ends for this long."""
@@ -53,6 +59,7 @@ class ForkServer:
         self._names: dict[int, str] = {}
         self._node_names: set[str] = set()
         self._temporary_folders: dict[str, str] = {}
+        self._has_a_loader = False
         self._pid = os.getpid()
         self._nodes_behind_by = priorities.go_before_nodes()
         self._signalled, self._wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -81,7 +88,11 @@ class ForkServer:
     def _serve_until_closed(self) -> None:
         unfinished = b""
         while True:
-            if 0 in select.select([0, self._signalled], [], [])[0]:
+            service = None if self._has_a_loader else self._nodes.loader_service
+            ready = select.select([0, self._signalled, *filter(None, [service])], [], [])[0]
+            if service and service in ready:
+                self._start_loader(service)
+            if 0 in ready:
                 if not (received := os.read(0, 4096)):
                     return
                 *lines, unfinished = (unfinished + received).split(b"\n")
@@ -109,6 +120,26 @@ class ForkServer:
             os.setpgid(pid, pid)
         self._names[pid] = request.name
         _tell(Started(request.name, pid))
+
+    def _start_loader(self, service: "LoaderService") -> None:
+        gc.freeze()
+        try:
+            pid = os.fork()
+        except OSError:
+            service.turn_one_away()
+            return
+        if pid == 0:
+            try:
+                self._detach(_LOADER)
+                priorities.become_node(self._nodes_behind_by)
+                service.serve()
+            except BaseException:
+                traceback.print_exc()
+            finally:
+                os._exit(0)
+        with suppress(OSError):
+            os.setpgid(pid, pid)
+        self._names[pid], self._has_a_loader = _LOADER, True
 
     def _live_as(self, request: Spawn) -> NoReturn:
         code = 1
@@ -155,7 +186,9 @@ class ForkServer:
                 if name := self._names.pop(ended.si_pid, None):
                     _end_group(ended.si_pid)
                 _, status = os.waitpid(ended.si_pid, 0)
-                if name:
+                if name == _LOADER:
+                    self._has_a_loader = False
+                elif name:
                     self._clear_up_after(name)
                     _tell(Exited(name, os.waitstatus_to_exitcode(status)))
         except ChildProcessError:

@@ -17,7 +17,7 @@ from tasuki.fabric import load_fabric
 from tasuki.logs import configure_logging
 
 if TYPE_CHECKING:
-    from tasuki.emulator import LoaderSlots
+    from tasuki.emulator.loader import LoaderService
 
 
 class NodeRunner:
@@ -26,26 +26,24 @@ class NodeRunner:
     def __init__(self, state: StateFolder) -> None:
         self._state = state
         self._read_at_ns = 0
-        self._slots: LoaderSlots | None = None
+        self.loader_service: LoaderService | None = None
         self._runs: dict[str, Callable[..., None]] = {}
 
     def prepare(self) -> None:
         written_at_ns = self._state.blueprint_file.stat().st_mtime_ns
         if written_at_ns == self._read_at_ns:
             return
-        from tasuki.emulator import LoaderSlots, loaders_that_fit, run_endpoint, run_switch
+        from tasuki.emulator import run_endpoint, run_switch
+        from tasuki.emulator.loader import Limits, LoaderService, workers_that_fit
 
         blueprint = Blueprint.read(self._state.blueprint_file)
         fabric, directory = load_fabric(blueprint.fabric), blueprint.directory(self._state)
         _ = fabric.neighbours, fabric.capacity_mbps  # cached once here, and not in every node
         nodes_by_machine = Counter(node.machine for node in directory.nodes.values())
-        slots = self._slots = self._slots or LoaderSlots(
-            loaders_that_fit(max(nodes_by_machine.values(), default=0))
-        )
+        limits = Limits(most_workers=workers_that_fit(max(nodes_by_machine.values(), default=0)))
+        service = self.loader_service = self.loader_service or LoaderService(limits)
         for name in directory.nodes:
-            run: Callable[..., None] = (
-                partial(run_switch, loader_slots=slots) if name in fabric.switches else run_endpoint
-            )
+            run = partial(run_switch if name in fabric.switches else run_endpoint, loader=service.loader)
             self._runs[name] = partial(run, name, fabric, directory, exact_timing=blueprint.exact_timing)
         self._read_at_ns = written_at_ns
 

@@ -13,17 +13,15 @@ from collections.abc import Mapping
 
 import structlog
 
-from tasuki import priorities
 from tasuki.emulator import engine
-from tasuki.emulator.device.worker import Loader
+from tasuki.emulator.device import loading
+from tasuki.emulator.loader import Loader
 from tasuki.errors import TasukiError
 
 # Shorter bytecode carries over a million packets a second on one core.
 LONG_SEGMENT_INSTRUCTIONS = 2000
-# By then the interpreter has lost about the time that a fork and its compiling take.
+# By then the interpreter has lost about the time that compiling takes.
 BUSY_SEGMENT_RUNS = 20_000
-# Long enough that one fork serves all of a pipeline's segments.
-_LINGER_S = 0.2
 # Less than a leader gives a generation to become ready.
 AWAITED_FOR_S = 20.0
 
@@ -31,10 +29,10 @@ log = structlog.get_logger()
 
 
 class BackgroundCompiler:
-    """Compiles segments in a fork of its own, so that it neither grows the switch nor delays a bank."""
+    """Has segments compiled from a thread of its own, so that no bank waits for that."""
 
-    def __init__(self) -> None:
-        self._loader = Loader(_LINGER_S)
+    def __init__(self, loader: Loader) -> None:
+        self._loader = loader
         self._uncompiled: dict[str, engine.RunningSegment] = {}
         self._awaited: set[str] = set()
         self._started_at = 0.0
@@ -69,7 +67,8 @@ class BackgroundCompiler:
                 return
             started = time.monotonic()
             try:
-                segment.machine_code.install(self._loader.run(_machine_code, segment.image))
+                code = self._loader.run(name, loading.machine_code, segment.image.compiled)
+                segment.machine_code.install(code)
             except (TasukiError, OSError) as error:
                 log.warning("segment stays bytecode", segment=name, reason=str(error))
             else:
@@ -81,9 +80,3 @@ class BackgroundCompiler:
 
 def _length(segment: engine.RunningSegment) -> int:
     return len(segment.image.compiled.code)
-
-
-def _machine_code(image: engine.SegmentImage) -> bytes:
-    """Runs in the fork."""
-    priorities.become_compiler()
-    return engine.translate(image.compiled)

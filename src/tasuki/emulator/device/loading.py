@@ -1,62 +1,42 @@
-"""The work of a switch's `Loader`, which is all that needs a parsed program: documents in, images out.
+"""What a switch has its machine's loader do, which is all that needs a parsed program.
 
-The loader recomputes every cost, and trusts none that it is sent. Its caches last only as long as it does.
+Documents go in, and costs and images come out. Every cost is worked out here, and none that is sent is trusted.
 """
 
 import functools
-import weakref
 from array import array
-from collections.abc import Mapping
 from dataclasses import replace
 
-from tasuki import p4
+from tasuki import p4, priorities
 from tasuki.emulator import engine
-from tasuki.emulator.device.worker import WithWords
+from tasuki.emulator.engine.codegen.program import Compiled
+from tasuki.emulator.engine.row_format import RowFormat
+from tasuki.emulator.loader import KEPT_PROGRAMS, WithWords
 from tasuki.entries import banks
-from tasuki.errors import InputError
-from tasuki.fabric import StageUse, SwitchModel, layout_faults, needs_of, overuse, stage_use
-from tasuki.forwarding import Pipeline
+from tasuki.fabric import Needs, needs_of
 
-# A loader that is never idle for long must not keep all that it ever saw.
-_MOST_PROGRAMS = 32
-
-held_images: weakref.WeakValueDictionary[bytes, engine.SegmentImage] = weakref.WeakValueDictionary()
-"""The images that the switch runs, by program. A loader inherits them, and need not compile them again."""
-
-_program = functools.lru_cache(_MOST_PROGRAMS)(p4.load_segment)
+_program = functools.lru_cache(KEPT_PROGRAMS)(p4.load_segment)
 
 
-@functools.lru_cache(_MOST_PROGRAMS)
-def _compiler(program: bytes) -> engine.Compiler:
-    return engine.Compiler(_program(program), held_images.get(program))
-
-
-def stages_used(
-    pipeline: Pipeline, programs: Mapping[str, bytes], model: SwitchModel
-) -> tuple[StageUse, ...]:
-    """`programs` are by segment. Raises `InputError` with every limit that the pipeline breaks."""
-    placed, faults = [], []
-    for segment in pipeline.segments:
-        needs = needs_of(_program(programs[segment.id]))
-        placed.append((segment.layout, needs))
-        faults += [f"in segment {segment.id}, {fault}" for fault in layout_faults(needs, segment.layout)]
-    stages = () if faults else stage_use(placed)
-    faults += overuse(model, stages)
-    if programs and not model.stages:
-        faults.append("this switch only forwards")
-    if faults:
-        raise InputError(f"Pipeline {pipeline.number} does not fit: {'; '.join(faults)}.")
-    return stages
+def segment_needs(program: bytes) -> Needs:
+    return needs_of(_program(program))
 
 
 def segment_image(program: bytes) -> engine.SegmentImage:
-    return _compiler(program).image
+    return engine.Compiler(_program(program)).image
 
 
-def bank_image(program: bytes, bank: bytes) -> WithWords[engine.BankImage]:
-    image = _compiler(program).bank_image(banks.load_bank(bank, _program(program)))
+def bank_image(program: bytes, formats: tuple[RowFormat, ...], bank: bytes) -> WithWords[engine.BankImage]:
+    """`formats` are those of the switch's image, so the program need not be compiled again."""
+    parsed = _program(program)
+    image = engine.image_of_bank(parsed, formats, banks.load_bank(bank, parsed))
     return WithWords(replace(image, words=array("Q")), len(image.words), image.words)
 
 
 def fit_together(program: bytes, bank: bytes, other: bytes) -> bool:
     return banks.fit_together(_program(program), bank, other)
+
+
+def machine_code(compiled: Compiled) -> bytes:
+    with priorities.as_compiler():
+        return engine.translate(compiled)

@@ -23,7 +23,6 @@ from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.last_counts import LastingCounts
 from tasuki.emulator.device.left_file import LeftFile
-from tasuki.emulator.device.loader_slots import LoaderSlots
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import (
@@ -34,8 +33,9 @@ from tasuki.emulator.device.routes import (
     routes_after,
 )
 from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, check_pipeline, compile_pipeline
-from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
+from tasuki.emulator.device.worker import OneAtATime, in_worker
 from tasuki.emulator.engine import set_clock_origin
+from tasuki.emulator.loader import Loader
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.emulator.node.cpu_ports import Bequest, SavedSenders
 from tasuki.emulator.node.queue_log import Boots
@@ -48,8 +48,6 @@ from tasuki.wire.directory import Address, Directory, NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
 from tasuki.wire.socket_keeper import leave_content, share_file, take_content
 
-# How long after an outage the loader waits for the banks. In a drain they come seconds later.
-_LINGER_S = 6.0
 _LOOK_FOR_CODE_EVERY_S = 0.05
 
 log = structlog.get_logger()
@@ -66,8 +64,8 @@ class Device:
         *,
         fence_s: float,
         exact_timing: bool,
+        loader: Loader,
         boot: str | None = None,
-        loader_slots: LoaderSlots | None = None,
         disk: Path | None = None,
     ) -> None:
         self.name = name
@@ -97,9 +95,8 @@ class Device:
         self.replicas = Replicas(self.node)
         self._digests = DigestCollector(self.node)
         self._model = fabric.switches[name].model if name in fabric.switches else None
-        outage_s = self._model.reprogram_ms / 1000 if self._model else 0
-        self._loader = Loader(_LINGER_S + outage_s, slots=loader_slots)
-        self._compiler = BackgroundCompiler()
+        self._loader = loader
+        self._compiler = BackgroundCompiler(loader)
         self._neighbours = fabric.neighbours[name]
         self._sequence, self._booted_s = 0, time.monotonic()
         self._keeper = None if self._model else machine

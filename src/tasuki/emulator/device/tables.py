@@ -1,7 +1,8 @@
 """A switch's segments and banks, and the checks that they fit.
 
 This code creates new values and mutates none, so it can run beside the packet loop. A switch keeps each
-program and bank as the document that it was sent, and leaves parsing to its `Loader`.
+program and bank as the document that it was sent, and leaves parsing to its machine's `Loader`. It holds
+what that finds against its own limits.
 """
 
 from collections import defaultdict
@@ -13,9 +14,9 @@ from typing import cast
 from tasuki.digests import digest
 from tasuki.emulator import engine
 from tasuki.emulator.device import loading
-from tasuki.emulator.device.worker import Loader
+from tasuki.emulator.loader import Loader
 from tasuki.errors import InputError, NotFoundError
-from tasuki.fabric import StageUse, SwitchModel
+from tasuki.fabric import Needs, StageUse, SwitchModel, layout_faults, overuse, stage_use
 from tasuki.forwarding import Binding, Pipeline
 from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig
 
@@ -23,6 +24,7 @@ from tasuki.wire.p4runtime.externs import BankKey, Change, DeviceConfig
 @dataclass(frozen=True, slots=True)
 class HeldSegment:
     program: bytes
+    needs: Needs
     engine: engine.RunningSegment
 
 
@@ -34,13 +36,14 @@ class HeldBank:
 
 @dataclass(frozen=True, slots=True)
 class FittingPipeline:
-    """A pipeline that has passed the switch's checks. `programs` are by segment.
+    """A pipeline that has passed the switch's checks. `programs` and `needs` are by segment.
 
     Segments that the switch has compiled for its last pipeline are `restarted` from the same code.
     """
 
     pipeline: Pipeline
     programs: Mapping[str, bytes]
+    needs: Mapping[str, Needs]
     stages: tuple[StageUse, ...]
     restarted: Mapping[str, engine.RunningSegment]
 
@@ -71,7 +74,7 @@ class Tables:
             if len(held) > 2:
                 raise InputError(f"Segment {segment} would have {len(held)} banks, and may have two.")
             if len(held) == 2 and not loader.run(
-                loading.fit_together, self.segments[segment].program, held[0], held[1]
+                segment, loading.fit_together, self.segments[segment].program, held[0], held[1]
             ):
                 raise InputError(f"The two banks of segment {segment} do not fit its tables together.")
         return replace(self, banks=banks)
@@ -91,7 +94,8 @@ class Tables:
         if digest(content) != key.digest:
             raise InputError(f"A bank of segment {key.segment} does not have the digest {key.digest}.")
         segment = self.segments[key.segment]
-        image = loader.run(loading.bank_image, segment.program, content)
+        formats = segment.engine.image.formats
+        image = loader.run(key.segment, loading.bank_image, segment.program, formats, content)
         return HeldBank(content, image.result.bank_in(cast(mmap, image.words), image.count))
 
 
@@ -103,19 +107,38 @@ def check_pipeline(config: DeviceConfig, model: SwitchModel, held: Tables, loade
         if segment.id in programs:
             raise InputError(f"The pipeline has segment {segment.id} twice.")
         programs[segment.id] = known.get(segment.program) or _brought_program(segment.program, config)
-    stages = loader.run(loading.stages_used, config.pipeline, programs, model) if programs else ()
-    staying = (name for name, each in held.segments.items() if programs.get(name) == each.program)
-    restarted = {name: held.segments[name].engine.restarted() for name in staying}
-    return FittingPipeline(config.pipeline, programs, stages, restarted)
+    staying = {name: each for name, each in held.segments.items() if programs.get(name) == each.program}
+    needs = {
+        name: staying[name].needs if name in staying else loader.run(name, loading.segment_needs, program)
+        for name, program in programs.items()
+    }
+    stages = _stages_used(config.pipeline, needs, model) if programs else ()
+    restarted = {name: each.engine.restarted() for name, each in staying.items()}
+    return FittingPipeline(config.pipeline, programs, needs, stages, restarted)
+
+
+def _stages_used(pipeline: Pipeline, needs: Mapping[str, Needs], model: SwitchModel) -> tuple[StageUse, ...]:
+    faults = [
+        f"in segment {segment.id}, {fault}"
+        for segment in pipeline.segments
+        for fault in layout_faults(needs[segment.id], segment.layout)
+    ]
+    stages = () if faults else stage_use((each.layout, needs[each.id]) for each in pipeline.segments)
+    faults += overuse(model, stages)
+    if not model.stages:
+        faults.append("this switch only forwards")
+    if faults:
+        raise InputError(f"Pipeline {pipeline.number} does not fit: {'; '.join(faults)}.")
+    return stages
 
 
 def compile_pipeline(fitting: FittingPipeline, loader: Loader) -> Tables:
     segments = {}
     for name, program in fitting.programs.items():
         running = fitting.restarted.get(name) or engine.RunningSegment(
-            loader.run(loading.segment_image, program)
+            loader.run(name, loading.segment_image, program)
         )
-        segments[name], loading.held_images[program] = HeldSegment(program, running), running.image
+        segments[name] = HeldSegment(program, fitting.needs[name], running)
     return Tables(fitting.pipeline, fitting.stages, segments)
 
 

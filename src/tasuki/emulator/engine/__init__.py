@@ -52,6 +52,7 @@ from tasuki.emulator.engine.segment import (
     RunningSegment,
     Segment,
     SegmentImage,
+    image_of_bank,
 )
 
 __all__ = [
@@ -72,6 +73,7 @@ __all__ = [
     "count_ticks",
     "fingerprint",
     "give_ring_a_witness",
+    "image_of_bank",
     "listening_socket",
     "make_packets",
     "note_progress",

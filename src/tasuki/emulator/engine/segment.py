@@ -122,26 +122,24 @@ class BankImage:
 
 
 class Compiler:
-    """Makes the images of one program. They can be sent to another process.
+    """Makes the images of one program. They can be sent to another process."""
 
-    If it is given the program's existing `image`, it makes only the images of banks.
-    """
-
-    def __init__(
-        self, program: Program, image: SegmentImage | None = None, *, is_on_trial: bool = False
-    ) -> None:
-        self._tables = program.tables()
-        if image is None:
-            compiled, formats = compile_program(program, is_on_trial=is_on_trial)
-            direct = {f.name: str(self._tables[f.name].direct_counter) for f in formats if f.has_counter}
-            image = SegmentImage(compiled, program.arrays, direct, formats)
-        self.image = image
+    def __init__(self, program: Program, *, is_on_trial: bool = False) -> None:
+        self._program, tables = program, program.tables()
+        compiled, formats = compile_program(program, is_on_trial=is_on_trial)
+        direct = {f.name: str(tables[f.name].direct_counter) for f in formats if f.has_counter}
+        self.image = SegmentImage(compiled, program.arrays, direct, formats)
 
     def bank_image(self, entries: Entries) -> BankImage:
-        presets = {name: presets_of(values) for name, values in entries.presets.items()}
-        rates = (name for name in self._tables if name.startswith(RATES_PREFIX))
-        bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}
-        return BankImage(*lay_out(self.image.formats, self._tables, entries), presets, bucket_cells)
+        return image_of_bank(self._program, self.image.formats, entries)
+
+
+def image_of_bank(program: Program, formats: tuple[RowFormat, ...], entries: Entries) -> BankImage:
+    """Lay entries out for the image of a program that has these `formats`."""
+    presets = {name: presets_of(values) for name, values in entries.presets.items()}
+    rates = (name for name in program.tables() if name.startswith(RATES_PREFIX))
+    bucket_cells = {name: cells_by_row(entries.of(name).rows) for name in rates}
+    return BankImage(*lay_out(formats, program.tables(), entries), presets, bucket_cells)
 
 
 class RunningSegment:
