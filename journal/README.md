@@ -132,7 +132,8 @@ One that is *superseded in part* says at its top by what.
 
 - [Running segments fast](decisions/packet-engine.md)
 - [Machine code for segments, and lookups in full tables](decisions/machine-code.md)
-- [A machine has only as many loaders as its spare memory holds](decisions/loaders-share-the-memory.md)
+- [A machine has only as many loaders as its spare memory holds](decisions/loaders-share-the-memory.md), *superseded in part*
+- [One loader for a machine](decisions/one-loader-for-a-machine.md)
 - [Machine code for 16 packets at once, without LLVM](decisions/sixteen-lanes.md)
 - [Indexes for up to a million rows, searched for 16 keys at once](decisions/indexes-for-many-lanes.md)
 - [Bounding the work for one packet, and ending a switch that hangs](decisions/work-for-one-packet.md)

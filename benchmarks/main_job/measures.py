@@ -48,7 +48,7 @@ def _leaders_counters(client: Client) -> Costs:
 
 
 def processor_s_by_role(cluster: RunningCluster) -> dict[str, float]:
-    """The children of a role, such as an orchestrator's workers and a switch's loaders, are `role+`."""
+    """The children of a role, such as an orchestrator's workers, are `role+`. `switch+` is the loader."""
     own_s, reaped_s, children = dict[int, float](), dict[int, float](), defaultdict[int, list[int]](list)
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with suppress(OSError):  # The process has just ended.
@@ -61,10 +61,13 @@ def processor_s_by_role(cluster: RunningCluster) -> dict[str, float]:
         return reaped_s[pid] + sum(own_s[child] + descendants_s(child) for child in children[pid])
 
     used_s: dict[str, float] = defaultdict(float)
-    for process in cluster.processes().values():
-        if process.pid in own_s:
-            used_s[process.role] += own_s[process.pid]
-            used_s[f"{process.role}+"] += descendants_s(process.pid)
+    roles = {process.pid: process.role for process in cluster.processes().values()}
+    for pid in roles.keys() & own_s.keys():
+        used_s[roles[pid]] += own_s[pid]
+        used_s[f"{roles[pid]}+"] += descendants_s(pid)
+    for fork_server in [pid for pid, own in children.items() if "switch" in map(roles.get, own)]:
+        loaders = set(children[fork_server]) - roles.keys()
+        used_s["switch+"] += reaped_s[fork_server] + sum(own_s[pid] + descendants_s(pid) for pid in loaders)
     return used_s
 
 

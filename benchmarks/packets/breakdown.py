@@ -35,7 +35,14 @@ class Sample(NamedTuple):
 
 
 def sample(roles: Mapping[int, str]) -> Sample:
-    """Read the threads of these processes, and of their children, whose role is `role+`."""
+    """Read the threads of these processes, and of their children, whose role is `role+`.
+
+    The switches' loader is a child of their fork server.
+    """
+    if switch := next((pid for pid, role in roles.items() if role == "switch"), None):
+        with suppress(OSError):
+            fork_server = int(Path(f"/proc/{switch}/stat").read_text().rpartition(")")[2].split()[1])
+            roles = {**roles, fork_server: "fork server"}
     threads = dict(thread for pid, role in roles.items() for thread in _threads(pid, role, roles))
     waited_us = Path("/proc/pressure/io").read_text().split()[4].removeprefix("total=")
     stolen_ticks = Path("/proc/stat").read_text().split()[8]

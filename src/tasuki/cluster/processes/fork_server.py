@@ -40,7 +40,7 @@ from tasuki.cluster.state import StateFolder
 if TYPE_CHECKING:
     from tasuki.emulator.loader import LoaderService
 
-_LOADER = "+loader"
+_LOADER = "~loader"
 """No node can have this name. The supervisor is told nothing of the loader."""
 _GRACE_S = 2.0
 _NODES_GRACE_S = 120.0

@@ -1,8 +1,9 @@
 """Gives the switches' requests to workers, and keeps the results. It never opens a request or a result.
 
 Equal requests are one job, whose result all of them get, and later ones too for a while. Usually there is a
-worker for each core. But **no job waits long for a worker**: after `longest_wait_s` it gets a new one, while
-memory allows. So a tenant's endless jobs take their share of the cores, and block nobody.
+worker for each core. But **the queue never stands still**: once no job has ended for `longest_stall_s`, each
+waiting job gets a new worker, while memory allows. So a tenant's endless jobs take their share of the
+cores, and block nobody.
 """
 
 import contextlib
@@ -38,14 +39,14 @@ def workers_that_fit(nodes: int) -> int:
 class Limits:
     usual_workers: int = field(default_factory=priorities.available_cores)
     most_workers: int = _FEWEST_WORKERS
-    longest_wait_s: float = 0.5
+    longest_stall_s: float = 0.5
     longest_job_s: float = 120.0
     """Its switch takes no other change meanwhile. With less, a large program would never load."""
     keep_s: float = 60.0
     """Results are kept for this long, and a loader with no work for this long ends."""
 
 
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class _Job:
     """`since_s` is when it came or, once it has a worker, when it began."""
 
@@ -70,6 +71,7 @@ class Dispatcher:
         self._busy: dict[Worker, _Job] = {}
         self._idle: list[Worker] = []
         self._ended: list[Worker] = []
+        self._last_outcome_s = 0.0
         self._selector = selectors.DefaultSelector()
         self._selector.register(requests, selectors.EVENT_READ)
 
@@ -111,7 +113,7 @@ class Dispatcher:
         except (EOFError, OSError):
             self._end(worker)
             return
-        job = self._busy.pop(worker)
+        job, self._last_outcome_s = self._busy.pop(worker), time.monotonic()
         self._finish(job, outcome)
         if Verdict.IS_A_RESULT in verdict and _charged_bytes(outcome) <= _CACHE_BYTES // 2:
             self._results[job.key] = outcome
@@ -121,7 +123,10 @@ class Dispatcher:
 
     def _begin_waiting_jobs(self) -> None:
         while self._waiting and (self._idle or self._may_add_a_worker()):
-            job = self._waiting.popleft()
+            # A segment's next step goes first, before its worker has forgotten the program.
+            parsed = {segment for worker in self._idle for segment in worker.segments}
+            job = next((each for each in self._waiting if each.segment in parsed), self._waiting[0])
+            self._waiting.remove(job)
             try:
                 worker = self._worker_for(job)
                 self._busy[worker], job.since_s = job, time.monotonic()
@@ -131,8 +136,9 @@ class Dispatcher:
 
     def _may_add_a_worker(self) -> bool:
         limits = self._limits
-        is_overdue = time.monotonic() >= self._waiting[0].since_s + limits.longest_wait_s
-        return len(self._busy) < (limits.most_workers if is_overdue else limits.usual_workers)
+        stalled_s = time.monotonic() - max(self._waiting[0].since_s, self._last_outcome_s)
+        is_stalled = stalled_s >= limits.longest_stall_s
+        return len(self._busy) < (limits.most_workers if is_stalled else limits.usual_workers)
 
     def _worker_for(self, job: _Job) -> Worker:
         """Prefer the worker that has parsed the job's segment, and then the one that has rested longest."""
