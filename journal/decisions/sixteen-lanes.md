@@ -61,3 +61,24 @@ did not, since its jumps compared only variables. A second measurement after the
 
 Keeping the scalar generator for small batches would mend their loss. It would also mean two generators and LLVM, so it was not kept.
 Code for a single lane exists for registers and for programs that make copies, and comes from the same arithmetic. Its speed was not measured.
+
+## Nearer the roofline on AVX2
+
+At 3 Mpps on an EPYC with AVX2 only, segments took 5.3 cores, and lookups 1.9 of them. A packet of `medium` meets 286 lookups, of 7.6 rows on average, and
+about 3,400 other instructions of bytecode.
+
+**The roofline.** With four 64-bit lanes in a vector and three vector operations a cycle, the arithmetic needs about 4,500 cycles for 16 packets, and the lookups 8,700. That is
+0.3 µs a packet at 2.8 GHz. Copying the packet through seven segments adds 0.2 to 0.3 µs. The measure was 1.8 µs.
+
+| change | its part, in ns a packet | |
+|---|---|---|
+| Rows whose words fit 32 bits are compared eight lanes to a vector, and a table with one mask applies it once. That is three tables in four. | lookups from 530 to 440 | Vector operations fell to a third, and the time by a sixth. |
+| A comparison that every way to a jump has already made is kept, and a store spares only lanes that can be waiting | machine code from 690 to 620 | |
+| No string instructions to clear a slot, and no reload of a frame that was just stored | about 20 | |
+
+Together, 1.82 and 1.76 µs became 1.71 and 1.67, with both builds sharing one core, in batches of 512. The parts are by `perf`, in single runs that differ by a tenth.
+
+I had expected lookups to halve. They are not bound by vector operations: each waits for the last one's result, and then for an indirect call, the table's head and a loop of unforeseen length.
+A lookup takes about 55 cycles whatever its width. More lanes would share that cost, but a segment's slots already fill the first cache. That was not tried.
+
+A hop that only forwards is at its roofline. Copying 260 bytes between cold rings takes 35 to 39 ns on one core, and 29 with stores that bypass the cache, which would make the next hop read from memory.

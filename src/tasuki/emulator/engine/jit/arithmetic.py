@@ -47,6 +47,8 @@ class Arithmetic:
         self._zero = width.constant(0)
         self._code: list[bytes] = []
         self._needs_mask = False
+        self.live_elsewhere = 0
+        """That of the block at hand. A store to any other slot need not spare the lanes that wait."""
         self._free = list(FREE_VECTORS)
         self._unstored: dict[int, int] = {}  # the register of each slot that has one, the oldest first
         self._operands: tuple[int, ...] = ()  # the slots of the instruction at hand
@@ -119,7 +121,7 @@ class Arithmetic:
 
     def _store(self, slot: int) -> None:
         self._free.append(register := self._unstored.pop(slot))
-        is_shared = bool(self._flow.bit(slot) & self._flow.live_between_blocks)
+        is_shared = bool(self._flow.bit(slot) & self.live_elsewhere)
         self._code.append((self.width.store_running if is_shared else self.width.store)(register, slot))
         self._needs_mask |= is_shared
 

@@ -37,6 +37,8 @@ class Block:
     exits: list[int]
     sources: list[int] = field(default_factory=list)
     live: int = 0
+    live_elsewhere: int = 0
+    """The slots in which a lane that waits at another block may have a value while this block runs."""
 
 
 class Flow:
@@ -54,14 +56,15 @@ class Flow:
         self._join_guards()
         self.blocks = self._find_blocks()
         self.reads, self.writes = [], []
-        for read, written in map(self._slots_of, self.code):
+        for read, written in map(self.slots_of, self.code):
             self.reads.append(self._set_of(read))
             self.writes.append(self._set_of(written))
         self._find_live_slots()
-        self.live_between_blocks = functools.reduce(
-            operator.or_, (block.live for block in self.blocks.values())
-        )
-        """The slots in which a lane that waits at some block may have a value."""
+        self._loops = [range(to, at + 1) for at, each in self.blocks.items() for to in each.exits if to <= at]
+        self._find_slots_of_waiting_lanes()
+
+    def is_in_a_loop(self, start: int) -> bool:
+        return any(start in loop for loop in self._loops)
 
     def constant(self, slot: int) -> int | None:
         if slot < FIRST_CONSTANT:
@@ -103,7 +106,7 @@ class Flow:
                     self.code[guard_at], self.code[at] = instruction, _NO_OPERATION
                     landings[at + 1] += instruction.address == at + 1
                     continue
-                if landings[at] or not {guard.a, guard.b}.isdisjoint(self._slots_of(instruction)[1]):
+                if landings[at] or not {guard.a, guard.b}.isdisjoint(self.slots_of(instruction)[1]):
                     guard_at = None
             if instruction.opcode in JUMPS and instruction.address > at + 1:
                 guard_at = at
@@ -147,7 +150,17 @@ class Flow:
                         block.live = live
                         stale.update(block.sources)
 
-    def _slots_of(self, instruction: Instruction) -> tuple[Sequence[int], Sequence[int]]:
+    def _find_slots_of_waiting_lanes(self) -> None:
+        """Blocks run by address. So outside loops, lanes wait only where an earlier block has sent them."""
+        anywhere = functools.reduce(operator.or_, (block.live for block in self.blocks.values()))
+        awaited: set[int] = set()
+        for start, block in self.blocks.items():
+            awaited.discard(start)
+            ahead = functools.reduce(operator.or_, (self.blocks[each].live for each in awaited), 0)
+            block.live_elsewhere = anywhere if self.is_in_a_loop(start) else ahead
+            awaited.update(address for address in block.exits if address > start)
+
+    def slots_of(self, instruction: Instruction) -> tuple[Sequence[int], Sequence[int]]:
         """Return the slots that an instruction reads and writes. A slot that it may write is in both."""
         opcode, _, d, a, b, _ = instruction
         match opcode:

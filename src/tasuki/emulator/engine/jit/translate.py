@@ -21,6 +21,7 @@ from tasuki.emulator.engine.bytecode import LIMIT, Opcode
 from tasuki.emulator.engine.codegen.program import Compiled
 from tasuki.emulator.engine.jit import x86
 from tasuki.emulator.engine.jit.arithmetic import ARITHMETIC, Arithmetic
+from tasuki.emulator.engine.jit.comparisons import Comparison, repeated_comparisons
 from tasuki.emulator.engine.jit.flow import JUMPS, Block, Flow
 from tasuki.emulator.engine.jit.widths import (
     CHOSEN,
@@ -84,11 +85,10 @@ class _Translator:
         self._one_lane = Arithmetic(self._flow, OneLane(self._out))
         # A program that makes copies is given one packet at a time, so all of it is treated as a zone.
         self._zone_edges = [0, self._flow.end] if compiled.fork_words else list(compiled.zones)
-        self._loops = [
-            range(to, at + 1) for at, each in self._blocks.items() for to in each.exits if to <= at
-        ]
         self._bypasses = self._find_bypasses()
-        self._stack: dict[int, Memory] = {}
+        self._repeated = repeated_comparisons(self._flow, lambda start: not self._edges_passed(start) % 2)
+        self._kept_comparisons = set(self._repeated.values())
+        self._stack: dict[int | Comparison, Memory] = {}
 
     def machine_code(self) -> bytes:
         out = self._out
@@ -114,15 +114,12 @@ class _Translator:
         """Return an odd number inside a zone."""
         return bisect_right(self._zone_edges, address)
 
-    def _is_in_a_loop(self, start: int) -> bool:
-        return any(start in loop for loop in self._loops)
-
     def _find_bypasses(self) -> dict[int, int]:
         """Map each block to where to skip if no lane waits there: past all blocks that only it leads to."""
         bypasses: dict[int, int] = {}
         for start, onward in reversed(list(itertools.pairwise(self._blocks))):
             # Within a loop, lanes may have been waiting at a later block since an earlier round.
-            is_in_a_loop = self._is_in_a_loop(start)
+            is_in_a_loop = self._flow.is_in_a_loop(start)
             while not is_in_a_loop and onward in bypasses and min(self._blocks[onward].sources) >= start:
                 onward = bypasses[onward]
             if not self._edges_passed(start) % 2:
@@ -161,8 +158,11 @@ class _Translator:
 
     # Any block
 
+    def _on_stack(self, name: int | Comparison) -> Memory:
+        return self._stack.setdefault(name, Memory(x86.RSP, len(self._stack) * WORD_BYTES))
+
     def _waiting(self, start: int) -> Memory:
-        return self._stack.setdefault(start, Memory(x86.RSP, len(self._stack) * WORD_BYTES))
+        return self._on_stack(start)
 
     def _send(self, lanes: int, start: int) -> None:
         """Move some running lanes, given in a register, to the set of lanes that wait at a block."""
@@ -172,6 +172,7 @@ class _Translator:
 
     def _body(self, block: Block, arithmetic: Arithmetic) -> None:
         flow, live = self._flow, self._flow.live_in(block)
+        arithmetic.live_elsewhere = block.live_elsewhere
         for place, address in enumerate(block.addresses):
             instruction = flow.code[address]
             if instruction.opcode not in ARITHMETIC:
@@ -195,13 +196,21 @@ class _Translator:
         """Emit the comparison for each exit but the last. Yield the exit, and which outcome leads there."""
         last = self._flow.code[block.addresses[-1]]
         for number, target in enumerate(block.exits[:-1]):
-            other = (
-                arithmetic.constant(number) if last.opcode is Opcode.SKIP else arithmetic.in_memory(last.b)
-            )
-            arithmetic.width.add_comparison(
-                arithmetic.in_memory(last.a), other, is_less=last.opcode is Opcode.JUMP_LESS
-            )
+            if last.opcode is Opcode.SKIP:
+                skipped = arithmetic.constant(number)
+                arithmetic.width.add_comparison(arithmetic.in_memory(last.a), skipped, is_less=False)
+            else:
+                self._compare(Comparison.of(last), block, arithmetic)
             yield target, last.opcode is not Opcode.JUMP_UNEQUAL
+
+    def _compare(self, comparison: Comparison, block: Block, arithmetic: Arithmetic) -> None:
+        if block.addresses.start in self._repeated:
+            self._out.add(integer(Integer.MOVE, CHOSEN, self._on_stack(comparison)))
+            return
+        a, b, is_less = comparison
+        arithmetic.width.add_comparison(arithmetic.in_memory(a), arithmetic.in_memory(b), is_less=is_less)
+        if comparison in self._kept_comparisons and arithmetic is self._all_lanes:
+            self._out.add(integer(Integer.MOVE_INTO_PLACE, CHOSEN, self._on_stack(comparison)))
 
     def _count_backward_jump(self, start: int, target: int) -> None:
         if self._edges_passed(start) != self._edges_passed(target):
@@ -216,7 +225,7 @@ class _Translator:
         out.place(start)
         if start in self._stack or max(block.sources, default=-1) >= start:
             out.add(integer(Integer.OR, RUNNING, self._waiting(start)))
-            if self._is_in_a_loop(start):
+            if self._flow.is_in_a_loop(start):
                 out.add(with_number(WithNumber.MOVE, self._waiting(start), 0))
         opcodes = {self._flow.code[address].opcode for address in block.addresses}
         if bypass - start > _SHORT_BLOCK_INSTRUCTIONS or opcodes - _DONE_IN_PLACE:

@@ -23,8 +23,9 @@ Place = int | Memory
 
 
 class Integer(enum.Enum):
-    """Opcodes that take a register and a place. Any result goes to the register, but for the first."""
+    """Opcodes that take a register and a place. Any result goes to the register, but for the first two."""
 
+    MOVE_INTO_PLACE = b"\x89"
     OR_INTO_PLACE = b"\x09"
     OR = b"\x0b"
     AND = b"\x23"

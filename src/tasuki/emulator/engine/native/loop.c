@@ -418,12 +418,13 @@ static size_t gather_run(Loop *self, Batch *batch, Rule *rule, u32 tag, Label la
             charge_time(self, gathered, rule, started_at, frame.length);
             continue;
         }
-        const size_t lane = gathered->count++;
+        const size_t lane = gathered->count++; /* Its fields are stored one by one, as an origin's are. */
         gathered->revision = revision;
         gathered->bytes += frame.length;
         gathered->excess_count += label.excess != 0;
         gathered->packets[lane].port = rule->in_port;
-        gathered->packets[lane].frame = gathered->came[lane] = frame;
+        gathered->packets[lane].frame.bytes = gathered->came[lane].bytes = frame.bytes;
+        gathered->packets[lane].frame.length = gathered->came[lane].length = frame.length;
         Label *kept = &gathered->labels[lane];
         kept->excess = label.excess, kept->revision = revision;
         kept->mark.lane = label.mark.lane, kept->mark.number = label.mark.number;

@@ -16,6 +16,8 @@ void choose_engine(u32 most_vector_bits) {
     (void)most_vector_bits;
 }
 
+/* GCC would clear each slot with a string instruction, which is slow to start. */
+WITH_WIDEST_VECTORS __attribute__((optimize("no-tree-loop-distribute-patterns")))
 static void run_packets(Machine *self, Packet *packets, size_t count, u64 now_us) {
     Workspace *workspace = self->workspace.buf;
     Slot *slots = workspace->slots;

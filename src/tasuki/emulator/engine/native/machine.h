@@ -55,7 +55,9 @@ typedef struct {
     const u64 *rows, *index, *summarised;
     u32 row_count, parts, row_words;
     u16 kind, masked_words, key_words, data_words;
+    bool has_one_mask;
     Rows *written;
+    const u32 *half_rows; /* See `copy_half_rows`. It is NULL for most kinds of table. */
     const u64 *revision, *ends; /* `ends` has, for each row in the bank, the first revision that does not meet it. */
 } Table;
 
@@ -127,6 +129,7 @@ struct Machine {
     Py_buffer code, zones, workspace, bank, *region_buffers;
     MachineCode *machine_code;
     Table *tables;
+    u32 *half_rows; /* those of all its tables */
     Region *regions;
     u16 variable_count; /* this many slots are zeroed for each packet */
     size_t table_count, region_count;
@@ -173,6 +176,14 @@ void machine_run_copy(Machine *, Packet *);
 
 /* False means that the bank holds no such table. */
 bool open_table(Table *, Bank, u64 number, Shape);
+
+/* Returns how many halves of words `copy_half_rows` needs for a table, or 0 if the table cannot have them. */
+size_t count_half_rows(const Table *);
+/* Copies a few rows whose words all fit 32 bits, so that a vector compares twice as many keys.
+ *
+ * First come a mask and the data of a miss. Then come the rows from the last to the first: each has its mask, unless
+ * the table `has_one_mask`, and then its value and its data. */
+void copy_half_rows(Table *, u32 *halves);
 
 /* Given the number and the data of each lane's best row in the bank, replaces the data where a written row wins. */
 void find_written(const Table *, const Slot *key, u32 lanes, const u32 *numbers, const u64 **data);

@@ -89,6 +89,17 @@ static bool open_tables(Machine *self, PyObject *shapes) {
         if (!open_table(&self->tables[i], bank_of(self), i, shape))
             return PyErr_Format(PyExc_ValueError, "table %zu must lie inside the bank", i);
     }
+    size_t count = 0;
+    for (size_t i = 0; i < self->table_count; i++)
+        count += count_half_rows(&self->tables[i]);
+    u32 *halves = self->half_rows = PyMem_Calloc(count, sizeof *halves);
+    if (!halves)
+        return PyErr_NoMemory();
+    for (Table *table = self->tables; table < self->tables + self->table_count; table++)
+        if ((count = count_half_rows(table))) {
+            copy_half_rows(table, halves);
+            halves += count;
+        }
     return true;
 }
 
@@ -130,6 +141,7 @@ static void machine_dealloc(Machine *self) {
     PyMem_Free(self->region_buffers);
     PyMem_Free(self->regions);
     PyMem_Free(self->tables);
+    PyMem_Free(self->half_rows);
     PyBuffer_Release(&self->code);
     PyBuffer_Release(&self->zones);
     PyBuffer_Release(&self->workspace);

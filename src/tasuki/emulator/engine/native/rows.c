@@ -347,6 +347,7 @@ bool use_rows(Table *table, Rows *rows, const u64 *revision) {
         table->data_words != shape->data_words || table->row_count != shape->row_count)
         return PyErr_Format(PyExc_ValueError, "the rows must have the table's shape");
     table->ends = rows->ends;
+    table->half_rows = NULL;
     Py_XSETREF(table->written, (Rows *)Py_NewRef(rows));
     table->revision = revision;
     return true;

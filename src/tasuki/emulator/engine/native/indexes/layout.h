@@ -18,7 +18,7 @@ enum {
     BLOCKS,    /* Blocks of rows, in the order of their first rows. */
     SUMMARIES, /* Blocks whose members are blocks of rows, each named by its line after the last summary. */
 };
-enum { MOST_ROWS_SCANNED = 32 };
+enum { MOST_ROWS_SCANNED = 32, MOST_DATA_SCANNED = 3 };
 
 /* Rows that share their masks form a group, which has a hash table. Its buckets are one cache line each, and fill
  * from the front. An entry has the row's number in its low bits, and bits of the hash above. */
@@ -72,6 +72,10 @@ static inline const FilterBlock *block_after(const FilterBlock *block) {
 /* The row after the last stands for a miss, and matches any key. */
 static inline const u64 *row_of(const Table *table, u64 number) {
     return table->rows + number * table->row_words;
+}
+
+static inline bool has_narrow_key(const Table *table) {
+    return table->masked_words == 1 && table->key_words == 1;
 }
 
 /* A range may take several words, which come lowest first. */

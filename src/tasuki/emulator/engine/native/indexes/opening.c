@@ -63,3 +63,24 @@ bool open_table(Table *table, Bank bank, u64 number, Shape shape) {
     default:     return blocks_fit(table, lines);
     }
 }
+
+size_t count_half_rows(const Table *table) {
+    if (table->kind != SCAN || !has_narrow_key(table) || !table->data_words || table->data_words > MOST_DATA_SCANNED)
+        return 0;
+    const u64 *miss = row_of(table, table->row_count);
+    u64 bits = 0;
+    for (const u64 *word = table->rows; word < miss + table->row_words; word++)
+        bits |= *word;
+    return bits >> 32 ? 0 : (table->row_count + 1) * table->row_words;
+}
+
+void copy_half_rows(Table *table, u32 *halves) {
+    table->half_rows = halves;
+    table->has_one_mask = true;
+    for (u32 number = 0; number < table->row_count; number++)
+        table->has_one_mask &= row_of(table, number)[0] == table->rows[0];
+    *halves++ = table->rows[0];
+    for (u32 number = table->row_count + 1; number--;)
+        for (u32 i = number == table->row_count ? 2 : table->has_one_mask; i < table->row_words; i++)
+            *halves++ = row_of(table, number)[i];
+}

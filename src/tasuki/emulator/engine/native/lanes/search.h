@@ -74,7 +74,6 @@ SPECIALISED void scan(Search search) {
 }
 
 /* A whole lookup in the commonest table: a few rows, a narrow key, little data and no writes. */
-enum { MOST_DATA_SCANNED = 3 };
 SPECIALISED void scan_for_data(const Table *table, Slot *slots, u32 lanes, u32 data_words) {
     enum { PARTS_AT_ONCE = 2 }; /* More would not fit the registers of AVX2. */
     for (u32 first = 0; first < PARTS && lanes >> first * WORDS; first += PARTS_AT_ONCE) {
@@ -94,6 +93,29 @@ SPECIALISED void scan_for_data(const Table *table, Slot *slots, u32 lanes, u32 d
             for (u32 i = 0; i < data_words; i++)
                 write_part(slots[i], part, lanes, data[part - first][i]);
     }
+}
+
+/* The same in a table's half rows. Each vector has the keys of two parts: one in the lower halves of its words. */
+SPECIALISED void scan_half_rows(const Table *table, Slot *slots, u32 lanes, u32 data_words, bool has_one_mask) {
+    enum { PAIRS = PARTS / 2 };
+    const u32 *row = table->half_rows + 1;
+    HalfWords keys[PAIRS], data[PAIRS][MOST_DATA_SCANNED];
+    for (u32 pair = 0; pair < PAIRS; pair++) {
+        const Words *parts = (const Words *)slots + 2 * pair;
+        keys[pair] = (HalfWords)((parts[0] & UINT32_MAX) | parts[1] << 32);
+        keys[pair] &= has_one_mask ? row[-1] : UINT32_MAX;
+        for (u32 i = 0; i < data_words; i++)
+            data[pair][i] = (HalfWords){0} + row[i];
+    }
+    row += data_words;
+    for (u32 left = table->row_count; left; left--, row += !has_one_mask + 1 + data_words)
+        for (u32 pair = 0; pair < PAIRS; pair++) {
+            HalfWords masked = keys[pair] & (has_one_mask ? UINT32_MAX : row[0]);
+            for (u32 i = 0; i < data_words; i++)
+                data[pair][i] = choose_where_equal(masked, row[!has_one_mask], row[!has_one_mask + 1 + i], data[pair][i]);
+        }
+    for (u32 i = 0; i < data_words; i++)
+        EVERY_PART write_part(slots[i], part, lanes, (Words)data[part / 2][i] >> part % 2 * 32 & UINT32_MAX);
 }
 
 /* Hashed groups */
@@ -309,10 +331,6 @@ SPECIALISED void search_index(Search search, u32 lanes) {
     }
 }
 
-static inline bool has_narrow_key(const Table *table) {
-    return table->masked_words == 1 && table->key_words == 1;
-}
-
 __attribute__((noinline)) static void look_up_in_any(const Table *table, Slot *slots, u32 lanes) {
     u32 best[LANES];
     const u64 *data[LANES];
@@ -328,6 +346,15 @@ __attribute__((noinline)) static void look_up_in_any(const Table *table, Slot *s
         LANES_IN(lanes) slots[i][lane] = data[lane][i];
 }
 
+__attribute__((noinline)) static void look_up_in_whole_rows(const Table *table, Slot *slots, u32 lanes) {
+    switch (table->kind == SCAN && has_narrow_key(table) && !table->written ? table->data_words : 0) {
+    case 1:  scan_for_data(table, slots, lanes, 1); break;
+    case 2:  scan_for_data(table, slots, lanes, 2); break;
+    case 3:  scan_for_data(table, slots, lanes, MOST_DATA_SCANNED); break;
+    default: look_up_in_any(table, slots, lanes);
+    }
+}
+
 /* Replaces the key in the slots from d on with the data of the winning row. */
 static void look_up(Run *run, Instruction in, u32 lanes) {
     const Table *table = in.b < run->machine->table_count ? &run->machine->tables[in.b] : NULL;
@@ -336,10 +363,13 @@ static void look_up(Run *run, Instruction in, u32 lanes) {
         run->faults |= lanes;
         return;
     }
-    switch (table->kind == SCAN && has_narrow_key(table) && !table->written ? table->data_words : 0) {
-    case 1:  scan_for_data(table, slots, lanes, 1); break;
-    case 2:  scan_for_data(table, slots, lanes, 2); break;
-    case 3:  scan_for_data(table, slots, lanes, MOST_DATA_SCANNED); break;
-    default: look_up_in_any(table, slots, lanes);
+    switch (table->half_rows ? 2 * table->data_words + table->has_one_mask : 0) {
+    case 2: scan_half_rows(table, slots, lanes, 1, false); break;
+    case 3: scan_half_rows(table, slots, lanes, 1, true); break;
+    case 4: scan_half_rows(table, slots, lanes, 2, false); break;
+    case 5: scan_half_rows(table, slots, lanes, 2, true); break;
+    case 6: scan_half_rows(table, slots, lanes, MOST_DATA_SCANNED, false); break;
+    case 7: scan_half_rows(table, slots, lanes, MOST_DATA_SCANNED, true); break;
+    default: look_up_in_whole_rows(table, slots, lanes);
     }
 }

@@ -50,6 +50,15 @@ static inline u32 bits_of(Mask mask) { return (mask[0] & 1) | (mask[1] & 2); }
 static inline u32 zero_halves(HalfWords a) { return (a[0] == 0) | (a[1] == 0) << 1 | (a[2] == 0) << 2 | (a[3] == 0) << 3; }
 #endif
 
+static inline HalfWords choose_where_equal(HalfWords a, u32 b, u32 then, HalfWords otherwise) {
+#if WORDS == 4
+    return (HalfWords)_mm256_blendv_ps((__m256)otherwise, (__m256)((HalfWords){0} + then), (__m256)(a == b));
+#else
+    HalfWords are_equal = (HalfWords)(a == b);
+    return (are_equal & then) | (~are_equal & otherwise);
+#endif
+}
+
 /* Writes one part of a slot, but only in these lanes. */
 static inline void write_part(u64 *slot, u32 part, u32 lanes, Words words) {
     PART(slot) = choose(mask_of(lanes >> part * WORDS), words, PART(slot));
