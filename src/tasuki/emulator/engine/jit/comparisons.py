@@ -1,6 +1,6 @@
 """Finds the jumps whose comparison has been made before. A program asks again and again if a header is valid.
 
-A comparison is made for all lanes, running or not, and its bits can be kept. They are right at a later jump if
+A comparison is made for all lanes, running or not, and its bits can be kept. They hold at a later jump if
 every way there has made the comparison and has not written its slots since. Making it again for other lanes
 meanwhile does no harm: the slots are live in the lanes that wait, and so give the same bits.
 """
