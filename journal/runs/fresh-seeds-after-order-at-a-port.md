@@ -19,6 +19,7 @@ No class is worse, but 60 seeds would miss a fault that strikes one seed in a hu
 The packet made two passes over long routes, and was 1.6 s old. The promises allow that drop, and the simulator's judge does not. Nothing was changed for it. The seed passes again only because its history has shifted, so another can fail in the same way.
 It is now a known issue, with a test of its own. Only closing a generation proves that no old packet is left, so to forget by that proof alone would give every deployment that is written to new routes every 30 s. That was not built.
 
-**Seed 44 of `--outages`** then counted 69 packets as lost where 68 were. A restore came while a rack was dead, and the rack's last counts were thrown away. They are now taken if the restore still awaits them. They are still thrown away if a leader has already found the rack dead.
+**Seed 44 of `--outages`** then counted 69 packets as lost where 68 were. A restore came while a rack was dead, and the rack's last counts were thrown away. They are now taken if the restore still awaits them. They were still thrown away if a leader had already found the rack dead: a case built by hand counted 105 packets as lost where 100 were.
+The restore took such a rack's counts for lost, unlike any other closing. It now awaits them too, and what it had guessed of `entered` is in the rack's tally, where they replace it.
 
 By reading: `Writer._consider_compacting` says that the wait starts anew while an older generation closes, but it only postpones the compaction.

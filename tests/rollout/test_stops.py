@@ -541,6 +541,33 @@ def test_a_rack_that_crashes_unheard_after_a_restore_hides_no_packet_that_its_sw
     assert count_gaps(world) == 1
 
 
+@pytest.mark.parametrize("keeps_its_counts", [False, True])
+@pytest.mark.parametrize("port", [0, 1])
+def test_a_rack_that_is_found_dead_in_a_restore_has_its_last_counts_used(port, keeps_its_counts):
+    def crash_and_restore():
+        world.wiring.kill(rack)
+        world.out_of_reach.clear()
+        world.wait(1)
+        restore(world)
+        world.wait(10)
+        assert count_gaps(world)
+        world.wiring.start(rack)
+
+    world = Scenario()
+    world.deploy("a", "x")
+    world.wiring.kept_counts_percent = 100 * keeps_its_counts
+    rack = world.promises.stored["a"][1].chain.service.ports[port].endpoint
+    world.out_of_reach.add(rack)
+    world.wait(1)
+    lost, counted = lost_in_a_restore(world, crash_and_restore)
+    counts = packet_counts(world.leader.state)["a"]
+    assert counted >= lost > 0
+    if keeps_its_counts:
+        sent = len(world.promises.packets)
+        assert (counts["entered"], counts["delivered"], counted) == (sent, sent - lost, lost)
+        assert not counts["unknown_fate"]
+
+
 def with_a_store_that_was_lost_before_a_restore(*, a_rack_restarts=False) -> tuple[Scenario, int, int]:
     def restore_onto_nothing():
         latest = world.leader.state

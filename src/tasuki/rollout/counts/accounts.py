@@ -133,8 +133,7 @@ def _with_last_counts(situation: Situation, node: str, report: NodeReport) -> Ta
         _count_lost_strays(state, node, never_heard.strays)
         for deployment, counts in never_heard.counts.items():
             add_to_totals(state, deployment, counts=counts)
-    stand_ins = map(state.generations.get, tally.stand_ins.values())
-    if not (ended and all(each and node in each.unheard for each in stand_ins)):
+    if not (ended and last_counts.are_awaited_by_restores(state, node)):
         return structs.replace(tally, recovered_boots=())
     tally = last_counts.with_packet_counts(situation, node, tally, ended)
     return structs.replace(tally, recovered_boots=tuple(each.boot for each in (ended, *later)))

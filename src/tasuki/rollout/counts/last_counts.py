@@ -74,6 +74,14 @@ def with_packet_counts(situation: Situation, node: str, tally: Tally, last: Last
     return structs.replace(tally, counts=counts, strays=last.strays)
 
 
+def are_awaited_by_restores(state: State, node: str) -> bool:
+    """Say whether each restore that has ended routes of a node still lacks its final counts."""
+    stand_ins = map(state.generations.get, state.tallies[node].stand_ins.values())
+    if all(each and node in each.unheard for each in stand_ins):
+        return True
+    return any(_awaits(state, deployment, node) for deployment in state.totals)
+
+
 def _awaits(state: State, deployment: str, node: str) -> bool:
     totals = state.totals.get(deployment)
     return totals is not None and totals.unsettled is not None and node in totals.unsettled.awaited

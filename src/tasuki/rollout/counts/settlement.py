@@ -96,6 +96,15 @@ def await_running_nodes(situation: Situation, deployment: str, *, inside: int) -
     state.totals[deployment] = replace(totals, unsettled=unsettled, overestimate=overestimate)
 
 
+def await_dead_racks(state: State, deployment: str, racks: Set[str], *, generation: int) -> None:
+    """Settle a restore's losses only once these racks have restarted. The restore has reported the gap."""
+    totals = state.totals.get(deployment, Totals())
+    earlier = totals.unsettled or Unsettled()
+    awaited = {rack: AwaitedCounts(_boot(state, rack), generation, is_source=True) for rack in sorted(racks)}
+    unsettled = replace(earlier, awaited={**awaited, **earlier.awaited}, given_up=earlier.given_up | racks)
+    state.totals[deployment] = replace(totals, unsettled=unsettled)
+
+
 def fear_losses(state: State, deployment: str, packets: int, *, crashed: Set[str]) -> None:
     """Count packets that a restore may have lost, until its generations' last counts settle the matter.
 

@@ -8,7 +8,8 @@ that ran, until each of their racks has given its final counts. What had entered
 is counted as lost. Where that takes a count which nobody has, the gap is reported as unknown.
 """
 
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator, Set
 from dataclasses import replace
 
 from msgspec import structs
@@ -182,15 +183,25 @@ def count_lost_packets(situation: Situation, deployment: Deployment, *, before: 
         ended = situation.update_generation(ended, unheard=ended.unheard - gone - final)
         if deployment.target is None:
             continue
+        dead = {
+            rack for rack in gone & situation.observed.dead if _may_bring_its_counts(situation, rack, before)
+        }
         if gone:
             uncounted = {rack for rack in gone if not _has_left_its_counts(situation, rack)}
-            _book_unreported_entries(situation.state, ended, uncounted)
+            _book_unreported_entries(situation.state, ended, uncounted, dead)
             why = f"A restore came while {in_words(gone)} had no process."
-            if uncounted:
-                why = f"The last counts of {in_words(uncounted)} were lost in a restore."
+            if uncounted - dead:
+                why = f"The last counts of {in_words(uncounted - dead)} were lost in a restore."
             accounts.report_count_gap(situation, deployment.id, why)
         lost = 0 if any(map(situation.up, ended.unheard)) else _unexplained_packets(situation, deployment.id)
-        settlement.fear_losses(situation.state, deployment.id, lost, crashed=gone)
+        settlement.await_dead_racks(situation.state, deployment.id, dead, generation=ended.number)
+        settlement.fear_losses(situation.state, deployment.id, lost, crashed=gone - dead)
+
+
+def _may_bring_its_counts(situation: Situation, rack: str, before: State) -> bool:
+    """Say whether a dead rack's next process could report the last counts of the one that had the routes."""
+    boots = {each.tallies.get(rack, Tally()).boot for each in (before, situation.state)}
+    return rack in situation.fabric.endpoints and len(boots) == 1 and all(boots)
 
 
 def _has_lost_its_counts(situation: Situation, rack: str, before: State) -> bool:
@@ -209,8 +220,11 @@ def _has_dropped_routes_before(situation: Situation, rack: str, ended: Generatio
     return situation.up(rack) and all(n > ended.number for n in situation.observed.reports[rack].generations)
 
 
-def _book_unreported_entries(state: State, ended: Generation, racks: Iterable[str]) -> None:
-    """Count as entered what switches got from these racks, beyond what the racks lived to report."""
+def _book_unreported_entries(state: State, ended: Generation, racks: Iterable[str], dead: Set[str]) -> None:
+    """Count as entered what switches got from these racks, beyond what the racks lived to report.
+
+    It goes into the tally of a rack that is still dead, where the rack's last counts will replace it.
+    """
     for rack in racks:
         stand_ins = state.tallies.get(rack, Tally()).stand_ins
         for number in (number for number, stand_in in stand_ins.items() if stand_in == ended.number):
@@ -218,9 +232,15 @@ def _book_unreported_entries(state: State, ended: Generation, racks: Iterable[st
                 node: each.admitted.get(number, {}).get(rack, 0) for node, each in state.tallies.items()
             }
             reported = by_node.pop(rack)
-            add_to_totals(
-                state, ended.deployment, counts={"entered": max(0, sum(by_node.values()) - reported)}
-            )
+            unreported = Counter(entered=max(0, sum(by_node.values()) - reported))
+            if rack in dead:
+                tally = state.tallies[rack]
+                raised = dict(Counter(tally.counts.get(ended.deployment)) + unreported)
+                state.tallies[rack] = structs.replace(
+                    tally, counts={**tally.counts, ended.deployment: raised}
+                )
+            else:
+                add_to_totals(state, ended.deployment, counts=unreported)
 
 
 def _unexplained_packets(situation: Situation, deployment: str) -> int:
