@@ -32,8 +32,9 @@ Only those in bold were built. The others were judged on paper.
 
 ## What it leaves
 
-A barrier gives up after 1 s even if the backup is only slow, and packets that queue for a link are not marked. Seed 5035 of `--order` passed 289 packets that way, uncounted.
-Not tried: let only the entry at which a barrier waits behind buffered packets run the clock, and answer for them.
+A barrier at first gave up after 1 s even if the backup was only slow, and packets that queue for a link cannot be marked. Seed 5035 of `--order` passed 289 packets that way, uncounted.
+Now only the entry at which a barrier waits behind buffered packets runs the clock, and marks them. The price is that later packets wait for as long as the backup's queues take.
+To count the passed packets instead was not built: no node knows how many of those that it has sent are still on their way.
 
 Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
 A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.

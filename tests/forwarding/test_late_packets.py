@@ -7,7 +7,6 @@ from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS, PATIENCE_TICK
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import resume_along, ticks, without_backups
 from tests.support.graphs import VNI, Graph
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import frame
 
 
@@ -80,8 +79,7 @@ def test_packets_that_stay_on_a_backup_hold_up_later_ones_for_a_second_and_are_t
     assert scene.counts("tenant") == {"entered": 4, "delivered": 4, "late": 2}
 
 
-@known_issue("A barrier's wait ends by the clock, and only buffered packets are marked as late.")
-def test_packets_that_queue_on_a_slow_backup_for_over_a_second_keep_their_order_or_are_late():
+def test_packets_that_queue_on_a_slow_backup_for_over_a_second_keep_their_order():
     scene = on_a_long_backup()
     scene.paused.add("d")
     send(scene)
@@ -89,11 +87,10 @@ def test_packets_that_queue_on_a_slow_backup_for_over_a_second_keep_their_order_
     scene.retry("a")
     scene.run()
     send(scene)
-    ticks(scene, BACKUP_PATIENCE_TICKS)
+    ticks(scene, 3 * BACKUP_PATIENCE_TICKS)
     scene.resume("d")
     scene.run()
-    assert sorted(arrivals(scene)) == [0, 1]
-    expect_once_mended(arrivals(scene) == [0, 1] or "late" in scene.counts("tenant"))
+    assert (arrivals(scene), scene.counts("tenant")) == ([0, 1], {"entered": 2, "delivered": 2})
 
 
 def test_a_flip_leaves_no_packet_behind_a_barrier():

@@ -7,16 +7,19 @@ when the answer comes, every earlier packet has reached its port's entry or is l
 hop can pass it.
 
 **Packets that may be passed are counted as late.** An earlier packet may wait for a silent switch for any
-time, and the later ones have a path. So after a second the group goes on, and sends `Passed` the way that the
-barrier went. A node that loses a source takes the same step for it, since that source turns to its backup at
-once. `Passed` waits nowhere, and marks the buffered packets that it finds. They count when they go on.
+time, and the later ones have a path. So a barrier that has been behind an entry's packets for a second marks
+them, and goes on without them. They count when they go on. A node that loses a source marks its packets too,
+since that source turns to its backup at once, and sends `Passed` for the entries beyond.
+
+**A barrier has no time-out on a link.** A queue is no failure, and its packets could not be marked. The link
+is probed instead.
 
 After a failure, a group with a register ahead needs neither. It keeps its backup (`waits.py`), and marks
 decide (`marks.py`).
 
 **A planned move is always in order.** Any group leaves a leaving hop, and returns to it, behind a barrier,
-which passes registers and their gates as packets do. That barrier has no time-out, since a slow link is no
-failure. Its links are probed instead. Only a backup that refuses packets is given up as usual.
+which passes registers and their gates as packets do. That barrier passes no packets. It is given up only if a
+backup refuses packets.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -51,7 +54,7 @@ class _Wait:
     @property
     def is_timed(self) -> bool:
         if not self.is_planned or self.asker:
-            return not self.is_planned
+            return not self.is_planned and bool(self.unsent)
         generation = self.vertex.generation
         refusals = (generation.refused.get(h) for h in self.unanswered.values() if h not in generation.leaves)
         return any(refusal and not refusal.is_for_a_receipt for refusal in refusals)
@@ -90,10 +93,9 @@ class Barriers:
         return (hop for wait in self._waits if wait.vertex is vertex for hop in wait.unanswered.values())
 
     def awaited(self) -> Iterator[str]:
-        """Yields the neighbours whose silence would hold up a barrier that has no time-out."""
+        """Yields the neighbours whose silence would hold up a barrier."""
         for wait in self._waits:
-            if wait.is_planned:
-                yield from (hop.node for hop in wait.unanswered.values() if wait.vertex.is_live(hop))
+            yield from (hop.node for hop in wait.unanswered.values() if wait.vertex.is_live(hop))
 
     def hear(self, neighbour: str, vertex: Vertex, barrier: Barrier) -> None:
         groups = list(vertex.entry.groups)
@@ -111,11 +113,16 @@ class Barriers:
             self._account()
             for group in list(wait.unsent) if wait.unsent and self._has_reached_the_groups(wait) else ():
                 if NoRoute(vertex, group) not in self._traffic.buffer and group not in vertex.moving:
-                    wait.unsent.remove(group)
-                    if (hop := vertex.hops_in_use.get(group)) and _has_sent_to(vertex, hop):
-                        self._send(wait, hop)
+                    self._pass_on(wait, group)
             if not (wait.unsent or any(map(vertex.is_live, wait.unanswered.values()))):
+                if wait.asker and wait.unanswered:  # What was queued for the lost hop is in the buffer again.
+                    self.note_passed(vertex, goes_on=False)
                 self._end(wait)
+
+    def _pass_on(self, wait: _Wait, group: int) -> None:
+        wait.unsent.remove(group)
+        if (hop := wait.vertex.hops_in_use.get(group)) and _has_sent_to(wait.vertex, hop):
+            self._send(wait, hop)
 
     def _has_reached_the_groups(self, wait: _Wait) -> bool:
         """Whether the packets ahead of a barrier have been run, and let out. A busy gate is never empty."""
@@ -135,11 +142,14 @@ class Barriers:
 
     def tick(self) -> None:
         for wait in list(self._waits):
-            wait.ticks_left -= wait.is_timed
-            if wait.ticks_left:
+            wait.ticks_left -= (is_timed := wait.is_timed)
+            if wait.ticks_left or not is_timed:
                 self._examine([wait.vertex])
             elif wait.asker:
-                self._waits.remove(wait)
+                self.note_passed(wait.vertex, goes_on=False)
+                for group in list(wait.unsent):
+                    self._pass_on(wait, group)
+                self._examine([wait.vertex])
             else:
                 self.send_passed(wait.vertex, wait.unanswered.values())
                 self._end(wait)
