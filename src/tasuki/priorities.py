@@ -72,7 +72,7 @@ def become_solver() -> None:
 
 
 def become_loader() -> None:
-    """For a loader's worker. It goes behind the switches, as solvers do, or a drain would starve busy ones."""
+    """For a loader's worker. It goes behind the switches, or a drain would starve busy ones."""
     os.nice(_NODES_BEHIND_BY)
 
 

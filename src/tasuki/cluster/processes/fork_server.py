@@ -89,8 +89,8 @@ class ForkServer:
         unfinished = b""
         while True:
             service = None if self._has_a_loader else self._nodes.loader_service
-            ready = select.select([0, self._signalled, *filter(None, [service])], [], [])[0]
-            if service and service in ready:
+            ready = select.select([0, self._signalled, *([service.fileno()] if service else [])], [], [])[0]
+            if service and service.fileno() in ready:
                 self._start_loader(service)
             if 0 in ready:
                 if not (received := os.read(0, 4096)):

@@ -1,6 +1,6 @@
 """What a switch has its machine's loader do, which is all that needs a parsed program.
 
-Documents go in, and costs and images come out. Every cost is worked out here, and none that is sent is trusted.
+Documents go in, and costs and images come out. It works out every cost, and trusts none that is sent.
 """
 
 import functools

@@ -60,7 +60,7 @@ class Worker:
 
 
 def close_all_but(sock: socket.socket) -> None:
-    """Close what a fork has inherited, except standard error. A peer must see a socket close with its owner."""
+    """Close what a fork has inherited, but for standard error. A socket must close with its owner."""
     os.closerange(0, min(2, sock.fileno()))
     os.closerange(3, sock.fileno())
     os.closerange(max(3, sock.fileno() + 1), os.sysconf("SC_OPEN_MAX"))
