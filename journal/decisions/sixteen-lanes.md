@@ -82,3 +82,9 @@ I had expected lookups to halve. They are not bound by vector operations: each w
 A lookup takes about 55 cycles whatever its width. More lanes would share that cost, but a segment's slots already fill the first cache. That was not tried.
 
 A hop that only forwards is at its roofline. Copying 260 bytes between cold rings takes 35 to 39 ns on one core, and 29 with stores that bypass the cache, which would make the next hop read from memory.
+
+## Short segments with much demand
+
+Compiling only busy segments left a heavy tenant on bytecode for 2 to 3 s after each start and each edit, since a switch looks only when it reports. With one tenant of `medium` at
+700,000 packets a second, the interpreter then took a whole core more, which was a third of all the datapaths' time, just when the machine had least to spare.
+Since a machine has one loader, a segment costs 14 ms and no fork. So it is now compiled as soon as routes with much demand name it. Nothing waits for that.

@@ -10,6 +10,7 @@ from tasuki.emulator.device.compiling import BUSY_SEGMENT_RUNS, BackgroundCompil
 from tasuki.emulator.engine import Segment
 from tasuki.emulator.loader import own_loader
 from tests.support.programs import samples
+from tests.support.waiting import eventually
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -43,6 +44,14 @@ def test_a_busy_segment_goes_over_to_machine_code_in_mid_count_and_an_idle_one_i
     assert counts == list(range(len(counts)))
     assert len(counts) > BUSY_SEGMENT_RUNS
     assert not idle.machine_code.installed
+
+
+def test_a_short_segment_with_much_demand_is_compiled_before_it_has_traffic_and_is_not_awaited(compiler):
+    segment, _ = counting_runner()
+    compiler.start({"short": segment})
+    compiler.compile_busy_segments({"short"})
+    assert not compiler.is_worth_awaiting("short")
+    eventually(lambda: segment.machine_code.installed)
 
 
 def test_a_long_segment_is_compiled_before_it_has_traffic(compiler):

@@ -3,13 +3,13 @@
 A segment runs as bytecode from the start. If its machine code is late or fails, packets cost more time but
 get exactly the same result. A long segment is compiled during the outage of its reprogramming, and a new
 version with much demand waits a limited time for the machine code. A short segment is quick enough as
-bytecode, and is compiled only once its traffic has shown that compiling pays. See
+bytecode, and is compiled only once its demand or its traffic shows that this pays. See
 journal/decisions/sixteen-lanes.md.
 """
 
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 import structlog
 
@@ -45,11 +45,13 @@ class BackgroundCompiler:
         self._uncompiled = {name: each for name, each in uncompiled.items() if name not in long}
         self._compile_soon(long)
 
-    def compile_busy_segments(self) -> None:
-        """To be called now and then while there is traffic."""
+    def compile_busy_segments(self, with_much_demand: Container[str] = ()) -> None:
+        """To be called when routes have come, and now and then while there is traffic."""
         left = self._uncompiled
         busy = [
-            name for name, each in left.items() if each.machine_code.interpreted_runs >= BUSY_SEGMENT_RUNS
+            name
+            for name, each in left.items()
+            if name in with_much_demand or each.machine_code.interpreted_runs >= BUSY_SEGMENT_RUNS
         ]
         self._compile_soon({name: left.pop(name) for name in busy})
 

@@ -166,7 +166,9 @@ class Device:
 
     def report(self) -> NodeReport:
         """Packets stand still meanwhile, so that its counts and balances agree."""
-        self._compiler.compile_busy_segments()  # A switch with traffic reports every few seconds.
+        # A switch reports when its routes are ready, and with traffic every few seconds.
+        heavy = (routes.bindings.values() for routes in self.routes.values() if routes.awaits_machine_code)
+        self._compiler.compile_busy_segments({each.segment for bindings in heavy for each in bindings})
         with self.node.exclusive():
             return self._report()
 
