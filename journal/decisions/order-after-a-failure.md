@@ -36,5 +36,8 @@ A barrier at first gave up after 1 s even if the backup was only slow, and packe
 Now only the entry at which a barrier waits behind buffered packets runs the clock, and marks them. The price is that later packets wait for as long as the backup's queues take.
 To count the passed packets instead was not built: no node knows how many of those that it has sent are still on their way.
 
+Seed 61004 of `--order`, one of 40 fresh seeds, fails with and without that change. A flip resumed the packets that a barrier was waiting behind, so the barrier was answered. The packets behind it went on in the old routes, which deliver first.
+The resumed ones are now counted as late. To keep the order, the leader would have to resume those behind the barrier too, in a later turn, and their node does not report them. That was not built, so the seed still fails.
+
 Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
 A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.

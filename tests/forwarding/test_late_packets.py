@@ -7,6 +7,7 @@ from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS, PATIENCE_TICK
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import resume_along, ticks, without_backups
 from tests.support.graphs import VNI, Graph
+from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import frame
 
 
@@ -168,3 +169,15 @@ def test_a_port_gives_up_its_order_before_it_would_drop_a_packet(monkeypatch):
     scene.run()
     assert arrivals(scene) == [*range(1, 202), 0]
     assert scene.counts("tenant") == {"entered": 202, "delivered": 202, "late": 1}
+
+
+@known_issue("The packets behind the barrier are not resumed. They stay in the routes that deliver first.")
+def test_packets_that_are_resumed_from_ahead_of_a_barrier_are_counted_as_late_until_they_keep_their_order():
+    scene, second = stuck_on_the_backup_when_the_hop_returns(), without_backups(2, "c", "b")
+    resume_along(second, Resume(1, 0, 0), "dcb")
+    scene.prepare(routes := second.routes())
+    scene.flip(routes)
+    ticks(scene, 2)
+    is_in_order = arrivals(scene) == [0, 1, 2, 3]
+    assert scene.counts("tenant") == {"entered": 4, "delivered": 4} | ({} if is_in_order else {"late": 2})
+    expect_once_mended(is_in_order)

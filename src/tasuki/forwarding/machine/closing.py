@@ -372,6 +372,8 @@ class Closing:
             return False
         if self._traffic.ports.has_successor(end.vertex):
             return False
+        if self.barriers.are_at(end.vertex):  # The packets behind it stay in the routes that deliver first.
+            self.barriers.note_passed(end.vertex, goes_on=False)
         if vertex not in self.releasing:
             self._traffic.groups.resume(vertex, end)
         if end in self._traffic.buffer:
