@@ -36,3 +36,9 @@ within 5 s, and 32% was lost. Until that look no port gathers, the wake-ups fill
 
 So the datapaths of a machine share a leaky bucket, and each batch that they read pays 300 µs into it. When batches come faster than half the cores could carry, for 20 ms' worth,
 every port takes 40 ms for the next second. Starting from the declared demand would have been simpler, but it delays a trickle in a fabric that has declared much, and misses a flood that was never declared.
+
+## What overload costs the endpoints
+
+When a machine is full, nearly every deployment gets notices, and each of its endpoints stepped its limits ten times a second, at 540 µs a step. On `kestrel` that is two cores, spent
+when there are none to spare. Three things changed. An endpoint with nothing to limit rests for 0.4 s, unless the notice is urgent. It verifies only the longest notice of each subject.
+And it reads the machine's load only if that could lengthen its interval. With `medium` offered 900,000 packets a second on four cores, steps took 32 ms a second instead of 78, and collecting counts 19 instead of 48, once each.

@@ -79,7 +79,8 @@ about 3,400 other instructions of bytecode.
 Together, 1.82 and 1.76 µs became 1.71 and 1.67, with both builds sharing one core, in batches of 512. The parts are by `perf`, in single runs that differ by a tenth.
 
 I had expected lookups to halve. They are not bound by vector operations: each waits for the last one's result, and then for an indirect call, the table's head and a loop of unforeseen length.
-A lookup takes about 55 cycles whatever its width. More lanes would share that cost, but a segment's slots already fill the first cache. That was not tried.
+A lookup takes about 55 cycles whatever its width. With `LANES` at 32, which shares that cost, 1.66 and 1.71 µs became 1.57 twice.
+That was not kept: a segment's slots then overflow the first cache, small batches would cost twice as much, and AVX-512 needs other masks.
 
 A hop that only forwards is at its roofline. Copying 260 bytes between cold rings takes 35 to 39 ns on one core, and 29 with stores that bypass the cache, which would make the next hop read from memory.
 

@@ -112,24 +112,25 @@ def notice_socket(directory: Directory, node: str) -> socket.socket:
 
 
 def take_notices(directory: Directory, sock: socket.socket) -> Notices:
-    notices = Notices({}, [])
+    """Most notices repeat another, and cores are short. So only the longest of each subject is verified."""
+    notices, now, fresh = Notices({}, []), time.time(), []
     with contextlib.suppress(OSError):
         for _ in range(_MOST_AT_ONCE):
             datagram = sock.recv(LARGEST_NOTICE_BYTES)
-            proof, notice = datagram[:PROOF_BYTES], datagram[PROOF_BYTES:]
-            if len(notice) < _NOTICE.size:
-                continue
-            (sent_at, stood_s, kind), body = _NOTICE.unpack_from(notice), notice[_NOTICE.size :]
-            subject = body.decode(errors="replace"), kind
-            # Most notices repeat another node's, and are not worth verifying when cores are short.
-            is_news = kind == _GROWN or stood_s > notices.stood_s.get(subject, 0)
-            is_fresh = abs(time.time() - sent_at) < _GOOD_FOR_S
-            if not (is_news and is_fresh and directory.keyring.accepts(proof, b"overload", notice)):
-                continue
-            if kind == _GROWN:
-                notices.grown.append(_decode_grown(body))
-            else:
-                notices.stood_s[subject] = stood_s
+            if len(datagram) >= PROOF_BYTES + _NOTICE.size:
+                sent_at, stood_s, kind = _NOTICE.unpack_from(datagram, PROOF_BYTES)
+                if abs(now - sent_at) < _GOOD_FOR_S and stood_s >= 0:
+                    fresh.append((stood_s, kind, datagram))
+    for stood_s, kind, datagram in sorted(fresh, key=lambda each: -each[0]):
+        proof, notice = datagram[:PROOF_BYTES], datagram[PROOF_BYTES:]
+        subject = notice[_NOTICE.size :].decode(errors="replace"), kind
+        is_news = kind == _GROWN or stood_s > notices.stood_s.get(subject, 0)
+        if not (is_news and directory.keyring.accepts(proof, b"overload", notice)):
+            continue
+        if kind == _GROWN:
+            notices.grown.append(_decode_grown(notice[_NOTICE.size :]))
+        else:
+            notices.stood_s[subject] = stood_s
     return notices
 
 

@@ -31,7 +31,7 @@ _SHARE_OF_PACKETS = 0.1
 # Wake-ups alone that take more than this share are a surge. It lasts until all rates have been measured.
 _SURGE_SHARE_OF_CORES, _BURST_S, _SURGE_S = 0.5, 0.02, 1.0
 
-_GOOD_FOR_S, _ADD_UP_EVERY_S = 3.0, 0.02
+_GOOD_FOR_S, _ADD_UP_EVERY_S = 3.0, 0.1
 # A row: until when it holds, the packets a second, and the batches a second at each interval.
 _ROWS, _ROW_WORDS = 4096, 2 + len(INTERVALS_S)
 

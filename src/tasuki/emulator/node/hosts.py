@@ -11,7 +11,7 @@ import socket
 import time
 import zlib
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Mapping
 from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
@@ -25,7 +25,7 @@ from tasuki.emulator.node.grown import GrownAnswerer
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import MachineLoad
-from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Heard, Policer, policer_of
+from tasuki.emulator.node.policing import DROP_REASONS, LONG_OVERLOAD_S, STEP_S, Heard, Policer, policer_of
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
@@ -38,9 +38,7 @@ from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice
 from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
 _LULL_S, _FIRST_LOOK_S = 1.0, 0.21
-# A rate that has doubled and passed this is looked at again soon, since other endpoints' may be rising too.
-_SURGE_PPS = 200
-# Every endpoint hears that cores are short. One with no excess to limit must not spend more of them on that.
+# Notices come when cores are short. An endpoint with nothing to limit must not spend more of them on that.
 _UNINVOLVED_REST_S = 0.4
 # Counts are collected a little more often than this while packets flow.
 _RATES_GOOD_FOR_S = 0.6
@@ -76,7 +74,7 @@ class Hosts:
         if addresses.vxlan is None:
             raise NotFoundError(f"{name} has no address for hosts.")
         self._directory, self._load = directory, load
-        self._device_id, self._cores, self._pps = addresses.device_id, available_cores(), 0.0
+        self._device_id, self._cores = addresses.device_id, available_cores()
         self._machine, self._datapath, self._turn = machine, datapath, turn
         self._intake = Intake(addresses.vxlan, addresses.process_probe, name, directory.default_senders)
         self._has_left = False
@@ -243,11 +241,8 @@ class Hosts:
     def note_traffic(self) -> None:
         """Packets have come. After a lull that may be a surge, so the load is looked at soon."""
         if time.monotonic() - self._measured_at > _LULL_S and not self._next_look:
-            self._look_soon()
+            self._next_look = self._loop.call_later(_FIRST_LOOK_S, self._look)
             self.collect_counts()
-
-    def _look_soon(self) -> None:
-        self._next_look = self._next_look or self._loop.call_later(_FIRST_LOOK_S, self._look)
 
     def _look(self) -> None:
         with self._turn():
@@ -268,18 +263,12 @@ class Hosts:
             for limit, packets in zip(policer.limits, self._admitted.get(vni, (0, 0)), strict=True):
                 limit.admitted_pps = packets / window_s
         left = self._intake.follow_rates({vni: packets / window_s for vni, packets in self._offered.items()})
-        self._post_rates([sum(packets) / window_s for packets in self._admitted.values()], now)
+        MACHINE_RATES.post(self._device_id, [sum(each) / window_s for each in self._admitted.values()], now)
         self._measured_at, self._admitted, self._offered = now, {}, Counter()
         self._watch_intake()
         for sock in left:
             self._datapath.empty_intake(sock.fileno())
         self._look_while_guarded()
-
-    def _post_rates(self, ports_pps: list[float], now: float) -> None:
-        MACHINE_RATES.post(self._device_id, ports_pps, now)
-        earlier_pps, self._pps = self._pps, sum(ports_pps)
-        if self._pps > max(2 * earlier_pps, _SURGE_PPS):
-            self._look_soon()
 
     def _step(self) -> None:
         """Moves the ports' limits. Steps go on while notices come, or any port has a limit."""
@@ -303,8 +292,8 @@ class Hosts:
                     policer.step(stood_s, excess_s, is_full=is_full, flood_bytes_per_s=flood)
                     self._set_policer(vni)
         is_limiting = any(policer.is_limiting for policer in self._policers.values())
-        is_uninvolved = not is_limiting and list(notices) == [(EVERY_DEPLOYMENT, Severity.EXCESS)]
-        rest_s = _UNINVOLVED_REST_S if is_uninvolved else STEP_S
+        is_acting = any(policer.is_limiting_traffic for policer in self._policers.values())
+        rest_s = _UNINVOLVED_REST_S if notices and not is_acting and _can_wait(notices) else STEP_S
         self._next_step = self._loop.call_later(rest_s, self._step) if is_limiting or notices else None
         self._await_notices()
 
@@ -341,7 +330,19 @@ class Hosts:
     def _batch_interval_s(self, now: float) -> float:
         if not self._load:
             return 0
-        return max(MACHINE_RATES.batch_interval_s(self._cores, now), self._load.least_batch_interval_s(now))
+        interval_s = MACHINE_RATES.batch_interval_s(self._cores, now)
+        if interval_s < LONGEST_BATCH_S:  # The load is dear to read.
+            return max(interval_s, self._load.least_batch_interval_s(now))
+        return interval_s
+
+
+def _can_wait(notices: Mapping[tuple[str, int], float]) -> bool:
+    """Says whether notices such as these will limit only excess, for as long as an endpoint may rest."""
+    return all(
+        severity == Severity.EXCESS
+        or (severity == Severity.STANDING and stood_s + _UNINVOLVED_REST_S < LONG_OVERLOAD_S)
+        for (_, severity), stood_s in notices.items()
+    )
 
 
 def _send(port: Port, records: bytes) -> int:

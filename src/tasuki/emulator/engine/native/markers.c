@@ -26,9 +26,10 @@ Frame loop_with_markers(Loop *self, i64 link, Frame records, Frame origins) {
         any = each->revision | each->mark.lane | each->mark.number;
     if (!any)
         return records;
-    Frame rest = records, uncopied = records, packet;
+    Frame uncopied = records, packet;
+    Reader reader = reader_of(records);
     self->marked.used = 0;
-    for (u16 tag; origin < end && next_record(&rest, &tag, &packet); origin++) {
+    for (u32 tag; origin < end && peek(&reader, &tag, &packet); pass(&reader, packet), origin++) {
         Expected *expected = expected_of(&markers->sent, tag);
         if (origin->revision != expected->revision || !is_same_mark(origin->mark, expected->mark)) {
             size_t before = packet.bytes - RECORD_HEADER_BYTES - uncopied.bytes;
