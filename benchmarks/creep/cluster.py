@@ -27,6 +27,7 @@ from tasuki.rollout import (
     Compiled,
     CompileJob,
     Draft,
+    MergeJob,
     Observer,
     Policy,
     Receipt,
@@ -199,6 +200,8 @@ class Cluster:
     def _solve(self, ticket: int, job: Job) -> tuple[object, float]:
         """Return a job's outcome, and after how long that comes."""
         match job:
+            case MergeJob(submitted):
+                return submitted, 0.0
             case CompileJob(takes_a_draft=True) if ticket in self._submitted:
                 return Draft(self._submitted[ticket], {}), 0.0
             case CompileJob():

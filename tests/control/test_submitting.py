@@ -20,7 +20,8 @@ from tasuki.control.http.context import ServerContext
 from tasuki.control.http.server import create_app
 from tasuki.control.inspection import arrays
 from tasuki.control.leading.leader import Leader
-from tasuki.control.leading.submitting import _run_edit, submit
+from tasuki.control.leading.merging import Merging
+from tasuki.control.leading.submitting import submit
 from tasuki.control.p4runtime import streams
 from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Switch
 from tasuki.control.pool.workers import Workers
@@ -36,6 +37,7 @@ from tasuki.rollout import Caller, CompileJob, State, Submission
 from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.submissions import Subject
 from tasuki.rollout.model import history
+from tasuki.rollout.model.heritage import heritage_of_next
 from tasuki.rollout.wishes import intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
@@ -579,7 +581,9 @@ async def test_an_edit_goes_by_the_present_releases_though_its_deployment_has_mo
         await leader.read("app", document(100), None),
     )
     wanted = Submission("app", edit.request.service, edit.request.digest, Caller("operator"), "")
-    assert (await _run_edit(leader, stale, wanted, edit, dry=False)).outcome.version == 2
+    merged = await Merging(leader, stale, wanted, edit, heritage_of_next(leader.state, known), dry=True).run()
+    assert merged.change.file == edit.request.digest
+    assert (await submit(leader, wanted, edit, of=None)).outcome.version == 2
     assert (await app.http.delete(PATH)).status_code == 204
     with pytest.raises(NotFoundError):
         await leader.entries.meter_rates(stale, 2)

@@ -53,6 +53,7 @@ from tasuki.rollout import (
     Damage,
     Draft,
     Freshness,
+    MergeJob,
     Observer,
     ReadCellsJob,
     Reconciler,
@@ -116,7 +117,8 @@ class Document:
 class _Ticket:
     """What the shell keeps for one of the reconciler's procedures, until that ends."""
 
-    answer: asyncio.Future[Any] | None = None
+    outcomes: asyncio.Queue[object] = field(default_factory=asyncio.Queue)
+    """For a request's own task: any `MergeJob`s, and then the answer."""
     document: Document | None = None
     ended: asyncio.Event = field(default_factory=asyncio.Event)
     solving: asyncio.Task[None] | None = None
@@ -252,8 +254,38 @@ class Leader:
 
     # Asking
 
-    async def ask(self, request: reconciler.Request, document: Document | None = None) -> Any:
+    async def ask(self, request: reconciler.Request) -> Any:
         """Return the reconciler's answer. A caller who gives up does not cut the work short."""
+        _, ticket = self._begin(request)
+        return await _next_outcome(ticket)
+
+    async def admit(
+        self,
+        request: reconciler.Submit | reconciler.DryRun,
+        merge: Callable[[MergeJob], Awaitable[tuple[object, Document]]],
+    ) -> Any:
+        """Return the answer to a version, and `merge` for it meanwhile. A caller who gives up withdraws it.
+
+        A merge runs in the caller's task, under the caller's token, and no deadline cuts it off halfway.
+        """
+        number, ticket = self._begin(request)
+
+        async def merge_and_keep_document(job: MergeJob) -> object:
+            outcome, document = await merge(job)
+            if not ticket.ended.is_set():
+                ticket.compilations.give_up()
+                ticket.document, ticket.compilations = document, self._for_repeats.take(_edit_of(document))
+            return outcome
+
+        try:
+            while isinstance(outcome := await _next_outcome(ticket), MergeJob):
+                await self._report(number, partial(merge_and_keep_document, outcome))
+        except asyncio.CancelledError:
+            self._post(reconciler.Withdrawn(number))
+            raise
+        return outcome
+
+    def _begin(self, request: reconciler.Request) -> tuple[int, _Ticket]:
         if self._has_ended:
             raise DeposedError("This orchestrator no longer leads.")
         guard = None
@@ -261,12 +293,10 @@ class Leader:
             commit_guard()(self.state)
         else:
             guard = commit_guard()
-        number, answer = next(self._ticket_numbers), asyncio.get_running_loop().create_future()
-        self._tickets[number] = ticket = _Ticket(answer, document)
-        if document:
-            ticket.compilations = self._for_repeats.take(_edit_of(document))
+        number = next(self._ticket_numbers)
+        self._tickets[number] = ticket = _Ticket()
         self._post(reconciler.Asked(number, request, guard))
-        return await answer
+        return number, ticket
 
     async def in_edit_turn(self, name: str, edit: Callable[[], Coroutine[Any, Any, Outcome]]) -> Outcome:
         """Run an edit after the deployment's earlier ones. Once begun, it outlasts a caller who gives up.
@@ -366,7 +396,8 @@ class Leader:
         finally:
             self._has_ended = True
             for ticket in self._tickets.values():
-                _settle(ticket, DeposedError("This orchestrator no longer leads."))
+                ticket.outcomes.put_nowait(DeposedError("This orchestrator no longer leads."))
+                ticket.ended.set()
                 ticket.compilations.give_up()
             self._for_repeats.forget_all()
 
@@ -418,6 +449,8 @@ class Leader:
                     self._tasks.create_task(
                         self._save_blobs(number, self._tickets.setdefault(number, _Ticket()), blobs)
                     )
+                case reconciler.Solve(number, MergeJob() as job):
+                    self._tickets[number].outcomes.put_nowait(job)
                 case reconciler.Solve(number):
                     solving = self._tasks.create_task(self._report(number, partial(self._solve, output)))
                     if number in self._tickets:
@@ -434,7 +467,7 @@ class Leader:
                     log.error("a fault was contained", deployment=deployment, exc_info=error)
 
     def _end(self, ticket: _Ticket, outcome: object) -> None:
-        _settle(ticket, outcome)
+        ticket.outcomes.put_nowait(outcome)
         ticket.ended.set()
         if ticket.solving:
             ticket.solving.cancel()  # The request has timed out, and its job may still be queued.
@@ -583,10 +616,7 @@ def _edit_of(document: Document) -> tuple[str, str]:
     return document.request.name, document.request.digest
 
 
-def _settle(ticket: _Ticket, outcome: object) -> None:
-    if ticket.answer is None or ticket.answer.done():
-        return
-    if isinstance(outcome, Exception):
-        ticket.answer.set_exception(outcome)
-    else:
-        ticket.answer.set_result(outcome)
+async def _next_outcome(ticket: _Ticket) -> object:
+    if isinstance(outcome := await ticket.outcomes.get(), Exception):
+        raise outcome
+    return outcome

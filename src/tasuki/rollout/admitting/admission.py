@@ -1,37 +1,44 @@
-"""The steps of an edit up to its acknowledgement: check, split, place, rehearse, store.
+"""The way of an edit up to its acknowledgement. `Admission._admit` has the steps, from top to bottom.
 
-Workers split, place and rehearse. The gate makes the final check, on the state that the version is stored in.
+This is the only place that admits a version. Merging, splitting, placing and rehearsing are jobs, which the
+shell carries out and which decide nothing.
 """
 
-import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import replace
-from functools import partial
+from typing import Any, NamedTuple
 
-from tasuki.errors import ConflictError, ForbiddenError, UnavailableError
+from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import Reason, Refusal
-from tasuki.place import (
-    Placement,
-    lacks_room,
-)
-from tasuki.rollout.admitting.drafts import Unfinished
-from tasuki.rollout.admitting.fitting import Fitter, worth_making_room_for
-from tasuki.rollout.admitting.overtaking import let_a_near_flip_pass
+from tasuki.place import lacks_room
+from tasuki.rollout.admitting.attempts import Proposing, Storing
+from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.retries import CutShort, SearchLog
-from tasuki.rollout.admitting.submissions import Proposal, Subject, Submission
-from tasuki.rollout.model.deployment_records import Build, Receipt
-from tasuki.rollout.model.heritage import require_heritage
+from tasuki.rollout.admitting.submissions import Proposal, Submission
+from tasuki.rollout.model.deployment_records import Receipt
+from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, heritage_of_next, require_heritage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
-from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, until
+from tasuki.rollout.view.jobs import ForJob, MergeJob, Outcome, Prepared, Procedure, until
 from tasuki.rollout.view.situation import Situation, in_words
 from tasuki.rollout.wishes import intent, tenancy
 from tasuki.rollout.wishes.fairness import quota_of
 
 
-class _MoveUnderWayError(UnavailableError):
-    """The edit would cancel a move that a drain or a rebuild waits for."""
+class _Basis(NamedTuple):
+    """What a version's entries are merged with. A flip or a deletion can change it during an edit's turn."""
+
+    deployment: str | None
+    heritage: Heritage
+    strings: Mapping[str, Any] | None
+
+    @classmethod
+    def of(cls, state: State, submission: Submission) -> "_Basis":
+        known = submission.own_deployment(state)
+        heritage = heritage_of_next(state, known, submission.restores, amends=submission.amends)
+        return cls(known.id, heritage, state.strings.get(known.id)) if known else cls(None, heritage, None)
 
 
 class Admission:
@@ -52,10 +59,24 @@ class Admission:
         return len(self._tenants_by_name)
 
     def submit(self, submission: Submission) -> Procedure[Receipt | Refusal]:
-        """Admit a version. A receipt is the acknowledgement, and anything else has changed nothing."""
+        """Admit a version after its deployment's earlier ones.
+
+        A receipt is the acknowledgement, and anything else has changed nothing.
+        """
+        yield from until(lambda: submission.name not in self._tenants_by_name)
+        self._tenants_by_name[submission.name] = submission.caller.tenant
+        try:
+            return (yield from self._on_a_steady_basis(self._admit, submission))
+        finally:
+            del self._tenants_by_name[submission.name]
+
+    def _admit(self, submission: Submission, basis: _Basis) -> Procedure[Receipt | Refusal]:
         name = submission.name
-        yield from until(lambda: name not in self._tenants_by_name)
-        edit = self._edit(submission)
+
+        # Answer a repeat, and check what the caller expects.
+        if submission.of not in (None, basis.deployment):
+            raise NotFoundError(f"{name} is deleted.")
+        edit = submission.as_edit(self._now())
         if receipt := intent.earlier_answer(
             self._now().state, name, edit.idempotency_key, document=edit.request, restores=edit.restores
         ):
@@ -65,53 +86,101 @@ class Admission:
             raise ConflictError(f"{name} is at version {present}, not {submission.base_version}.")
         self._check_quota(submission)
 
+        # Merge its entries with the present ones, and run its tests.
+        merged = yield from self._merge(submission, basis)
+        if not isinstance(merged, Submission):
+            return merged
+        submission = replace(merged, heritage=basis.heritage if known else None)
+        edit = submission.as_edit(self._now())
+        if known and edit.deployment != known.id:
+            raise ConflictError(f"{name} was deleted during this edit.")
+
+        # Split it, place it, rehearse its rollout, and commit it.
         edit, searches = self._take_up(edit)
-        subject, tried = _subject(edit, submission), []
-
-        place = partial(self.placer.place, edit.deployment, tenant=subject.tenant, searches=searches)
-
-        def store(compiled: Compiled) -> Procedure[State | Refusal]:
-            build = compiled.build
-            decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s), build)
-            tried.append(build)
-            yield ForBlobs(compiled.blobs)
-            if edit.restores is None:
-                yield from let_a_near_flip_pass(self._now, name)
-            while True:
-                yield from until(lambda: not intent.is_leaving(self._now(), name))
-                require_heritage(self._now().state, name, edit.restores, edit.heritage)
-                with contextlib.suppress(_MoveUnderWayError):
-                    return (yield from place(build.chain, decide))
-
-        def store_from_a_draft(unfinished: Unfinished) -> Procedure[State | None]:
-            decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
-            return unfinished.store(self._now(), self.placer, subject, decide)
-
-        def make_room() -> Procedure[State | None]:
-            decide = partial(_acknowledge_in_turn, replace(edit, split_s=self._now().now_s))
-            return self.fitter.make_room(subject, decide, tried)
-
-        self._tenants_by_name[name] = submission.caller.tenant
+        storing = Storing(self._now, self.fitter, self.placer, edit, submission.subject(edit), searches)
         mishaps = self._now().observed.mishaps
-        newcomers = self._now().memory.newcomers
-        newcomers[edit.tenant] += edit.version == 1
-        try:
+        with self._being_fitted(edit, searches):
             yield from self._check_ports(edit, submission)
-            fit_draft = None if searches.inherited else store_from_a_draft
-            outcome = yield from self.fitter.first_split_that_fits(
-                subject, store, fit_draft, make_room=make_room
-            )
+            outcome = yield from storing.run()
             failure = yield from self._failure_to_blame(submission, outcome, mishaps)
-        except GeneratorExit:  # The request has timed out.
-            self._note_cut_short(edit, searches)
-            raise
-        finally:
-            del self._tenants_by_name[name]
-            newcomers[edit.tenant] -= edit.version == 1
+
+        # Answer.
         if isinstance(outcome, Refusal):
             require_heritage(self._now().state, name, edit.restores, edit.heritage)
             return _unless_passing(self._now(), name, outcome, failure)
         return edit.receipt(outcome.target(outcome.deployments[edit.deployment]), outcome.serial)
+
+    def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
+        """Do all that `submit` does, but wait for no edit, and store nothing."""
+        return self._on_a_steady_basis(self._merge_and_propose, submission)
+
+    def _merge_and_propose(self, submission: Submission, basis: _Basis) -> Procedure[Proposal | Refusal]:
+        merged = yield from self._merge(submission, basis)
+        if not isinstance(merged, Submission):
+            return merged
+        admission = self
+        if merged.after:
+            draft = rest.at_rest(self._now())
+            for proposal in merged.after:
+                proposal.suppose_live(draft)
+            admission = Admission(lambda: draft, self._splitters)
+        mishaps = admission._now().observed.mishaps
+        outcome = yield from admission._propose(merged)
+        failure = yield from admission._failure_to_blame(merged, outcome, mishaps)
+        return Refusal((failure, *outcome.reasons)) if failure and isinstance(outcome, Refusal) else outcome
+
+    def _propose(self, submission: Submission) -> Procedure[Proposal | Refusal]:
+        edit = submission.as_edit(self._now())
+        self._check_quota(submission)
+        yield from self._check_ports(edit, submission)
+        return (yield from Proposing(self._now, self.fitter, self.placer, submission, edit).run())
+
+    # Merging
+
+    def _on_a_steady_basis(
+        self, attempt: Callable[[Submission, _Basis], Procedure[Outcome]], submission: Submission
+    ) -> Procedure[Outcome]:
+        """Make an attempt, and another whenever one fails because its basis has changed."""
+        while True:
+            basis = _Basis.of(self._now().state, submission)
+            try:
+                return (yield from attempt(submission, basis))
+            except (HeritageChangedError, ConflictError, NotFoundError) as error:
+                present = _Basis.of(self._now().state, submission)
+                if basis.deployment and present.deployment is None:
+                    # The request comes after the deletion, if it has counted on what was deleted.
+                    if submission.of or submission.keeps_entries:
+                        continue
+                    if isinstance(error, HeritageChangedError):
+                        raise NotFoundError(f"{submission.name} is deleted.") from None
+                if present == basis or not isinstance(error, HeritageChangedError):
+                    raise
+
+    def _merge(self, submission: Submission, basis: _Basis) -> Procedure[Any]:
+        """Give the submission as it is to be split, or else the request's answer."""
+        known = submission.own_deployment(self._now().state)
+        job = MergeJob(Prepared(submission.document, submission.entries), known, basis.heritage)
+        outcome = yield ForJob(job, submission.caller.tenant)
+        if not isinstance(outcome, Prepared):
+            return outcome
+        if outcome.document != submission.document:
+            submission = replace(submission, document=outcome.document, as_submitted=submission.document)
+        return replace(submission, entries=outcome.entries)
+
+    # Fitting
+
+    @contextmanager
+    def _being_fitted(self, edit: intent.Edit, searches: SearchLog) -> Iterator[None]:
+        """Count a first version among the newcomers, and keep the searches of a request that times out."""
+        newcomers = self._now().memory.newcomers
+        newcomers[edit.tenant] += edit.version == 1
+        try:
+            yield
+        except GeneratorExit:
+            self._note_cut_short(edit, searches)
+            raise
+        finally:
+            newcomers[edit.tenant] -= edit.version == 1
 
     def _failure_to_blame(
         self, submission: Submission, outcome: object, mishaps: int
@@ -151,95 +220,15 @@ class Admission:
             edit = replace(edit, deployment=earlier.deployment)
         return edit, earlier.searches_for_a_repeat(situation)
 
-    def dry_run(self, submission: Submission) -> Procedure[Proposal | Refusal]:
-        """Do all that `submit` does, but store nothing."""
-        if submission.after:
-            draft = rest.at_rest(self._now())
-            for proposal in submission.after:
-                proposal.suppose_live(draft)
-            return (
-                yield from Admission(lambda: draft, self._splitters).dry_run(replace(submission, after=()))
-            )
-        mishaps = self._now().observed.mishaps
-        outcome = yield from self._propose(submission)
-        if isinstance(outcome, Refusal) and (
-            failure := (yield from self._failure_to_blame(submission, outcome, mishaps))
-        ):
-            return Refusal((failure, *outcome.reasons))
-        return outcome
-
-    def _propose(self, submission: Submission) -> Procedure[Proposal | Refusal]:
-        edit = self._edit(submission)
-        self._check_quota(submission)
-        subject, tried = _subject(edit, submission), []
-        splits: dict[str, bytes] = {}
-
-        def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
-            latest = replace(self._edit(submission), deployment=edit.deployment)
-            return _acknowledge(latest, build, situation, placement)
-
-        def propose(compiled: Compiled) -> Procedure[Proposal | Refusal]:
-            build = compiled.build
-            tried.append(build)
-            splits[build.split] = compiled.blobs.get(build.split, b"")
-            outcome = yield from self.placer.place(
-                edit.deployment,
-                build.chain,
-                partial(decide, build),
-                dry=True,
-                tenant=subject.tenant,
-            )
-            if isinstance(outcome, Refusal):
-                return outcome
-            placement = outcome.target(outcome.deployments[edit.deployment]).placement
-            return Proposal(build, placement, edit, splits[build.split])
-
-        def plan_room() -> Procedure[Proposal | None]:
-            room_maker = self.fitter.room_maker(subject, decide)
-            for build in worth_making_room_for(tried):
-                if plan := (yield from room_maker.plan(build)):
-                    return Proposal(build, plan.placement, edit, splits[build.split], plan.moves)
-            return None
-
-        yield from self._check_ports(edit, submission)
-        return (yield from self.fitter.first_split_that_fits(subject, propose, make_room=plan_room))
-
     # Checking
-
-    def _edit(self, submission: Submission) -> intent.Edit:
-        state, caller = self._now().state, submission.caller
-        known = state.named(submission.name)
-        if known and caller.tenant not in (None, known.tenant):
-            raise ForbiddenError(f"The name {submission.name} is taken.")
-        return intent.Edit(
-            deployment=known.id if known else submission.fresh_id,
-            name=submission.name,
-            tenant=caller.tenant or tenancy.tenant_of(state, submission.name),
-            author=caller.name,
-            version=known.highest_version + 1 if known else 1,
-            document=submission.document,
-            idempotency_key=submission.idempotency_key,
-            restores=submission.restores,
-            rejects=submission.rejects,
-            arrived_s=submission.arrived_s,
-            message=submission.message,
-            sent=submission.sent,
-            copy=submission.copy,
-            entries=submission.entries,
-            as_submitted=submission.as_submitted,
-            pauses=submission.pauses,
-            clears_arrays=submission.clears_arrays,
-            heritage=submission.heritage,
-            read_s=self._now().now_s,
-            rights=caller.rights,
-        )
 
     def _check_quota(self, submission: Submission) -> None:
         """Count the deployments still being admitted too, or requests side by side would all pass."""
         caller = submission.caller
         if caller.tenant and caller.rights:
             coming = {name for name, tenant in self._tenants_by_name.items() if tenant == caller.tenant}
-            tenancy.check_quota(self._now().state, caller.tenant, caller.rights, submission.name, coming)
+            others = coming - {submission.name}
+            tenancy.check_quota(self._now().state, caller.tenant, caller.rights, submission.name, others)
 
     def _check_ports(self, edit: intent.Edit, submission: Submission) -> Procedure[None]:
         """Wait for a rack that is moving, and for a VNI that a deleted deployment is releasing."""
@@ -272,43 +261,3 @@ def _unless_passing(situation: Situation, name: str, refusal: Refusal, failure: 
     if is_short_of_room and situation.switches_to_avoid() - requested:
         return Refusal((failure, *refusal.reasons))
     raise UnavailableError(f"{failure.message} {failure.remedy}")
-
-
-def _subject(edit: intent.Edit, submission: Submission) -> Subject:
-    tenant = submission.caller.tenant
-    return Subject(
-        edit.deployment,
-        edit.name,
-        edit.version,
-        edit.document,
-        submission.service,
-        tenant,
-        edit.clears_arrays,
-        edit.restores,
-        edit.heritage,
-        accepts_loss=submission.accepts_loss or edit.restores is not None,
-        orphaned_rows=edit.entries.orphaned_rows,
-    )
-
-
-def _acknowledge(
-    edit: intent.Edit, build: Build, situation: Situation, placement: Placement
-) -> State | Refusal:
-    """Store a version. Rights and quota are checked again, since they may have changed meanwhile."""
-    if edit.rights and (rights := situation.state.tenants.get(edit.author)):
-        tenancy.check_rights(rights, build.chain.service)
-        tenancy.check_quota(situation.state, edit.author, rights, edit.name, set())
-        # The receivers were checked before the request came here.
-        if rights.receivers != edit.rights.receivers:
-            raise UnavailableError(f"The receivers of {edit.author} changed meanwhile. Send it again.")
-    if quota := quota_of(situation, edit.author, edit.deployment):
-        quota.check(build.chain, placement)
-    return intent.acknowledge(situation, edit, build, placement)
-
-
-def _acknowledge_in_turn(
-    edit: intent.Edit, build: Build, situation: Situation, placement: Placement
-) -> State | Refusal:
-    if intent.is_leaving(situation, edit.name):
-        raise _MoveUnderWayError(f"{edit.name} is moving off switches that are away. Try again shortly.")
-    return _acknowledge(edit, build, situation, placement)

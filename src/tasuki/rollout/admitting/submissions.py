@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from tasuki.errors import ConflictError
+from tasuki.errors import ConflictError, ForbiddenError
 from tasuki.fabric import Reason, Service
 from tasuki.place import (
     Placement,
@@ -13,7 +13,7 @@ from tasuki.rollout.model.heritage import Heritage
 from tasuki.rollout.model.state import State, Tenant, version_key
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
+from tasuki.rollout.wishes import intent, tenancy
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,10 +61,62 @@ class Submission:
     after: tuple["Proposal", ...] = ()
     """Proposals that a dry run treats as live."""
     heritage: Heritage | None = None
-    """What it must take over. Admission raises `HeritageChangedError` if it would get anything else."""
+    """What its entries were merged for. Admission sets it, and begins again if it would get anything else."""
     accepts_loss: bool = False
     amends: bool = False
     """Whether it only adds settings to the latest version, and keeps its presets and accepted losses."""
+    of: str | None = None
+    """The id of the only deployment that it may edit, if its document was made from that deployment's."""
+    keeps_entries: bool = False
+    """Whether its document asks for the present entries. A deletion meanwhile then comes before it."""
+
+    def own_deployment(self, state: State) -> Deployment | None:
+        """Return the named deployment, unless it is another tenant's."""
+        known = state.named(self.name)
+        return known if known and self.caller.tenant in (None, known.tenant) else None
+
+    def as_edit(self, situation: Situation) -> intent.Edit:
+        """Make it the deployment's next version."""
+        state, caller = situation.state, self.caller
+        if (known := state.named(self.name)) is not self.own_deployment(state):
+            raise ForbiddenError(f"The name {self.name} is taken.")
+        return intent.Edit(
+            deployment=known.id if known else self.fresh_id,
+            name=self.name,
+            tenant=caller.tenant or tenancy.tenant_of(state, self.name),
+            author=caller.name,
+            version=known.highest_version + 1 if known else 1,
+            document=self.document,
+            idempotency_key=self.idempotency_key,
+            restores=self.restores,
+            rejects=self.rejects,
+            arrived_s=self.arrived_s,
+            message=self.message,
+            sent=self.sent,
+            copy=self.copy,
+            entries=self.entries,
+            as_submitted=self.as_submitted,
+            pauses=self.pauses,
+            clears_arrays=self.clears_arrays,
+            heritage=self.heritage,
+            read_s=situation.now_s,
+            rights=caller.rights,
+        )
+
+    def subject(self, edit: intent.Edit) -> "Subject":
+        return Subject(
+            edit.deployment,
+            edit.name,
+            edit.version,
+            edit.document,
+            self.service,
+            self.caller.tenant,
+            edit.clears_arrays,
+            edit.restores,
+            edit.heritage,
+            accepts_loss=self.accepts_loss or edit.restores is not None,
+            orphaned_rows=edit.entries.orphaned_rows,
+        )
 
 
 @dataclass(frozen=True, slots=True)

@@ -45,6 +45,7 @@ from tasuki.rollout.reconciler.events import (
     Stop,
     Submit,
     Tick,
+    Withdrawn,
 )
 from tasuki.rollout.reconciler.machine import Reconciler
 from tasuki.rollout.reconciler.procedures import too_late
@@ -73,5 +74,6 @@ __all__ = [
     "Stop",
     "Submit",
     "Tick",
+    "Withdrawn",
     "too_late",
 ]

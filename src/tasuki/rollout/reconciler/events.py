@@ -82,6 +82,13 @@ class Asked:
 
 
 @dataclass(frozen=True, slots=True)
+class Withdrawn:
+    """A request's caller has gone. The request ends as if its time were up."""
+
+    ticket: int
+
+
+@dataclass(frozen=True, slots=True)
 class Reported:
     """What the nodes have said, up to now."""
 
@@ -113,7 +120,7 @@ class Tick:
     """Time to work. Other events decide nothing."""
 
 
-Input = Asked | Reported | Done | BlobsSaved | Saved | Tick
+Input = Asked | Withdrawn | Reported | Done | BlobsSaved | Saved | Tick
 
 
 # What comes out

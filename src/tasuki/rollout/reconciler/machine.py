@@ -33,6 +33,7 @@ from tasuki.rollout.reconciler.events import (
     Stop,
     Submit,
     Tick,
+    Withdrawn,
 )
 from tasuki.rollout.reconciler.procedures import Procedures
 from tasuki.rollout.reconciler.saving import Saving, Write, counted_from
@@ -173,6 +174,8 @@ class Reconciler:
         match event:
             case Asked(request=request):
                 self._procedures.start_request(event, self._serve(request), now_s)
+            case Withdrawn(ticket):
+                self._procedures.withdraw(ticket)
             case Reported(observed):
                 self._observed = observed
                 self.frozen = _why_frozen(self.situation())

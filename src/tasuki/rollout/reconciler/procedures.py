@@ -87,6 +87,10 @@ class Procedures:
             arrived_s = request.submission.arrived_s if isinstance(request, Submit | DryRun) else None
             self._deadlines_s[ticket] = (arrived_s or now_s) + self._policy.answer_within_s
 
+    def withdraw(self, ticket: int) -> None:
+        if ticket in self._deadlines_s:
+            self._deadlines_s[ticket] = -math.inf
+
     def start_own(self, procedure: Procedure[object]) -> int:
         ticket = next(self._own_tickets)
         self._procedures[ticket], self._runnable[ticket] = procedure, None

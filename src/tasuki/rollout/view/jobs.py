@@ -23,7 +23,7 @@ from tasuki.place import (
     make_room,
     place,
 )
-from tasuki.rollout.model.deployment_records import Build
+from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange
 from tasuki.rollout.model.heritage import Heritage
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.route_jobs import RouteBatch
@@ -32,6 +32,30 @@ from tasuki.split import Limits
 
 Outcome = TypeVar("Outcome")
 Decision = TypeVar("Decision", bound=State | Refusal)
+
+
+@dataclass(frozen=True, slots=True)
+class Prepared:
+    """A version as it is to be split and stored. Its `document` may have gained settings of the last."""
+
+    document: str
+    entries: EntriesChange
+
+
+@dataclass(frozen=True, slots=True)
+class MergeJob:
+    """Merge a submitted version's entries with those of the deployment that it edits, and run its tests.
+
+    It gives `Prepared`, and anything else is the request's answer. `known` is None for a first version.
+    """
+
+    submitted: Prepared
+    known: Deployment | None
+    heritage: Heritage
+
+    def run(self, _network: Network) -> Prepared:
+        """Give the outcome for a version that has no tests and no written entries to merge."""
+        return self.submitted
 
 
 @dataclass(frozen=True, slots=True)
@@ -186,7 +210,7 @@ class CallJob:
         return self.function()
 
 
-Job = CallJob | CompileJob | SituationJob | RoomJob | RouteBatch | ReadCellsJob
+Job = CallJob | MergeJob | CompileJob | SituationJob | RoomJob | RouteBatch | ReadCellsJob
 
 
 @dataclass(frozen=True, slots=True)

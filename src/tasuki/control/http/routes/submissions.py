@@ -25,7 +25,7 @@ from tasuki.control.http.access import (
 )
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
 from tasuki.control.leading.leader import Document
-from tasuki.control.leading.submitting import Submitted, dry_run, own_deployment, submit
+from tasuki.control.leading.submitting import Submitted, dry_run, submit
 from tasuki.digests import digest, digest_of_file
 from tasuki.errors import InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
@@ -239,7 +239,7 @@ async def trace_document(
     """
     packet = api.TraceRequest(port=port, frame=frames.from_hex(frame).hex())
     wanted, document = await _read(context, name, await sent_deployment(request), is_sent=True)
-    known = own_deployment(context.leader, wanted)
+    known = wanted.own_deployment(context.leader.state)
 
     async def stop_before_splitting(with_entries: Document) -> Document:
         return with_entries
