@@ -56,6 +56,14 @@ The price is 1 ms on each call of an idle leader, and one more process for each 
 A relay that stands still is told from a starved one as a worker is: by the kernel's word on whether it is runnable. It is replaced after 0.8 s, well within
 the 3.5 s after which the leader would be.
 
+## Admission, once
+
+An edit used to be admitted twice. The shell took a turn, looked for an earlier answer, checked the base version and merged the entries. Then the reconciler did
+the first three again, and an error of its own restarted the shell's part, which the simulator never ran. Now the merge is a job of the one procedure.
+
+The merge runs in the request's own task and not in one of the leader's. It needs the caller's token, and a deadline must not cut it off while it holds a
+deployment's writes. It costs an edit one more round of the reconciler.
+
 ## Owners, when they take generations
 
 - **What moves.** An owner has whole deployments: their requests, rows, generations, custody and counts. The allocator keeps sums, tags, VNIs and each switch's state.

@@ -528,6 +528,8 @@ class Leader:
             case ReadCellsJob(holders):
                 found = await read_cells(self.fleet, holders)
                 return self._cell_room.admit_for_a_stop(self.state, found)
+            case MergeJob():
+                raise RuntimeError("A merge is for its request's own task. See `admit`.")
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
                 return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)

@@ -156,11 +156,11 @@ class Admission:
                 if present == basis or not isinstance(error, HeritageChangedError):
                     raise
 
-    def _merge(self, submission: Submission, basis: _Basis) -> Procedure[Any]:
+    def _merge(self, submission: Submission, basis: _Basis) -> Procedure[Submission | Refusal]:
         """Give the submission as it is to be split, or else the request's answer."""
         known = submission.own_deployment(self._now().state)
         job = MergeJob(Prepared(submission.document, submission.entries), known, basis.heritage)
-        outcome = yield ForJob(job, submission.caller.tenant)
+        outcome: Prepared | Refusal = yield ForJob(job, submission.caller.tenant)
         if not isinstance(outcome, Prepared):
             return outcome
         if outcome.document != submission.document:
