@@ -18,6 +18,7 @@ Outgoing = TypeVar("Outgoing")
 
 _LENGTH_BYTES = 4
 _NONCE_BYTES = 16
+_READ_AT_ONCE_BYTES = 1 << 20
 _MOST_UNSENT_BYTES = 512 << 20
 _HANDSHAKE_TIMEOUT_S = 10.0
 
@@ -34,6 +35,7 @@ class Channel(Generic[Incoming, Outgoing]):
         self._writer = writer
         self._decoder: msgspec.msgpack.Decoder[Incoming] = msgspec.msgpack.Decoder(incoming)
         self._unsent: list[bytes] = []
+        self._unread = bytearray()
         self._has_lapsed: Callable[[], bool] = lambda: False
 
     async def dial_handshake(self, keyring: Keyring, listener: str) -> None:
@@ -58,11 +60,23 @@ class Channel(Generic[Incoming, Outgoing]):
         else:
             self._writer.write(data)
 
+    async def drain(self) -> None:
+        """Send what is queued, and wait until the peer has taken most of it."""
+        self.flush()
+        await asyncio.sleep(0)
+        await self._writer.drain()
+
     async def receive(self) -> Incoming:
-        length = int.from_bytes(await self._read(_LENGTH_BYTES), "big")
-        body = await self._read(length)
-        if self._has_lapsed():
-            raise ConnectionError("The secret with which this channel was opened has ended.")
+        """Messages that have arrived together share one read, and one look at the keyring."""
+        unread = self._unread
+        while len(unread) < (end := _LENGTH_BYTES + int.from_bytes(unread[:_LENGTH_BYTES], "big")):
+            if not (data := await self._reader.read(_READ_AT_ONCE_BYTES)):
+                raise ConnectionError("The peer closed the connection.")
+            if self._has_lapsed():
+                raise ConnectionError("The secret with which this channel was opened has ended.")
+            unread += data
+        body = unread[_LENGTH_BYTES:end]
+        del unread[:end]
         try:
             return self._decoder.decode(body)
         except msgspec.DecodeError as error:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 
 from cachetools import LRUCache
 
+from tasuki.control.domain.messages import BlobPiece
 from tasuki.digests import digest
 from tasuki.errors import NotFoundError
 
@@ -19,6 +20,7 @@ class Blobs:
         self._ask = ask
         self._held: LRUCache[str, bytes] = LRUCache(_MOST_BYTES, getsizeof=len)
         self._awaited: dict[str, asyncio.Future[bytes | None]] = {}
+        self._pieces: dict[str, list[bytes]] = {}
 
     async def get(self, digests: Iterable[str]) -> dict[str, bytes]:
         futures = {name: self._future(name) for name in digests}
@@ -38,6 +40,14 @@ class Blobs:
             awaited.set_result(content)
         if content is not None and len(content) <= _MOST_BYTES:
             self._held[name] = content
+
+    def piece_arrived(self, piece: BlobPiece) -> None:
+        """Pieces that do not add up to their digest count as missing content, which is asked for again."""
+        if piece.start == 0:
+            self._pieces[piece.digest] = []
+        self._pieces.setdefault(piece.digest, []).append(piece.content)
+        if piece.is_last:
+            self.arrived(piece.digest, b"".join(self._pieces.pop(piece.digest)))
 
     def _future(self, name: str) -> asyncio.Future[bytes | None]:
         if name in self._awaited:

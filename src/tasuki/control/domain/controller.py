@@ -146,6 +146,8 @@ class _Share:
                 self._drivers[node].feed(encoded)
             case messages.Blob(digest, content):
                 self._around.blobs.arrived(digest, content)
+            case messages.BlobPiece():
+                self._around.blobs.piece_arrived(message)
             case messages.Assign(assignment, nodes, cabling):
                 for node in nodes:
                     bid, recabling = ElectionId(self._epoch, assignment), self._recabling(cabling.get(node))

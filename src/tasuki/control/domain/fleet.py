@@ -45,6 +45,7 @@ _STORM_S = 15.0
 _HANDSHAKE_TIMEOUT_S = 1.5
 _DEAD_INTERVAL_WHEN_DIALLING = 4
 _BELOW_EVERY_EPOCH = -1
+_PIECE_BYTES = 1 << 20
 _PROGRAMS_A_CONTROLLER_KEEPS = 64  # An estimate. A controller fetches any program that it turns out to lack.
 
 _ControllerChannel = Channel[FromController, FromLeader]
@@ -417,7 +418,13 @@ class Fleet:
         except (TasukiError, LookupError) as error:
             log.warning("content missing", digest=digest, why=str(error))
             content = None
-        channel.send(messages.Blob(digest, content))
+        if content is None or len(content) <= _PIECE_BYTES:
+            channel.send(messages.Blob(digest, content))
+            return
+        for start in range(0, len(content), _PIECE_BYTES):
+            end = start + _PIECE_BYTES
+            channel.send(messages.BlobPiece(digest, start, content[start:end], end >= len(content)))
+            await channel.drain()
 
     def _lose(self, controller: str) -> None:
         connection = self._connections.pop(controller, None)

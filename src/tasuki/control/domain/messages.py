@@ -102,6 +102,15 @@ class Blob(_Message, frozen=True):
     content: bytes | None
 
 
+class BlobPiece(_Message, frozen=True):
+    """Part of the answer to a `Fetch` of long content. Other messages go in between the pieces."""
+
+    digest: str
+    start: int
+    content: bytes
+    is_last: bool
+
+
 class Ask(_Message, frozen=True):
     number: int
     node: str
@@ -158,5 +167,5 @@ class Answer(_Message, frozen=True):
     content: bytes
 
 
-FromLeader = Lead | Assign | Release | Offer | Configure | Blob | Ask | Relay
+FromLeader = Lead | Assign | Release | Offer | Configure | Blob | BlobPiece | Ask | Relay
 FromController = Beat | Report | Reached | Outranked | Fetch | Answer | Relay

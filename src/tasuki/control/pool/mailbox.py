@@ -6,10 +6,23 @@ worker reads all of it, and then writes its replies from the start again, one be
 """
 
 import os
+import pickle
 import socket
 import weakref
+from multiprocessing.reduction import ForkingPickler
 
-_KEPT_BYTES = 2 << 20
+KEPT_BYTES = 4 << 20
+
+
+class Pickled(list[bytes]):
+    """A message in pieces. Its long strings of bytes are among them as they are, and are not copied."""
+
+    def __init__(self, message: object) -> None:
+        ForkingPickler(self, pickle.HIGHEST_PROTOCOL).dump(message)
+        self.size_bytes = sum(map(len, self))
+
+    def write(self, piece: bytes) -> None:
+        self.append(bytes(piece))  # This copies only a buffer that could change.
 
 
 class Mailbox:
@@ -29,29 +42,37 @@ class Mailbox:
     def received_through(cls, sock: socket.socket) -> "Mailbox":
         return cls(socket.recv_fds(sock, 1, 1)[1][0])
 
-    def put_request(self, request: memoryview) -> None:
-        self._position = 0
-        self.write(request)
+    def rewind(self) -> None:
         self._position = 0
 
-    def take_request(self, length: int) -> bytes:
-        self._position = 0
-        request = self.read(length)
-        self._position = 0
-        return request
+    def write(self, message: Pickled) -> None:
+        for piece in map(memoryview, message):
+            written = 0
+            while written < len(piece):
+                written += os.pwrite(self._descriptor, piece[written:], self._position + written)
+            self._position += written
 
-    def write(self, message: memoryview) -> None:
-        while message:
-            count = os.pwrite(self._descriptor, message, self._position)
-            message, self._position = message[count:], self._position + count
-
-    def read(self, length: int) -> bytes:
-        pieces, end = [], self._position + length
-        while piece := os.pread(self._descriptor, end - self._position, self._position):
-            pieces.append(piece)
-            self._position += len(piece)
-        return b"".join(pieces)
+    def load(self) -> object:
+        """Unpickle the next message. Its long strings of bytes are read straight into their objects."""
+        return pickle.load(self)
 
     def shrink(self) -> None:
         """Give back the memory that a long message took."""
-        os.ftruncate(self._descriptor, _KEPT_BYTES)
+        os.ftruncate(self._descriptor, KEPT_BYTES)
+
+    # What `pickle` asks of a file
+
+    def read(self, size_bytes: int) -> bytes:
+        content = os.pread(self._descriptor, size_bytes, self._position)
+        self._position += len(content)
+        return content
+
+    def readinto(self, buffer: memoryview) -> int:
+        filled = 0
+        while count := os.preadv(self._descriptor, [buffer[filled:]], self._position + filled):
+            filled += count
+        self._position += filled
+        return filled
+
+    def readline(self) -> bytes:
+        raise pickle.UnpicklingError("A message is in a binary protocol, and has no lines.")

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import gc
 import os
-import pickle
 import resource
 import select
 import signal
@@ -16,14 +15,14 @@ import socket
 import threading
 import traceback
 from collections.abc import Callable
+from functools import partial
 from multiprocessing import connection, get_context, parent_process
 from multiprocessing.context import ForkServerContext, SpawnContext
 from multiprocessing.process import BaseProcess
-from multiprocessing.reduction import ForkingPickler
 from typing import Any, NamedTuple, TypeVar, cast
 
 from tasuki.child_processes import progress_of
-from tasuki.control.pool.mailbox import Mailbox
+from tasuki.control.pool.mailbox import KEPT_BYTES, Mailbox, Pickled
 from tasuki.errors import InputError, TasukiError, UnavailableError
 
 LONGEST_JOB_S = 60
@@ -34,6 +33,7 @@ HUNG_AFTER_LOOKS = 10
 
 _LOOK_EVERY_S = 1.0
 _LENGTH_BYTES = 8
+_WORTH_A_THREAD_BYTES = 8 << 20
 _OBJECTS_TO_COLLECT_IN_A_JOB = 3_000_000
 """Collecting in a job mostly walks a program that is still in use, and took up to a third of a split."""
 _IDLE_BEFORE_COLLECTING_S = 0.1
@@ -73,17 +73,12 @@ class Worker:
 
         `on_interim` is given whatever the job passes to `send_interim`.
         """
-        request = _pickled(job)
+        request = Pickled(job)
         try:
-            reader, writer, mailbox = self._streams = self._streams or await self._start()
+            streams = self._streams = self._streams or await self._start()
             watchdog = asyncio.create_task(self._kill_if_hung())
             try:
-                mailbox.put_request(request)
-                writer.write(len(request).to_bytes(_LENGTH_BYTES))
-                while isinstance(outcome := await _next_message(reader, mailbox), _Interim):
-                    if on_interim:  # If it raised here, the next job would be given this one's reply.
-                        asyncio.get_running_loop().call_soon(on_interim, outcome.result)
-                mailbox.shrink()
+                outcome = await _exchange(request, *streams, on_interim)
             finally:
                 watchdog.cancel()
         except (EOFError, OSError) as error:
@@ -147,12 +142,34 @@ class Worker:
         return *await asyncio.open_unix_connection(sock=ours), mailbox
 
 
-def _pickled(message: object) -> memoryview:
-    return ForkingPickler.dumps(message, pickle.HIGHEST_PROTOCOL)
+async def _exchange(
+    request: Pickled,
+    reader: asyncio.StreamReader,
+    writer: asyncio.StreamWriter,
+    mailbox: Mailbox,
+    on_interim: OnInterim | None,
+) -> object:
+    mailbox.rewind()
+    await _copying(request.size_bytes, partial(mailbox.write, request))
+    mailbox.rewind()
+    if writer.is_closing():
+        raise EOFError
+    writer.write(request.size_bytes.to_bytes(_LENGTH_BYTES))
+    replied_bytes = 0
+    while True:
+        replied_bytes += (size_bytes := int.from_bytes(await reader.readexactly(_LENGTH_BYTES)))
+        if not isinstance(outcome := await _copying(size_bytes, mailbox.load), _Interim):
+            break
+        if on_interim:  # If it raised here, the next job would be given this one's reply.
+            asyncio.get_running_loop().call_soon(on_interim, outcome.result)
+    if (used_bytes := max(request.size_bytes, replied_bytes)) > KEPT_BYTES:
+        await _copying(used_bytes, mailbox.shrink)
+    return outcome
 
 
-async def _next_message(reader: asyncio.StreamReader, mailbox: Mailbox) -> object:
-    return pickle.loads(mailbox.read(int.from_bytes(await reader.readexactly(_LENGTH_BYTES))))
+async def _copying(size_bytes: int, work: Callable[[], Result]) -> Result:
+    """Move a long message in a thread. The kernel does the copying, and the event loop runs meanwhile."""
+    return work() if size_bytes < _WORTH_A_THREAD_BYTES else await asyncio.to_thread(work)
 
 
 # In the worker
@@ -162,13 +179,13 @@ _to_leader: tuple[socket.socket, Mailbox]
 
 def send_interim(result: object) -> None:
     """Send the caller of the present job a result, and go on with the job."""
-    _send(_pickled(_Interim(result)))
+    _send(Pickled(_Interim(result)))
 
 
-def _send(message: memoryview) -> None:
+def _send(message: Pickled) -> None:
     sock, mailbox = _to_leader
     mailbox.write(message)
-    sock.sendall(len(message).to_bytes(_LENGTH_BYTES))
+    sock.sendall(message.size_bytes.to_bytes(_LENGTH_BYTES))
 
 
 def _serve(sock: socket.socket, set_up: Callable[[], None]) -> None:
@@ -179,8 +196,8 @@ def _serve(sock: socket.socket, set_up: Callable[[], None]) -> None:
     with sock.makefile("rb") as incoming, contextlib.suppress(ConnectionError):
         mailbox = Mailbox.received_through(sock)
         _to_leader = sock, mailbox
-        while length := int.from_bytes(incoming.read(_LENGTH_BYTES)):
-            _send(_reply_to(mailbox.take_request(length)))
+        while incoming.read(_LENGTH_BYTES):
+            _send(_reply_to_request_in(mailbox))
             _collect_when_idle(sock)
 
 
@@ -208,22 +225,30 @@ def _give_up(*_: object) -> None:
     raise _OutOfTime
 
 
-def _reply_to(request: bytes) -> memoryview:
+def _take_request(mailbox: Mailbox) -> Callable[[], object]:
+    mailbox.rewind()
+    try:
+        return cast(Callable[[], object], mailbox.load())
+    finally:
+        mailbox.rewind()
+
+
+def _reply_to_request_in(mailbox: Mailbox) -> Pickled:
     try:
         signal.setitimer(signal.ITIMER_PROF, LONGEST_JOB_S)
         try:
-            return _pickled(pickle.loads(request)())
+            return Pickled(_take_request(mailbox)())
         finally:
             signal.setitimer(signal.ITIMER_PROF, 0)
     except _OutOfTime:
         why = f"compiling, placing or routing it takes more than {LONGEST_JOB_S} s"
-        return _pickled(InputError(f"The deployment is too large: {why}."))
+        return Pickled(InputError(f"The deployment is too large: {why}."))
     except MemoryError:
-        return _pickled(InputError("The deployment is too large: compiling it takes too much memory."))
+        return Pickled(InputError("The deployment is too large: compiling it takes too much memory."))
     except Exception as error:
         if not isinstance(error, TasukiError):
             error.add_note(f"In a worker:\n{traceback.format_exc()}")
-        return _pickled(error)
+        return Pickled(error)
 
 
 def _collect_when_idle(sock: socket.socket) -> None:
