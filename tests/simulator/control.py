@@ -371,6 +371,7 @@ class Driver:
         self._holdings: Holdings | None = None
         self._silent_since_s: float | None = None
         self._said_dead: bool | None = None
+        self._preparing: dict[float, Callable[[], None]] = {}
 
     def configure(self, config: messages.Configure) -> None:
         self._wanted = Wanted.after(self._wanted, config, self._world.now_s)
@@ -391,6 +392,9 @@ class Driver:
             return
         if self._wanted and self._wanted.due_s <= self._world.now_s:
             self._wanted.begin_write()
+            self._is_written = False
+        for at_s in [each for each in self._preparing if each <= self._world.now_s]:
+            self._preparing.pop(at_s)()
             self._is_written = False
         if self._wanted and not (self._is_written or process.loading) and self._world.rng.random() < 0.7:
             self._write(process, self._wanted)
@@ -430,9 +434,11 @@ class Driver:
         holdings = self._holdings = self._holdings or Holdings(process.inventory())
         if holdings.accepts(config):
             if pipeline := holdings.pipeline_to_load(config):
+                holdings.note_loading(pipeline)
                 process.reprogram(DeviceConfig(config.boot, config.revision, pipeline, {}), self._world.now_s)
                 holdings.note_loaded(config, pipeline, process.inventory().unloaded)
                 return
+            self._prepare_large_banks(holdings, wanted)
             contents = {key.digest: b"" for key in holdings.banks_to_add(wanted)}
             for order in holdings.cells_to_restore(wanted):
                 process.machine.restore_cells(order.register, order.generation, order.part)
@@ -441,3 +447,11 @@ class Driver:
             if change.is_urgent or change.sweeps:
                 self._report_due_s = self._world.now_s
         self._is_written = True
+
+    def _prepare_large_banks(self, holdings: Holdings, wanted: Wanted) -> None:
+        world, preparation = self._world, holdings.preparation
+        world.overtaken_banks += bool(preparation.under_way)
+        for key in sorted(holdings.banks_to_add(wanted), key=repr):
+            takes_s = world.preparing_s(key)
+            if takes_s is not None and (keys := holdings.begin_preparing(wanted, {key})):
+                self._preparing[world.now_s + takes_s] = partial(preparation.end, keys, are_ready=True)

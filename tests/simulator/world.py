@@ -29,6 +29,7 @@ from tasuki.rollout.model.state import Maintenance
 from tasuki.rollout.operations.deadlines import OVERDUE
 from tasuki.rollout.routing import custody
 from tasuki.rollout.wishes import intent
+from tasuki.wire.p4runtime.externs import BankKey
 from tests.simulator import tenants
 from tests.simulator.control import Leader, LeaderGoneError, Store
 from tests.simulator.histories import Death, LossReport, Write
@@ -91,6 +92,8 @@ class World:
     """The fewest and the most switches of a fabric that is drawn."""
     leaders_skew_s = 0.0
     """How far the next leader's clock is ahead of the nodes' clock."""
+    overtaken_banks = 0
+    """How many writes have gone ahead of a large bank."""
 
     def __init__(
         self,
@@ -329,6 +332,10 @@ class World:
         self.promises.propose(build)
         self.documents[document := str(len(self.documents))] = deployment, build
         return document
+
+    def preparing_s(self, key: BankKey) -> float | None:
+        """Say how long a switch takes to prepare a bank, if that is large."""
+        return None
 
     def compile(self, job: CompileJob) -> Compiled | Refusal:
         """A document here is already split, and in one way only."""

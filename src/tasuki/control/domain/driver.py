@@ -12,7 +12,7 @@ import structlog
 
 from tasuki.cancelling import unless_cancelled
 from tasuki.control.domain.blobs import Blobs
-from tasuki.control.domain.holdings import Holdings, Wanted, banks_of_all
+from tasuki.control.domain.holdings import Holdings, Preparation, Wanted, banks_of_all
 from tasuki.control.domain.messages import Configure, FromController, Outranked, Relay, Report
 from tasuki.control.domain.spares import SpareChannels
 from tasuki.errors import ConflictError, InputError, NotFoundError, TasukiError, UnavailableError
@@ -20,7 +20,14 @@ from tasuki.grpc_channel import NodeChannel
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import EncodedFed, NodeClient
-from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, PrepareBanksOrder, Query, RecableOrder
+from tasuki.wire.p4runtime.externs import (
+    LARGE_BANK_BYTES,
+    BankKey,
+    DeviceConfig,
+    PrepareBanksOrder,
+    Query,
+    RecableOrder,
+)
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.wire.watchdog import Watch, Watchdog
@@ -32,6 +39,8 @@ _MOST_QUEUED_FEEDS = 256
 _DEAD_INTERVAL_WHEN_WORKING = 40
 # A hundred handshakes in one turn of the loop silence a controller for so long that it loses its nodes.
 _TLS_DIAL_GAP_S = 0.003
+
+_Banks = dict[BankKey, bytes]
 
 log = structlog.get_logger()
 
@@ -69,6 +78,7 @@ class Driver:
         self._client: NodeClient | None = None
         self._dialled = asyncio.Event()
         self._banks_have_come = asyncio.Event()
+        self._preparing: dict[asyncio.Task[bool], Callable[..., None]] = {}
         self._outranked = False
         self._feeds: asyncio.Queue[bytes] = asyncio.Queue(_MOST_QUEUED_FEEDS)
 
@@ -115,6 +125,8 @@ class Driver:
             finally:
                 self._client = None
                 self._dialled.set()
+                while self._preparing:
+                    self._preparing.popitem()[0].cancel()
             if clock() - dialled_at > _LONGEST_REDIAL_S:
                 wait_s = _FIRST_REDIAL_S
             await asyncio.sleep(wait_s)
@@ -210,36 +222,68 @@ class Driver:
         if pipeline := holdings.pipeline_to_load(config):
             programs = await blobs.get(segment.program for segment in pipeline.segments)
             loading = DeviceConfig(config.boot, config.revision, pipeline, programs)
-            holdings.prepared_banks = await self._reprogram(client, loading)
+            await self._reprogram(client, holdings, loading)
             holdings.note_loaded(config, pipeline, (await client.inventory()).unloaded)
             if self._config_changed.is_set():  # Routes have come during the outage, and are awaited.
                 return
-        contents = await blobs.get(key.digest for key in holdings.banks_to_add(wanted))
+        self._end_preparations()
+        banks = await self._fetch(holdings.banks_to_add(wanted))
+        large = _take_out_large(holdings, wanted, banks)
         for order in holdings.cells_to_restore(wanted):
             await client.ask(order)
-        change = holdings.change(wanted, contents)
+        change = holdings.change(wanted, {key.digest: content for key, content in banks.items()})
         # A bank may be large, and on the stream it would hold up probes and other tenants' feeds.
-        await (client.write(change) if contents else client.write_on_stream(change))
+        await (client.write(change) if banks else client.write_on_stream(change))
         holdings.note_written(wanted, change)
+        self._prepare_beside_writes(
+            client, holdings.preparation, large
+        )  # The write may have made their room.
 
-    async def _reprogram(self, client: NodeClient, order: DeviceConfig) -> frozenset[BankKey]:
-        """Returns the banks that the switch has parsed during its outage, since their routes came early."""
+    async def _reprogram(self, client: NodeClient, holdings: Holdings, order: DeviceConfig) -> None:
+        """Have the switch parse banks during its outage, if their routes come early."""
+        holdings.note_loading(order.pipeline)
         self._banks_have_come.clear()
-        preparing = asyncio.create_task(self._prepare_banks(client, order.pipeline.number))
+        preparing = asyncio.create_task(self._prepare_early_banks(client, holdings))
         try:
             await client.reprogram(order)
-            return await preparing if self._banks_have_come.is_set() else frozenset()
+            if self._banks_have_come.is_set():
+                await preparing
         finally:
             preparing.cancel()
 
-    async def _prepare_banks(self, client: NodeClient, pipeline: int) -> frozenset[BankKey]:
+    async def _prepare_early_banks(self, client: NodeClient, holdings: Holdings) -> None:
         await self._banks_have_come.wait()
-        keys = banks_of_all(self._wanted.routes if self._wanted else {})
-        with contextlib.suppress(TasukiError):  # The write that follows meets the same, and deals with it.
-            contents = await self._around.blobs.get(key.digest for key in keys)
-            answer = await client.ask(
-                PrepareBanksOrder(pipeline, {key: contents[key.digest] for key in keys})
-            )
-            if msgspec.json.decode(answer):
-                return keys
-        return frozenset()
+        if (wanted := self._wanted) is None:
+            return
+        with contextlib.suppress(NotFoundError):  # The write that follows meets the same, and deals with it.
+            banks = await self._fetch(banks_of_all(wanted.routes))
+            large = _take_out_large(holdings, wanted, banks)
+            self._prepare_beside_writes(client, holdings.preparation, large)
+            if banks and await _prepare(client, holdings.preparation.pipeline, banks):
+                holdings.preparation.ready |= frozenset(banks)
+
+    async def _fetch(self, keys: frozenset[BankKey]) -> _Banks:
+        contents = await self._around.blobs.get(key.digest for key in keys)
+        return {key: contents[key.digest] for key in keys}
+
+    def _prepare_beside_writes(self, client: NodeClient, preparation: Preparation, banks: _Banks) -> None:
+        if banks:
+            task = asyncio.create_task(_prepare(client, preparation.pipeline, banks))
+            task.add_done_callback(lambda _: self._config_changed.set())
+            self._preparing[task] = partial(preparation.end, frozenset(banks))
+
+    def _end_preparations(self) -> None:
+        for task in [each for each in self._preparing if each.done()]:
+            self._preparing.pop(task)(are_ready=task.result())
+
+
+def _take_out_large(holdings: Holdings, wanted: Wanted, banks: _Banks) -> _Banks:
+    """Remove and return the banks that are to be prepared beside the writes."""
+    large = {key for key, content in banks.items() if len(content) >= LARGE_BANK_BYTES}
+    return {key: banks.pop(key) for key in holdings.begin_preparing(wanted, large)}
+
+
+async def _prepare(client: NodeClient, pipeline: int, banks: _Banks) -> bool:
+    with contextlib.suppress(TasukiError, OSError):  # A write meets the same, and deals with it.
+        return msgspec.json.decode(await client.ask(PrepareBanksOrder(pipeline, banks)), type=bool)
+    return False

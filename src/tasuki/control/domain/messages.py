@@ -7,6 +7,7 @@ import msgspec
 
 from tasuki.fabric import Cabling
 from tasuki.forwarding import NodeRoutes, Pipeline, SenderRule
+from tasuki.forwarding.entries import Arbiter, Export, Import
 from tasuki.wire.directory import NodeAddresses
 from tasuki.wire.p4runtime.externs import BankKey, Query, RestoreOrder, banks_of, pack
 from tasuki.wire.p4runtime.service import ElectionId
@@ -21,6 +22,8 @@ class PackedRoutes(msgspec.Struct, frozen=True, array_like=True):
     encoded: bytes
     saved_cells: tuple[RestoreOrder, ...] = ()
     """Sent separately, since together they may be larger than one write can hold."""
+    has_cells: bool = False
+    """For routes with banks, whether they give the node a part in a register."""
 
     @classmethod
     def of(cls, routes: NodeRoutes) -> "PackedRoutes":
@@ -30,7 +33,11 @@ class PackedRoutes(msgspec.Struct, frozen=True, array_like=True):
                 if stored := routes.saved_cells.get(register.id):
                     orders += [RestoreOrder(register, routes.generation, part) for part in stored.parts()]
         encoded = pack(replace(routes, saved_cells={}) if routes.saved_cells else routes)
-        return cls(routes.deployment, routes.generation, banks_of(routes), encoded, tuple(orders))
+        banks = banks_of(routes)
+        has_cells = any(each.registers for each in routes.bindings.values()) or (
+            bool(banks) and any(isinstance(each.action, Export | Import | Arbiter) for each in routes.entries)
+        )
+        return cls(routes.deployment, routes.generation, banks, encoded, tuple(orders), has_cells)
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):

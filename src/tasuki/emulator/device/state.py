@@ -24,6 +24,7 @@ from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.last_counts import LastingCounts
 from tasuki.emulator.device.left_file import LeftFile
 from tasuki.emulator.device.loader_slots import LoaderSlots
+from tasuki.emulator.device.prepared_banks import PreparedBanks
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
 from tasuki.emulator.device.routes import (
@@ -33,7 +34,7 @@ from tasuki.emulator.device.routes import (
     require_current,
     routes_after,
 )
-from tasuki.emulator.device.tables import FittingPipeline, HeldBank, Tables, check_pipeline, compile_pipeline
+from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import Loader, OneAtATime, in_worker
 from tasuki.emulator.engine import set_clock_origin
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
@@ -45,7 +46,7 @@ from tasuki.forwarding import Binding, NodeReport, NodeRoutes, Phase, Progress
 from tasuki.forwarding.epochs import of_epoch
 from tasuki.forwarding.reports import ReportPatch, is_awaited
 from tasuki.wire.directory import Address, Directory, NodeAddresses
-from tasuki.wire.p4runtime.externs import BankKey, Change, Counters, DeviceConfig, Inventory
+from tasuki.wire.p4runtime.externs import LARGE_BANK_BYTES, BankKey, Change, Counters, DeviceConfig, Inventory
 from tasuki.wire.socket_keeper import leave_content, share_file, take_content
 
 # How long after an outage the loader waits for the banks. In a drain they come seconds later.
@@ -99,6 +100,7 @@ class Device:
         self._model = fabric.switches[name].model if name in fabric.switches else None
         outage_s = self._model.reprogram_ms / 1000 if self._model else 0
         self._loader = Loader(_LINGER_S + outage_s, slots=loader_slots)
+        self._bulk_loader = Loader(0.0, slots=loader_slots)  # No other tenant's bank waits for a large one.
         self._compiler = BackgroundCompiler()
         self._neighbours = fabric.neighbours[name]
         self._sequence, self._booted_s = 0, time.monotonic()
@@ -113,7 +115,7 @@ class Device:
         self.counters_turn = asyncio.Lock()
         self._outage: asyncio.Task[None] | None = None
         self._compiling: asyncio.Task[Tables] | None = None
-        self._prepared_banks: Mapping[BankKey, HeldBank] = {}
+        self._prepared_banks = PreparedBanks()
         self._next_look: asyncio.TimerHandle | None = None
         self._reprogram_count = 0
         self._idle_counters: dict[str, Counters] = {}
@@ -308,35 +310,25 @@ class Device:
                 self.reporter.progressed()
 
     async def _tables_after(self, change: Change) -> Tables:
-        prepared = {key: bank for key, bank in self._prepared_banks.items() if key in change.add_banks}
-        self._prepared_banks, tables = {}, self.tables
         if not (change.add_banks or change.remove_banks):
-            return tables
-        others = {key: content for key, content in change.add_banks.items() if key not in prepared}
-        tables, change = (
-            replace(tables, banks={**tables.banks, **prepared}),
-            replace(change, add_banks=others),
-        )
+            return self.tables
+        tables, change = self._prepared_banks.put_into(self.tables, change)
         load = functools.partial(tables.after, change, self._loader)
-        return await in_worker(load) if others else load()
+        return await in_worker(load) if change.add_banks else load()
 
     async def prepare_banks(self, pipeline: int, banks: Mapping[BankKey, bytes]) -> bool:
         """Carry out a `PrepareBanksOrder`. What is wrong with a bank is left for its change to report."""
-        if (compiling := self._compiling) is None:
-            return False
-        change = Change(self._boot, self._revision, add_banks=banks)
+        prepared, change = self._prepared_banks, Change(self._boot, self._revision, add_banks=banks)
+        is_large = any(len(content) >= LARGE_BANK_BYTES for content in banks.values())
         try:
-            tables = await asyncio.shield(compiling)
+            tables = await asyncio.shield(self._compiling) if self._compiling else self.tables
             if tables.pipeline.number != pipeline:
                 return False
-            filled = await in_worker(tables.after, change, self._loader)
+            checked = await in_worker(tables.after, change, self._bulk_loader if is_large else self._loader)
         except TasukiError:
             return False
-        is_unchanged = self.tables is tables and not self._changing.locked()
-        is_still_due = compiling is self._compiling or is_unchanged
-        if is_still_due:
-            self._prepared_banks = filled.banks
-        return is_still_due
+        prepared.keep(frozenset(banks), checked)
+        return prepared is self._prepared_banks
 
     def _drop_cleared_counts(self, commits: Mapping[str, tuple[int, ...]]) -> None:
         """Drops a segment's counts of epochs older than its generations', once one of them is committed."""
@@ -398,7 +390,7 @@ class Device:
         self._digests.follow({}, self.tables)
         self.replicas.keep_only(())
         self.tables, self.routes, self._idle_counters, self._rejected = Tables(), {}, {}, None
-        self._prepared_banks = {}
+        self._prepared_banks = PreparedBanks()
         self.reporter.state_changed()
 
     async def _sit_out(self, check: Callable[[], FittingPipeline], outage_s: float) -> None:

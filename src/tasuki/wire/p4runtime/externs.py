@@ -298,11 +298,15 @@ class RecableOrder(_Query, frozen=True):
     added: Mapping[str, NodeAddresses]
 
 
-class PrepareBanksOrder(_Query, frozen=True):
-    """Has a switch parse banks while it sits out the outage for this pipeline. The answer says if it has.
+LARGE_BANK_BYTES = 512 << 10
+"""A bank of this size takes a switch about as long as a whole write otherwise does."""
 
-    The switch does not install the banks yet. Only its next `Change` may add them, and need not bring their
-    contents.
+
+class PrepareBanksOrder(_Query, frozen=True):
+    """Has a switch parse banks for this pipeline, in its outage or later. The answer says if it has.
+
+    The switch takes other changes meanwhile, and does not install the banks yet. The `Change` that adds them
+    need not bring their contents. A `Change` that removes them discards them.
     """
 
     pipeline: int
