@@ -54,7 +54,8 @@ def test_a_version_is_placed_while_its_blobs_are_saved_and_is_not_stored_before_
     machine, _ = leading(cluster, cluster.leader.state)
     build, now_s = cluster.build("a", "x"), cluster.now_s
     request = reconciler.Submit(Submission("a", build.chain.service, "document", Caller("tenant"), "a"))
-    outputs_of(machine, reconciler.Asked(1, request), now_s=now_s)
+    [merging] = outputs_of(machine, reconciler.Asked(1, request), now_s=now_s)
+    outputs_of(machine, reconciler.Done(1, merging.job.run(cluster.network)), now_s=now_s)
     saving, placing = outputs_of(machine, reconciler.Done(1, Compiled(build, {"d": b""})), now_s=now_s)
     assert saving == reconciler.SaveBlobs(1, {"d": b""})
     [rehearsing] = outputs_of(machine, reconciler.Done(1, placing.job.run(cluster.network)), now_s=now_s)

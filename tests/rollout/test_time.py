@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from tasuki.errors import UnavailableError
-from tasuki.rollout import DEFAULT_POLICY, Receipt, RouteBatch, SteadyClock, reconciler
+from tasuki.rollout import DEFAULT_POLICY, MergeJob, Receipt, RouteBatch, SteadyClock, reconciler
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
@@ -63,15 +63,7 @@ def test_a_step_that_waits_long_for_a_worker_holds_up_no_request():
 def test_an_edit_that_fits_gets_through_a_slow_leader_if_it_is_sent_again():
     """Splitting, placing and rehearsing each take two fifths of the time that a request has."""
     cluster = Scenario(policy=replace(DEFAULT_POLICY, answer_within_s=2.5))
-    leader, carry_out = cluster.leader, cluster.leader.carry_out
-
-    def slowly(output: reconciler.Output) -> None:
-        if isinstance(output, reconciler.Solve):
-            cluster.after(1, lambda: carry_out(output))
-        else:
-            carry_out(output)
-
-    leader.carry_out = slowly
+    delay_jobs(cluster, 1, lambda job: not isinstance(job, MergeJob))
     build = cluster.build("a", "x")
     assert any(isinstance(cluster.answer(cluster.send_version("a", build)), Receipt) for _ in range(3))
 

@@ -46,10 +46,10 @@ class Mailbox:
         self._position = 0
 
     def write(self, message: Pickled) -> None:
-        for piece in map(memoryview, message):
+        for piece in message:
             written = 0
             while written < len(piece):
-                written += os.pwrite(self._descriptor, piece[written:], self._position + written)
+                written += os.pwrite(self._descriptor, memoryview(piece)[written:], self._position + written)
             self._position += written
 
     def load(self) -> object:
