@@ -5,9 +5,9 @@ from dataclasses import replace
 
 import pytest
 
+from tasuki.control.domain.driver import LARGE_BANK_BYTES
 from tasuki.emulator.device.tables import Tables
 from tasuki.forwarding import Binding, Pipeline
-from tasuki.wire.p4runtime.externs import LARGE_BANK_BYTES
 from tests.control.domain.rig import BLOBS, Leader, bank, keep, line_routes, nodes_in_this_process, segment
 from tests.support.waiting import until
 

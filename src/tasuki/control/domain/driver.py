@@ -32,6 +32,8 @@ from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.wire.watchdog import Watch, Watchdog
 
+LARGE_BANK_BYTES = 512 << 10
+"""Some 20,000 rows. For a smaller bank, a second round trip would cost more than it spares other tenants."""
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.4
 _BLOB_RETRY_S = 0.2

@@ -298,10 +298,6 @@ class RecableOrder(_Query, frozen=True):
     added: Mapping[str, NodeAddresses]
 
 
-LARGE_BANK_BYTES = 512 << 10
-"""A bank of this size takes a switch about as long as a whole write otherwise does."""
-
-
 class PrepareBanksOrder(_Query, frozen=True):
     """Has a switch parse banks for this pipeline, in its outage or later. The answer says if it has.
 
