@@ -20,14 +20,7 @@ from tasuki.grpc_channel import NodeChannel
 from tasuki.wire.directory import Address, Directory
 from tasuki.wire.keepalive import KeepaliveSender
 from tasuki.wire.p4runtime.client import EncodedFed, NodeClient
-from tasuki.wire.p4runtime.externs import (
-    LARGE_BANK_BYTES,
-    BankKey,
-    DeviceConfig,
-    PrepareBanksOrder,
-    Query,
-    RecableOrder,
-)
+from tasuki.wire.p4runtime.externs import BankKey, DeviceConfig, PrepareBanksOrder, Query, RecableOrder
 from tasuki.wire.p4runtime.service import ElectionId
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 from tasuki.wire.watchdog import Watch, Watchdog
