@@ -64,6 +64,20 @@ the first three again, and an error of its own restarted the shell's part, which
 The merge runs in the request's own task and not in one of the leader's. It needs the caller's token, and a deadline must not cut it off while it holds a
 deployment's writes. It costs an edit one more round of the reconciler.
 
+## A neighbour beside five million rows
+
+`python -m benchmarks.writes.large_tables --rows 5000000 --only file`, on four shared cores, one run each. The neighbour edits its entries five times a second, in 0.1 s each.
+Its worst edit beside the first version took 4.0 s, and now takes 1.0 s. That second is the outage of a switch that the neighbour runs on, and that the large version is placed on too.
+
+| the cause | now |
+|---|---|
+| A switch takes one write at a time, and a bank of a million rows took 3.8 s. | The controller has a large bank prepared beside its writes, and leaves the routes that need it out of them until then (`control/domain/holdings.py`). |
+| Pickling a job with its rows copied them three times, and stalled the leader for 0.1 to 0.3 s each time. | They go between the object and the shared memory directly, and from 8 MiB in a thread. |
+| A bank went to its controller as one message, which stalled the leader for 0.1 s and held up that controller's configs. | It goes in pieces of 1 MiB. |
+
+The last two were not measured apart. Routes that give the switch a part in a register are never left out: the leader takes a node that is past a generation's revision, and lacks
+its cells, to have lost them. So a large table in a segment with a register still holds up its switch. So does opening five million rows in the leader, for up to 0.4 s at a time, when a dictionary grows.
+
 ## Owners, when they take generations
 
 - **What moves.** An owner has whole deployments: their requests, rows, generations, custody and counts. The allocator keeps sums, tags, VNIs and each switch's state.
