@@ -40,5 +40,5 @@ every port takes 40 ms for the next second. Starting from the declared demand wo
 ## What overload costs the endpoints
 
 When a machine is full, nearly every deployment gets notices, and each of its endpoints stepped its limits ten times a second, at 540 µs a step. On `kestrel` that is two cores, spent
-when there are none to spare. Three things changed. An endpoint with nothing to limit rests for 0.4 s, unless the notice is urgent. It verifies only the longest notice of each subject.
+when there are none to spare. Three things changed. An endpoint with nothing to limit rests for 0.4 s. It verifies only the longest notice of each subject.
 And it reads the machine's load only if that could lengthen its interval. With `medium` offered 900,000 packets a second on four cores, steps took 32 ms a second instead of 78, and collecting counts 19 instead of 48, once each.

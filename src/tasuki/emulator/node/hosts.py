@@ -11,7 +11,7 @@ import socket
 import time
 import zlib
 from collections import Counter
-from collections.abc import Callable, Mapping, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
 from functools import partial
 from pathlib import Path
@@ -25,7 +25,7 @@ from tasuki.emulator.node.grown import GrownAnswerer
 from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import MachineLoad
-from tasuki.emulator.node.policing import DROP_REASONS, LONG_OVERLOAD_S, STEP_S, Heard, Policer, policer_of
+from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Heard, Policer, policer_of
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
@@ -282,9 +282,7 @@ class Hosts:
             self._load.note_starved(starved_s, time.monotonic())
         # Most notices of a full machine limit only excess, and most ports have none.
         has_rates = self._next_step and time.monotonic() < self._measured_at + _RATES_GOOD_FOR_S
-        if not has_rates or any(
-            each.heeds(_heard(notices, each.deployment)) for each in self._policers.values()
-        ):
+        if not has_rates or self._heeds(notices):
             with self._turn():
                 self.collect_counts()
                 for vni, policer in self._policers.items():
@@ -292,10 +290,12 @@ class Hosts:
                     policer.step(stood_s, excess_s, is_full=is_full, flood_bytes_per_s=flood)
                     self._set_policer(vni)
         is_limiting = any(policer.is_limiting for policer in self._policers.values())
-        is_acting = any(policer.is_limiting_traffic for policer in self._policers.values())
-        rest_s = _UNINVOLVED_REST_S if notices and not is_acting and _can_wait(notices) else STEP_S
+        rest_s = STEP_S if self._heeds(notices) else _UNINVOLVED_REST_S
         self._next_step = self._loop.call_later(rest_s, self._step) if is_limiting or notices else None
         self._await_notices()
+
+    def _heeds(self, notices: Mapping[tuple[str, int], float]) -> bool:
+        return any(each.heeds(_heard(notices, each.deployment)) for each in self._policers.values())
 
     def _answer_grown(self, packets: list[GrownPacket]) -> None:
         with self._turn():
@@ -334,15 +334,6 @@ class Hosts:
         if interval_s < LONGEST_BATCH_S:  # The load is dear to read.
             return max(interval_s, self._load.least_batch_interval_s(now))
         return interval_s
-
-
-def _can_wait(notices: Mapping[tuple[str, int], float]) -> bool:
-    """Says whether notices such as these will limit only excess, for as long as an endpoint may rest."""
-    return all(
-        severity == Severity.EXCESS
-        or (severity == Severity.STANDING and stood_s + _UNINVOLVED_REST_S < LONG_OVERLOAD_S)
-        for (_, severity), stood_s in notices.items()
-    )
 
 
 def _send(port: Port, records: bytes) -> int:

@@ -119,12 +119,6 @@ class Policer:
         is_severe = heard.is_full or heard.flood_bytes_per_s > 0 or heard.stood_s >= LONG_OVERLOAD_S
         return self.is_limiting or has_excess or is_severe
 
-    @property
-    def is_limiting_traffic(self) -> bool:
-        """A limit on excess may outlast the excess, and then has nothing to act on."""
-        within, beyond = self.limits
-        return within.pps is not None or (beyond.pps is not None and beyond.admitted_pps > 0)
-
     def step(
         self, stood_s: float, excess_s: float = 0, *, is_full: bool = False, flood_bytes_per_s: float = 0
     ) -> None:
