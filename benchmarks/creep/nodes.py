@@ -40,7 +40,11 @@ class InstantNodes:
         if last is None or last.boot != config.boot:
             return
         if config.reprogram and config.reprogram.number != last.pipeline:
-            last = NodeReport(last.boot, last.sequence, pipeline=config.reprogram.number, reprogramming=True)
+            left = {
+                n: replace(each, is_unloaded=True) for n, each in last.generations.items() if each.left_for
+            }
+            number = config.reprogram.number
+            last = NodeReport(last.boot, last.sequence, pipeline=number, reprogramming=True, generations=left)
             self.reprogrammings += 1
             outage_s = self._fabric.switches[name].model.reprogram_ms / 1000
             self._later(outage_s, partial(self._finish_loading, name))
@@ -53,7 +57,10 @@ class InstantNodes:
             elif routes.generation in last.generations:
                 is_open = routes.generation == commits[-1] and name in routing.lasting
                 progress[routes.generation] = Progress(
-                    Phase.AWAKE if is_open else Phase.CLOSED, confirmed=held
+                    Phase.AWAKE if is_open else Phase.CLOSED,
+                    confirmed=held,
+                    left_for=config.leaving.get(routes.generation, 0),
+                    is_unloaded=last.reprogramming,
                 )
         kept = {each: last.registers[each] for each in config.kept_registers & last.registers.keys()}
         registers = _holdings(name, map(state.generations.__getitem__, progress), kept)
@@ -63,7 +70,10 @@ class InstantNodes:
 
     def _finish_loading(self, name: str) -> None:
         if last := self._reports.get(name):
-            ready = dict.fromkeys(last.generations, Progress(Phase.READY))
+            ready = {
+                n: replace(each, phase=max(each.phase, Phase.READY), is_unloaded=False)
+                for n, each in last.generations.items()
+            }
             self._say(name, structs.replace(last, reprogramming=False, generations=ready))
 
     def _say(self, name: str, report: NodeReport) -> None:

@@ -44,6 +44,7 @@ class Service:
     max_hops: int | None = None
     copies: int = 2
     max_passes: int | None = None
+    min_copies: int = 1
 
     @property
     def host_ports(self) -> tuple[Port, ...]:

@@ -38,6 +38,7 @@ from tasuki.place.model import (
 from tasuki.place.network import FAR, Network
 from tasuki.place.placing import likely_copies, place, thorough_ms
 from tasuki.place.routes import route
+from tasuki.place.routes.on_backups import OnBackups, PacketGraph
 from tasuki.place.routes.reasons import pairs_without_an_endpoint
 from tasuki.place.routes.sram import SpareSram, SramLedger
 
@@ -55,7 +56,9 @@ __all__ = [
     "Network",
     "NoRoom",
     "Occupancy",
+    "OnBackups",
     "Outage",
+    "PacketGraph",
     "PickUp",
     "Placed",
     "Placement",

@@ -64,6 +64,7 @@ from tasuki.rollout.routing.generations import (
     still_carrying,
 )
 from tasuki.rollout.routing.phases import phases_of
+from tasuki.rollout.routing.riding_out import is_installed_again
 from tasuki.rollout.view.clock import SteadyClock
 from tasuki.rollout.view.jobs import (
     CallJob,
@@ -135,6 +136,7 @@ __all__ = [
     "hosts_of",
     "intent",
     "is_cut_off",
+    "is_installed_again",
     "lost_copies",
     "maintenance_progress",
     "occupancy",

@@ -14,6 +14,9 @@ Three rules give each packet all the writes up to one revision, and none after:
    ready. A host that fails to apply a write would keep its generation lagging for ever. In that case it is
    enough for the generation to be *level* with the serving generation, whose stamps are at least every
    revision that has ever been live.
+4. A host whose outage its generation rides out is *absent* from when it is granted: no packet can reach it,
+   and no write waits for it. Its generation is lagging, which keeps the host out, until the host has joined
+   and caught up as in rule 3.
 
 A new leader first asks the hosts that it inherits which revision they have. If a host is ahead of the store,
 then the store is an old copy, and a new write would take a revision that the switches ignore.
@@ -32,8 +35,10 @@ from tasuki.rollout import (
     Generation,
     Situation,
     Stage,
+    State,
     admitting_racks,
     is_cut_off,
+    is_installed_again,
     others_routes_at,
     ports_at,
     still_carrying,
@@ -78,6 +83,14 @@ class _Host:
     piece: int = 0
     sent_s: float = 0.0
     retry_s: float = 0.0
+    absence: tuple[int, int] | None = None
+    """The order and the pipeline of its last planned outage."""
+    is_absent: bool = False
+    rejoined_at: int | None = None
+    """Once it is no longer absent, the revision that it must have before it takes packets."""
+
+    def has_nearly_caught_up(self, end: int) -> bool:
+        return self.has_seen_the_end or self.has_failed or self.covered == end
 
 
 @dataclass(slots=True)
@@ -97,8 +110,48 @@ class _Audience:
     laters: list[_Host] = field(init=False)
 
     def __post_init__(self) -> None:
-        self.firsts = [host for host in self.hosts.values() if host.segment == 0]
-        self.laters = [host for host in self.hosts.values() if host.meets_stamped_packets]
+        self._list_present_hosts()
+
+    def _list_present_hosts(self) -> None:
+        present = [host for host in self.hosts.values() if not host.is_absent]
+        self.firsts = [host for host in present if host.segment == 0]
+        self.laters = [host for host in present if host.meets_stamped_packets]
+
+    def follow_absences(self, state: State, generation: Generation) -> bool:
+        """Begin afresh with each host that is newly granted or loaded again. Say whether there is any."""
+        self.generation, granted, is_news = generation, generation.granted, False
+        for key, host in self.hosts.items() if granted else ():
+            if host.node in granted:
+                absence = generation.absences[host.node].order, state.node(host.node).pipeline.number
+                if absence != host.absence:
+                    self.hosts[key] = _Host(*key, host.meets_stamped_packets, absence=absence, is_absent=True)
+                    is_news = True
+        if is_news:
+            self._list_present_hosts()
+        return is_news
+
+    def take_hosts_back(self, situation: Situation, durable: int) -> None:
+        for host in self.hosts.values() if self.generation.ride else ():
+            is_near = (
+                host.has_answered and not host.has_failed and host.has_nearly_caught_up(self.end(durable))
+            )
+            if host.is_absent and (is_near or self.log.is_empty) and self.can_feed(situation, host):
+                host.is_absent, host.rejoined_at = False, 0 if self.log.is_empty else durable
+                self._list_present_hosts()
+            if host.rejoined_at is not None:
+                has = min(host.covered, host.stamp if host.segment == 0 else math.inf)
+                host.rejoined_at = host.rejoined_at if has < host.rejoined_at else None
+
+    def can_feed(self, situation: Situation, host: _Host) -> bool:
+        """An absent host is fed only once it is back in service. Until then it may yet be switched off."""
+        if not host.is_absent:
+            return situation.holds(host.node, self.generation)
+        return situation.in_service(host.node) and is_installed_again(situation, self.generation, host.node)
+
+    @property
+    def awaits_a_host(self) -> bool:
+        hosts = self.hosts.values() if self.generation.ride else ()
+        return any(host.is_absent or host.rejoined_at is not None for host in hosts)
 
     @property
     def lacks_its_log(self) -> bool:
@@ -201,7 +254,7 @@ class Feeding:
 
     @property
     def lagging(self) -> list[int]:
-        return [number for number, audience in self._audiences.items() if audience.is_lagging]
+        return [number for number, each in self._audiences.items() if each.is_lagging or each.awaits_a_host]
 
     @property
     def is_failing(self) -> bool:
@@ -226,7 +279,9 @@ class Feeding:
         for audience in self._audiences.values():
             for host in audience.hosts.values() if audience.is_inherited else ():
                 is_unheard = host.node not in observed.reports and host.node not in observed.down
-                if not host.has_answered and (is_unheard or situation.holds(host.node, audience.generation)):
+                if not (host.has_answered or host.absence) and (
+                    is_unheard or audience.can_feed(situation, host)
+                ):
                     return True
         return False
 
@@ -250,6 +305,7 @@ class Feeding:
             if release and generation.number not in self._shut:
                 audience = known.get(generation.number) or self._audience(generation, release.build)
                 self._audiences[generation.number] = audience
+                self.is_idle &= not audience.follow_absences(situation.state, generation)
                 audience.may_be_committed = (
                     audience.may_be_committed
                     or generation.stage is not Stage.PENDING
@@ -357,7 +413,8 @@ class Feeding:
     def has_reached(self, floor: int) -> bool:
         """Say whether no host will ever ask for a record up to `floor`, unless it starts again."""
         for audience in self._audiences.values():
-            reached = (audience.end(self.revision), *(host.through or 0 for host in audience.hosts.values()))
+            hosts = (host for host in audience.hosts.values() if host.has_answered or not host.is_absent)
+            reached = (audience.end(self.revision), *(host.through or 0 for host in hosts))
             if not audience.log.is_empty and min(reached) < floor:
                 return False
         return True
@@ -368,6 +425,8 @@ class Feeding:
         self.is_idle = True
         self.suspects.note_restarts(situation.observed.reports, now_s)
         for audience in reversed(self._audiences.values()):
+            audience.take_hosts_back(situation, self.revision)
+            self.is_idle &= not audience.awaits_a_host
             hosts, may_stamp = list(audience.hosts.values()), 0.0
             if audience.log.is_empty:
                 hosts = [host for host in hosts if audience.is_inherited and not host.has_answered]
@@ -381,7 +440,7 @@ class Feeding:
                 is_due = self._is_due(host, audience.log, stamp, now_s)
                 if is_due or host.under_way:
                     self.is_idle = False
-                if is_due and situation.holds(host.node, audience.generation):
+                if is_due and audience.can_feed(situation, host):
                     if host.under_way is None or not host.piece:
                         host.under_way, host.piece = self._feed(audience, host, stamp), 0
                     feed = piece_of(host.under_way, host.piece)
@@ -399,7 +458,7 @@ class Feeding:
             return
         hosts = audience.hosts.values()
         if audience.joined_at is None and all(
-            h.has_seen_the_end or h.has_failed or h.covered == audience.end(self.revision) for h in hosts
+            h.has_nearly_caught_up(audience.end(self.revision)) for h in hosts
         ):
             audience.joined_at = self.revision
         if audience.joined_at is None:
@@ -434,7 +493,9 @@ class Feeding:
             if changes:
                 records.append(Record(record.revision, changes))
                 size_bytes += records[-1].size_bytes + RECORD_OVERHEAD_BYTES
-            if size_bytes >= (CATCH_UP_FEED_BYTES if audience.joined_at is None else FEED_BYTES):
+            if size_bytes >= (
+                CATCH_UP_FEED_BYTES if audience.joined_at is None or host.is_absent else FEED_BYTES
+            ):
                 through = record.revision
                 break
         host.has_seen_the_end |= through == end

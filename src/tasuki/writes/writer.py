@@ -136,7 +136,7 @@ class Writer:
         self._owners: dict[int, DeploymentWrites] = {}
         self._plans: Mapping[str, Plan] = {}
         self._changing: dict[str, None] = {}
-        """The deployments with a pending or a superseded generation."""
+        """The deployments with a pending or a superseded generation, or one that rides out an outage."""
         self._seen_news: int | None = None
         self._looked_at_all_s = -math.inf
         self._compactions: dict[str, Compact] = {}
@@ -152,9 +152,9 @@ class Writer:
 
     @property
     def lagging(self) -> frozenset[int]:
-        """The pending generations that must not be committed yet.
+        """The pending generations that must not be committed yet, and those with a host that must stay out.
 
-        A generation can enter this set only when it is created.
+        A generation can enter this set only when it is created, or when one of its hosts is granted.
         """
         return frozenset(
             number for name in self._changing for number in self._deployments[name].feeding.lagging
@@ -279,7 +279,9 @@ class Writer:
                 writes.follow(situation, plan.deployment, list(plan.generations))
                 changed.append(name)
             self._owners.update((generation.number, writes) for generation in plan.generations)
-            if [generation.stage for generation in plan.generations] != [Stage.COMMITTED]:
+            if [generation.stage for generation in plan.generations] != [Stage.COMMITTED] or plan.generations[
+                0
+            ].ride:
                 self._changing[name] = None
         return changed
 

@@ -68,7 +68,7 @@ def book_losses(situation: Situation, closed: Generation) -> None:
 
 def is_hit(situation: Situation, generation: Generation) -> bool:
     """Say whether a node or link that carries its packets has failed. A backup's failure costs nothing."""
-    carrying = generation.routing.carrying
+    carrying = generation.carrying
     faultless = situation.observed.faultless_on(generation.number)
     doubtful = difference(carrying, faultless)
     for node in doubtful - situation.yet_to_join(generation) if doubtful else ():
@@ -100,7 +100,8 @@ def _read_dead_links(situation: Situation, generation: Generation) -> int | None
     live, silent = {}, set()
     for node in generation.routing.entries:
         if progress := situation.heard(node, generation):
-            live[node] = progress
+            # A suspended link carries nothing either, and one end may take it for cut.
+            live[node] = replace(progress, severed={**progress.away, **progress.severed})
         elif node not in generation.invited or _has_joined(situation, node, generation) is not False:
             silent.add(node)
     if not silent.isdisjoint(situation.fabric.endpoints) or not silent.isdisjoint(generation.routing.copiers):
@@ -370,7 +371,7 @@ def _suspects(situation: Situation) -> list[Generation]:
         generations[n] for n in changed if n in generations and generations[n].stage is Stage.COMMITTED
     )
     suspects = (suspects - changed).union(
-        each.number for each in committed if not each.routing.carrying <= observed.faultless_on(each.number)
+        each.number for each in committed if not each.carrying <= observed.faultless_on(each.number)
     )
     _last_suspects = generations, observed.faultless, suspects
     return [generations[number] for number in sorted(suspects)]
@@ -414,7 +415,7 @@ class Damage:
         """
         down, ages_s = self._situation.observed.down, {}
         for hit, successor in self.under_repair():
-            failed_s = [down[node] for node in hit.routing.carrying if node in down]
+            failed_s = [down[node] for node in hit.carrying if node in down]
             ages_s[hit.number] = self._situation.now_s - min([successor.created_s, *failed_s])
         return ages_s
 

@@ -1,7 +1,7 @@
 """Chooses the switches that begin to drain, to be reprogrammed or for maintenance.
 
-A switch is claimed only together with new routes for every deployment that crosses it, and only if the new
-routes do no harm.
+A switch is claimed only if every deployment that crosses it can ride its outage out, or gets new routes that
+do no harm.
 """
 
 import enum
@@ -12,7 +12,7 @@ from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
-from tasuki.rollout.draining import patience, rehearsal
+from tasuki.rollout.draining import boarding, patience, rehearsal
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
 from tasuki.rollout.draining.necessities import needs_by_switch
@@ -142,10 +142,10 @@ def _first_portion(situation: Situation, switches: list[str]) -> list[str]:
     are left to the drain's plan, while that lays them ahead of the claim.
     """
     state, turns = situation.state, pace.free_turns(situation) if switches else 0
-    plan = situation.memory.drain_plan
+    plan, riders = situation.memory.drain_plan, boarding.riders(situation, switches)
     portion, detouring = [], set[str]()
     for switch in switches:
-        added = {each.id for each in deployments_crossing(state, [switch])} - detouring
+        added = {each.id for each in deployments_crossing(state, [switch], riders)} - detouring
         fits, is_first = len(detouring) + len(added) <= MOST_DETOURS_IN_A_CLAIM, not detouring
         if turns < len(detouring) + len(added) and not _is_awaited_by_a_tenant(state, switch):
             fits, is_first = False, is_first and turns > 0 and added.isdisjoint(plan.to_detour)
@@ -308,11 +308,12 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
     """
     state, orders = situation.state, situation.memory.orders
     waves = [kept for wave in orders.waves if (kept := [switch for switch in wave if switch in switches])]
-    detouring = {each.id for wave in waves for each in deployments_crossing(state, wave)}
+    riders = boarding.riders(situation, switches)
+    detouring = {each.id for wave in waves for each in deployments_crossing(state, wave, riders)}
     waiting, new_wave = set(), []
     for switch in sorted(set(switches).difference(*waves)):
         yield ForSlice()
-        crossing = {each.id for each in deployments_crossing(state, [switch])}
+        crossing = {each.id for each in deployments_crossing(state, [switch], riders)}
         if not crossing.isdisjoint(detouring):
             waiting.add(switch)
         elif crossing:
@@ -322,7 +323,7 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
         trial = situation.draft()
         for switch in wave:
             trial.transition(switch, Cause.CLAIMED)
-        if (yield from Router.order(trial, deployments_crossing(trial.state, wave))):
+        if (yield from Router.order(trial, deployments_crossing(trial.state, wave, riders))):
             orders.waves.append(wave)
             waiting.update(wave)
     return [switch for switch in switches if switch not in waiting]

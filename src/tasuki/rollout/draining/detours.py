@@ -1,8 +1,10 @@
 """Routes every deployment that crosses some switches round them, in a draft, or says what that would harm."""
 
+from collections.abc import Container
 from dataclasses import replace
 
 from tasuki.fabric import Reason, Refusal
+from tasuki.rollout.draining import boarding
 from tasuki.rollout.draining.switches import cannot_empty
 from tasuki.rollout.model.deployment_records import Deployment, Release, Step
 from tasuki.rollout.model.generation_records import Generation
@@ -18,21 +20,27 @@ from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.situation import Situation
 
 
-def deployments_crossing(state: State, switches: list[str]) -> list[Deployment]:
-    """List the deployments that need new routes if these switches go, in the order in which they get them."""
+def deployments_crossing(state: State, switches: list[str], riders: Container[int] = ()) -> list[Deployment]:
+    """List the deployments that need new routes if these switches go, in the order in which they get them.
+
+    The generations in `riders` can do without the switches.
+    """
     crossing = []
     for name in sorted({generation.deployment for generation in state.generations.on(*switches)}):
-        if state.current(name) and _would_lose_a_part(state, state.generations_of(name)[-1], switches):
+        if state.current(name) and _would_lose_a_part(
+            state, state.generations_of(name)[-1], switches, riders
+        ):
             crossing.append(state.deployments[name])
     return crossing
 
 
-def _would_lose_a_part(state: State, newest: Generation, switches: list[str]) -> bool:
+def _would_lose_a_part(state: State, newest: Generation, switches: list[str], riders: Container[int]) -> bool:
     """An early generation takes over only after an outage, so the current one must leave the switches too."""
     if not nodes_with_long_waits(newest).isdisjoint(switches):
         return True
     current = state.current(newest.deployment) if newest.loading else None
-    return any(each and not each.routing.lasting.isdisjoint(switches) for each in (newest, current))
+    staying = (each for each in (newest, current) if each and each.number not in riders)
+    return any(not each.routing.lasting.isdisjoint(switches) for each in staying)
 
 
 def try_claiming(
@@ -43,20 +51,28 @@ def try_claiming(
     lenders: frozenset[int] = frozenset(),
     first: str | None = None,
     step: Step = (),
+    may_ride: bool = True,
 ) -> Procedure[tuple[Situation, tuple[Reason, ...], str | None]]:
     """Claim switches in a new draft, with routes around them for all that cross them, `first` before others.
 
+    The deployments that can ride the outage out get no routes, unless they are in the way of a detour.
     Returns the draft, any reasons against it, and the deployment that they concern unless it went first.
     """
     trial = situation.draft()
     for switch in filter(situation.up, switches):
         if held := cannot_empty(situation, switch):
             return trial, held, None
+    riders = boarding.riders(situation, switches) if may_ride and not (lenders or step or allow_drops) else {}
     for switch in switches:
         trial.transition(switch, Cause.CLAIMED)
         trial.update_node(switch, blocked=(), hindered=())
     state = trial.state
-    crossing = sorted(deployments_crossing(state, switches), key=lambda deployment: deployment.id != first)
+    boarding.board(trial, switches, riders)
+    for rider in map(state.generations.__getitem__, riders):
+        record_detour(trial, rider, rider, frozenset(switches))
+    crossing = sorted(
+        deployments_crossing(state, switches, riders), key=lambda deployment: deployment.id != first
+    )
     router = yield from Router.prepared(trial, crossing, lenders, step=step)
     for deployment in crossing:
         yield ForSlice()
@@ -65,6 +81,10 @@ def try_claiming(
         with trial.containing_faults(deployment.id):
             reasons = yield from _detour(
                 trial, router, deployment, frozenset(switches), allow_drops=allow_drops
+            )
+        if reasons and reasons[0].code == "link_capacity" and riders:
+            return (
+                yield from try_claiming(situation, switches, allow_drops=False, first=first, may_ride=False)
             )
         if reasons:
             reasons = tuple(_naming(deployment, reason) for reason in reasons)

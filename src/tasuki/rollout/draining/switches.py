@@ -1,6 +1,7 @@
 """Advances the claimed switches: reprograms or grants them once they are empty, and brings them back.
 
-A switch is touched only once it has reported that every entry on it is closed. `claims.py` decides which
+A switch is touched only once it has reported that every entry on it is closed, or that it has left
+the generations which ride its outage out. `claims.py` decides which
 switches begin to drain, and `lifecycle.py` has the legal moves.
 """
 
@@ -15,7 +16,7 @@ from tasuki.rollout.hardware import departures, restarts
 from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
-from tasuki.rollout.routing import custody, rest
+from tasuki.rollout.routing import custody, rest, riding_out
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
@@ -48,6 +49,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
             continue
         if switch in maintained:
             if may_take and switch not in maybe_needed and may_go(situation, switch, Departure.POWER_OFF):
+                riding_out.note_grant(situation, switch)
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
             continue
@@ -57,6 +59,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
         elif may_take and may_go(situation, switch, Departure.REPROGRAMMING):
+            riding_out.note_grant(situation, switch)
             _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
 
 

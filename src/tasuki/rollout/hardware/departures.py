@@ -17,7 +17,8 @@ from tasuki.fabric import Reason
 from tasuki.forwarding import Phase
 from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import custody, generations
+from tasuki.rollout.routing import custody, generations, riding_out
+from tasuki.rollout.routing.flips import has_lost_a_part
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.situation import Situation
 
@@ -136,6 +137,8 @@ def _needs(situation: Situation, generation: Generation, node: str, departure: D
     It must have closed on that node. It must have closed everywhere if the node is to be forgotten, or if its
     absence would be taken for a failure. Only a switch that is drained or reprogrammed is known to be away.
     """
+    if _rides_it_out(situation, generation, node, departure):
+        return False
     has_closed_here = situation.reached(node, generation, Phase.CLOSED)
     if generation.stage is Stage.PENDING or (situation.up(node) and not has_closed_here):
         return True
@@ -148,6 +151,19 @@ def _needs(situation: Situation, generation: Generation, node: str, departure: D
         return is_lasting or not has_closed_here
     is_current = generation is situation.state.current(generation.deployment)
     return is_lasting and (is_current or not has_closed_here or node in situation.fabric.endpoints)
+
+
+def _rides_it_out(situation: Situation, generation: Generation, switch: str, departure: Departure) -> bool:
+    """Say whether a switch has left a generation, which is superseded or can still do without it."""
+    if departure in (Departure.RESTART, Departure.RETIREMENT) or not riding_out.has_left(
+        situation, generation, switch
+    ):
+        return False
+    if generation is not situation.state.current(generation.deployment):
+        return True
+    if has_lost_a_part(situation, generation):
+        return False
+    return departure is Departure.POWER_OFF or riding_out.keeps_its_segments(situation, generation, switch)
 
 
 def _held_by_rack(situation: Situation, rack: str, departure: Departure) -> Wait | None:

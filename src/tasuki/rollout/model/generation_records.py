@@ -7,9 +7,7 @@ from functools import cached_property
 
 from tasuki.forwarding import Deliver, Run
 from tasuki.forwarding.terms import NO_VOTE, ReplicaSet
-from tasuki.place import (
-    Routing,
-)
+from tasuki.place import Load, Routing
 from tasuki.rollout.model.indexed import IndexedTable, inverted, mapped
 
 
@@ -29,6 +27,29 @@ class Wait:
     goal: Run | Deliver
     is_unexplained: bool = False
     """All that it needs seemed in reach, and yet no route was found. Only a return can change that."""
+
+
+@dataclass(frozen=True, slots=True)
+class Absence:
+    """A switch's `order` to leave a generation. Once it `is_granted`, it has been touched or handed over."""
+
+    order: int
+    since_s: float
+    is_granted: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Ride:
+    """A generation's time on its backups, while some switches are away by plan: see `riding_out.py`.
+
+    `load` has the links that may get more than usual meanwhile, and `carrying` the nodes that may get
+    packets. `returned_s` is when an order last ended. A ride outlasts its `absences`, until flows are back.
+    """
+
+    absences: Mapping[str, Absence]
+    load: Load
+    carrying: frozenset[str]
+    returned_s: float = 0.0
 
 
 @dataclass(frozen=True, eq=False)
@@ -96,6 +117,27 @@ class Generation:
     """If it `stands_for_ended_routes`: their VNIs by rack, and the documents of their versions."""
     misplaced_racks: frozenset[str] = frozenset()
     """The racks that it could not relieve as standbys, or could not make standbys. See `standbys.py`."""
+    ride: Ride | None = None
+
+    @property
+    def absences(self) -> Mapping[str, Absence]:
+        """The switches that are ordered to stay out of it."""
+        return self.ride.absences if self.ride else {}
+
+    @property
+    def granted(self) -> frozenset[str]:
+        """The `absences` that are proved empty. No packet of this generation is on them, or can come."""
+        return frozenset(switch for switch, absence in self.absences.items() if absence.is_granted)
+
+    @property
+    def carrying(self) -> frozenset[str]:
+        """The nodes that may carry its packets while nothing fails."""
+        return self.ride.carrying - self.granted if self.ride else self.routing.carrying
+
+    @property
+    def load(self) -> Load:
+        """The most that its packets put on each link while nothing fails."""
+        return {**self.routing.load, **self.ride.load} if self.ride else self.routing.load
 
     @property
     def stands_for_ended_routes(self) -> bool:
@@ -106,7 +148,7 @@ class Generation:
     def is_usual(self) -> bool:
         """Whether it is committed, with a path for every flow, and holds nothing beyond its own routes."""
         lacks_paths = self.routing.stranded or self.waits or self.silent_waits
-        holds_more = self.keepers or self.borrows_from or self.routing.cells_only
+        holds_more = self.keepers or self.borrows_from or self.routing.cells_only or self.ride
         return self.stage is Stage.COMMITTED and not (lacks_paths or holds_more)
 
 

@@ -144,6 +144,7 @@ def charge_for(*parts: Release | Generation) -> Occupancy:
     placements = [part.placement for part in parts if isinstance(part, Release)]
     routings = [part.routing for part in parts if isinstance(part, Generation)]
     detours = [Occupancy(load=part.detour_load) for part in parts if isinstance(part, Release)]
+    detours += [Occupancy(load=part.load) for part in parts if isinstance(part, Generation) and part.ride]
     entries = [{**each.route_entries, **each.rack_entries} for each in placements]
     for routing in routings:
         entries.append({node: GENERATIONS * count for node, count in lasting_entries(routing).items()})

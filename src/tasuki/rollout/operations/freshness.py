@@ -74,7 +74,7 @@ def _unheard_since_s(then: Situation, generation: Generation) -> Iterator[float]
         if then.holds(rack, generation):  # A rack's reports can stop before it is found to be silent.
             yield observed.heard_s[rack]
     is_open = generation.stage is Stage.COMMITTED
-    counting = racks.union(generation.routing.carrying if is_open else ())
+    counting = racks.union(generation.carrying if is_open else ())
     if generation.release is None:  # The generation stands for routes that a restore has ended.
         counting = set(generation.unheard)
     unheard = counting & observed.down.keys()

@@ -159,7 +159,7 @@ def _groups_without_route(
     """
     entries, lasting = current.routing.entries, current.routing.lasting
     may_wait = current.waits or current.silent_waits or any(node in silent for node in lasting)
-    if not may_wait and lasting <= situation.observed.faultless_on(current.number):
+    if not may_wait and lasting - current.granted <= situation.observed.faultless_on(current.number):
         return
     ahead = []
     for endpoint in situation.endpoints_of(current):
@@ -186,7 +186,7 @@ def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> 
     """Ask only the link's own ends. That the control plane cannot reach a node says nothing of its links."""
     for node, other in ((a, b), (b, a)):
         progress = situation.progress(node, current)
-        is_dead = other in progress.down if progress else node not in current.invited
+        is_dead = other in progress.down.union(progress.away) if progress else node not in current.invited
         if is_dead and situation.up(node):
             return True
     return False

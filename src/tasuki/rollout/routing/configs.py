@@ -1,7 +1,7 @@
 """What each node should hold, derived from the stored state alone."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 
 from tasuki.fabric import Fabric, Port
@@ -10,7 +10,7 @@ from tasuki.forwarding.entries import Hop, ordered_groups
 from tasuki.place import Chain, Route, Routing
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
-from tasuki.rollout.model.indexed import cached_while_alive, differences, mapped
+from tasuki.rollout.model.indexed import cached_while_alive, differences, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.state import State
@@ -33,7 +33,7 @@ class NodeConfigs:
         self._forget_outdated_shares(state)
         all_commits, inviting = _commits(state.generations.by_deployment), _inviting(state.generations)
         configs, senders, kept = {}, _sender_rules(state), keepers_of(state)
-        starting = _awaiting_routes(state)
+        starting, orders = _awaiting_routes(state), _orders_to_leave(state.generations)
         closed = [each for each in state.generations.unusual if each.stage is Stage.CLOSED]
         for name in nodes:
             if not (node := state.node(name)).boot:
@@ -56,6 +56,7 @@ class NodeConfigs:
                 kept_registers=frozenset(kept.get(name, ())).union(kept_on_disk(state, name)),
                 ports=_served_ports(state, name, starting[name] + deployments) if is_endpoint else {},
                 transfers=unheard_transfers(state, name),
+                leaving=dict(orders.get(name, {})),
                 closed=frozenset(
                     each.number for each in closed if is_endpoint and each.deployment in commits
                 ),
@@ -111,6 +112,11 @@ def _is_on_all_its_nodes(generation: Generation) -> bool:
 @mapped
 def _inviting(generation: Generation) -> Generation | None:
     return generation if generation.invited else None
+
+
+@inverted
+def _orders_to_leave(generation: Generation) -> Mapping[str, int]:
+    return {switch: absence.order for switch, absence in generation.absences.items()}
 
 
 @mapped
@@ -183,6 +189,8 @@ def changed_nodes(before: State, after: State) -> set[str]:
             changed.add(name)
     for number in differences(before.generations, after.generations):
         was, now = before.generations.get(number), after.generations.get(number)
+        if was and now:
+            changed.update(switch for switch, _ in _orders(was) ^ _orders(now))
         if was and now and (was.stage, was.fenced) == (now.stage, now.fenced):
             continue
         affected = [was, now]
@@ -197,6 +205,10 @@ def changed_nodes(before: State, after: State) -> set[str]:
         ports = _starting_ports(before) ^ _starting_ports(after)
         changed.update(endpoint for endpoint, _ in ports if endpoint in after.nodes)
     return changed
+
+
+def _orders(generation: Generation) -> set[tuple[str, int]]:
+    return {(switch, absence.order) for switch, absence in generation.absences.items()}
 
 
 def _starting_ports(state: State) -> set[tuple[str, int]]:

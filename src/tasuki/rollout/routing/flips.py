@@ -8,7 +8,7 @@ from tasuki.rollout.model.indexed import difference
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import buffering, early_routes, rest
+from tasuki.rollout.routing import buffering, early_routes, rest, riding_out
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.misfits import is_outdated
@@ -18,12 +18,17 @@ BANKS = 2
 
 
 def has_lost_a_part(situation: Situation, current: Generation) -> bool:
-    """Say whether any node or link of its paths, backups or registers is gone, or is to go."""
+    """Say whether any node or link of its paths, backups or registers is gone, or is to go.
+
+    A switch whose outage it rides out is not lost.
+    """
     lasting = current.routing.lasting
     doubtful = difference(lasting, situation.observed.faultless_on(current.number))
+    if current.ride:
+        doubtful = doubtful - current.granted
     if doubtful and not doubtful <= situation.yet_to_join(current):
         return True
-    if not lasting.isdisjoint(situation.state.nodes.out_of_service):
+    if lasting.intersection(situation.state.nodes.out_of_service).difference(current.absences):
         return True
     if any(is_gone(situation, rack) for rack in current.invited - current.gone_endpoints):
         return True  # It was only silent when these routes were laid, so they buffer its packets.
@@ -76,6 +81,8 @@ def can_wait_for_an_outage(situation: Situation, deployment: Deployment) -> bool
     if current is None or deployment.run_state is not RunState.RUNNING or state.may_drop():
         return False
     if is_a_repair(situation, deployment, state.release(current.release)) or harm(NO_ROUTES, current.routing):
+        return False
+    if riding_out.needs_fresh_routes(situation, current):
         return False
     return not (has_lost_a_part(situation, current) or is_outdated(state, current))
 

@@ -20,7 +20,7 @@ from tasuki.rollout.model.run_states import RunCause, RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.model.vni_transfers import unheard_transfers
-from tasuki.rollout.routing import buffering, custody, early_routes, ended_routes, rest
+from tasuki.rollout.routing import buffering, custody, early_routes, ended_routes, rest, riding_out
 from tasuki.rollout.routing.flips import can_wait_for_an_outage, is_a_repair, would_abandon_packets
 from tasuki.rollout.routing.harms import NO_ROUTES
 from tasuki.rollout.routing.phases import note_moments
@@ -44,6 +44,8 @@ def advance(situation: Situation, deployment: Deployment) -> None:
             _commit(situation, deployment, pending)
             if deployment.run_state is RunState.CLOSING:
                 end_routes(situation, deployment)
+    for generation in state.generations_of(deployment.id):
+        riding_out.advance(situation, generation)
     committed = [each for each in state.generations_of(deployment.id) if each.stage is not Stage.PENDING]
     if not committed:
         return
@@ -153,7 +155,7 @@ def empty_successor(situation: Situation, current: Generation) -> Generation:
 
     A way round a dead or drained switch may be the only one at the start too. Borrowed room is not kept.
     """
-    state, load = situation.state, current.routing.load
+    state, load = situation.state, current.load
     keep_room_of_detour(state, current, is_stopping=True)
     if release := state.release(current.release):
         reserved, running = charge_for(release).load, {} if current.borrows_from else load
@@ -410,7 +412,7 @@ def _retire(situation: Situation, old: Generation) -> None:
         return  # See `restoring.count_lost_packets`.
     if old.stage is Stage.COMMITTED and _has_closed(situation, old):
         unseen = losses.unseen_entries(situation, old)
-        unheard = frozenset(node for node in old.routing.entries if not situation.up(node))
+        unheard = frozenset(node for node in old.routing.entries if not situation.up(node)) - old.granted
         old = situation.update_generation(old, stage=Stage.CLOSED, unseen=unseen, unheard=unheard)
         note_missing_counts(situation, old)
     if given_up := situation.state.given_up().intersection(old.routing.entries) - old.fenced:

@@ -177,7 +177,7 @@ def pairs_at(release: Release, racks: frozenset[str]) -> set[tuple[str, ...]]:
 
 def _has_dead_links(situation: Situation, current: Generation) -> bool:
     """Say whether a node in reach has lost a neighbour that carries packets, so that the failure is real."""
-    carrying = current.routing.carrying
+    carrying = current.carrying
     heard = (situation.heard(node, current) for node in carrying)
     return any(progress and not progress.down.isdisjoint(carrying) for progress in heard)
 

@@ -268,14 +268,14 @@ def just_failed(situation: Situation) -> set[str]:
 
 
 def is_between_routes(situation: Situation, deployment: Deployment) -> bool:
-    """Say whether a deployment is changing its routes, or is on a detour that it can now leave."""
+    """Say whether a deployment is changing its routes, rides out an outage, or can now leave its detour."""
     generations = situation.state.generations_of(deployment.id)
     running = [generation for generation in generations if generation.stage is not Stage.CLOSED]
     if len(running) != 1:
         return bool(running)
     could_not_leave = deployment.id in situation.memory.routes
     return running[0].stage is Stage.PENDING or (
-        bool(what_is_back(situation, running[0])) and not could_not_leave
+        bool(running[0].ride or what_is_back(situation, running[0])) and not could_not_leave
     )
 
 

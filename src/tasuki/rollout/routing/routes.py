@@ -18,7 +18,7 @@ from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.vni_transfers import note_owner
-from tasuki.rollout.routing import buffering, custody, drain_plan, rest, schedule, standbys
+from tasuki.rollout.routing import buffering, custody, drain_plan, rest, riding_out, schedule, standbys
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_stranded, worsened_links
 from tasuki.rollout.routing.phases import note_detour
@@ -61,7 +61,8 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         return Need.REPAIR
     has_changed = (
         has_lost_a_part(situation, current)
-        or custody.usable_hosts(situation, current, release) != current.hosts
+        or riding_out.needs_fresh_routes(situation, current)
+        or _has_other_hosts(situation, current, release)
         or is_outdated(state, current)
         or current.is_withheld != deployment.withholds(release)
         or any(is_gone(situation, each) for each in current.routing.awaited_standbys)
@@ -81,6 +82,13 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
     is_room_wanted = rest.is_link_room_wanted(situation, besides=deployment.id)
     must_give_links_back = is_room_wanted and rest.is_off_its_reservation(situation, current)
     return Need.SCHEDULE if must_give_links_back or _is_off_schedule(situation, deployment, current) else None
+
+
+def _has_other_hosts(situation: Situation, current: Generation, release: Release) -> bool:
+    hosts = custody.usable_hosts(situation, current, release)
+    if not current.ride:
+        return hosts != current.hosts
+    return riding_out.present_hosts(hosts, current) != riding_out.present_hosts(current.hosts, current)
 
 
 def _must_give_entries_back(situation: Situation, current: Generation) -> bool:
@@ -256,9 +264,10 @@ def _renew(situation: Situation, router: "Router", deployment: Deployment, need:
         install(situation.state, proposal)
     if current and not situation.state.pending(deployment.id):
         # The routes that were to free these switches were never committed, and there are no others now.
-        for switch in sorted(
-            current.routing.lasting.intersection(situation.switches_in(AdminState.DRAINING))
-        ):
+        crossed = current.routing.lasting.difference(
+            () if need in (Need.REPAIR, Need.CHANGE) else current.absences
+        )
+        for switch in sorted(crossed.intersection(situation.switches_in(AdminState.DRAINING))):
             situation.transition(switch, Cause.NEEDED)
 
     _note_setback(situation, deployment, obstacles)

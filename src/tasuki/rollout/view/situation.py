@@ -184,8 +184,18 @@ class Situation:
         return self.heard(node, generation) is not None
 
     def reached(self, node: str, generation: Generation, phase: Phase) -> bool:
-        """Say whether a live node has come so far with a committed generation, or no longer holds it."""
+        """Say whether a live node has come so far with a committed generation, or no longer holds it.
+
+        A switch that was granted while the generation rode out its outage cannot hear of a commit. It never
+        returns to a superseded generation, and its counts are final, so it counts as closed.
+        """
         progress = self.progress(node, generation)
+        if (
+            generation.ride
+            and node in generation.granted
+            and generation is not self.state.current(generation.deployment)
+        ):
+            return True
         return self.up(node) and (progress is None or progress.phase >= phase)
 
     def yet_to_join(self, generation: Generation) -> frozenset[str]:

@@ -1,0 +1,125 @@
+"""Where a generation's packets go, and what they put on links, while some of its switches are away by plan.
+
+This follows the nodes' rule, in `forwarding/machine/leaving.py`. An entry *has a way* if its switch stays,
+and each of its groups has a hop that has a way. A group takes the first such hop.
+
+Switches leave and return one by one, and so do flows. So a group may meanwhile use any hop before that one
+too, and each link is charged for the mixture of those hops that is worst for it.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Set
+from dataclasses import dataclass
+from graphlib import TopologicalSorter
+
+from tasuki.forwarding import TO_STANDBY, Ingress, Run
+from tasuki.forwarding.entries import UNRUN, Entry, Hop
+from tasuki.p4 import PASS_PORT
+from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Routing
+from tasuki.place.routes.paths import Link, Loads
+from tasuki.place.routes.traffic import Traffic
+
+Groups = Mapping[int, tuple[Hop, ...]]
+
+
+@dataclass(frozen=True, slots=True)
+class OnBackups:
+    """The nodes that packets may cross, the load that they add to links, and the standbys that they reach."""
+
+    carrying: frozenset[str]
+    added_load: Load
+    standbys: frozenset[str]
+
+
+class PacketGraph:
+    """The entries of a routing that packets can reach from their ports, with their next-hop groups."""
+
+    def __init__(self, chain: Chain, routing: Routing) -> None:
+        self._traffic, self._last_segment = Traffic(chain), len(chain.segments) - 1
+        self._entries = routing.entries
+        self._ingresses = {
+            Hop(rack, index): entry.action
+            for rack in sorted(routing.entries.keys() & self._traffic.endpoints.values())
+            for index, entry in enumerate(routing.entries[rack])
+            if isinstance(entry.action, Ingress)
+        }
+        self._groups: dict[Hop, Groups] = {}
+        ahead = list(self._ingresses)
+        while ahead:
+            if (at := ahead.pop()) not in self._groups:
+                groups = self._entry(at).groups.items()
+                self._groups[at] = {n: hops for n, hops in groups if hops and n not in (TO_STANDBY, UNRUN)}
+                ahead += _all_hops(self._groups[at])
+        successors = {at: list(_all_hops(groups)) for at, groups in self._groups.items()}
+        self._ports_first = list(TopologicalSorter(successors).static_order())
+        self._usual = self._in_use(frozenset())
+        self._usual_load: Loads | None = None
+
+    def without(self, away: Set[str]) -> OnBackups | None:
+        """Return None if some flow would have no way."""
+        stuck: set[Hop] = set()
+        for at in self._ports_first:
+            if at.node in away or (stuck and any(map(stuck.issuperset, self._groups[at].values()))):
+                stuck.add(at)
+        if not stuck.isdisjoint(self._ingresses):
+            return None
+        in_use, added = self._in_use(stuck), {}
+        if in_use != self._usual:
+            usual = self._usual_load = self._usual_load or self._load(self._usual)
+            growth = ((link, mbps - usual.get(link, 0.0)) for link, mbps in self._load(in_use).items())
+            added = {link: mbps for link, mbps in growth if mbps > TOLERANCE_MBPS}
+        runs = ((at.node, self._entry(at).action) for at in in_use)
+        standbys = (node for node, action in runs if isinstance(action, Run) and action.standby)
+        return OnBackups(frozenset(at.node for at in in_use), added, frozenset(standbys))
+
+    def _entry(self, at: Hop) -> Entry:
+        return self._entries[at.node][at.entry]
+
+    def _in_use(self, stuck: Set[Hop]) -> dict[Hop, Groups]:
+        """Keep the hops of each group up to the first that has a way, and the entries that those reach."""
+        in_use: dict[Hop, Groups] = {}
+        reached = set(self._ingresses)
+        for at in filter(reached.__contains__, reversed(self._ports_first)):
+            in_use[at] = {n: _up_to_a_way(hops, stuck) for n, hops in self._groups[at].items()}
+            reached.update(_all_hops(in_use[at]))
+        return in_use
+
+    def _load(self, in_use: Mapping[Hop, Groups]) -> Loads:
+        load: Loads = {}
+        for to_port in dict.fromkeys(to_port for _, to_port in self._traffic.pairs()):
+            crossings: dict[Hop, Mapping[Link, int]] = {}
+            for at in reversed(list(in_use)):
+                if at not in self._ingresses:
+                    crossings[at] = _most_crossings(at, self._hops_to(to_port, at, in_use[at]), crossings)
+            for at, ingress in self._ingresses.items():
+                mbps = self._traffic.mbps[ingress.port].get(to_port, 0.0)
+                for group, hops in in_use[at].items() if mbps else ():
+                    for link, times in _most_crossings(at, hops, crossings).items():
+                        load[link] = load.get(link, 0.0) + times * ingress.shares[group] * mbps
+        return load
+
+    def _hops_to(self, to_port: int, at: Hop, groups: Groups) -> Iterable[Hop]:
+        """A packet may take any shard, and any number of passes."""
+        action = self._entry(at).action
+        if isinstance(action, Run) and action.segment == self._last_segment:
+            return (*groups.get(to_port, ()), *groups.get(PASS_PORT, ()))
+        return _all_hops(groups)
+
+
+def _all_hops(groups: Groups) -> Iterator[Hop]:
+    return (hop for hops in groups.values() for hop in hops)
+
+
+def _up_to_a_way(hops: tuple[Hop, ...], stuck: Set[Hop]) -> tuple[Hop, ...]:
+    return next((hops[: index + 1] for index, hop in enumerate(hops) if hop not in stuck), hops)
+
+
+def _most_crossings(
+    at: Hop, hops: Iterable[Hop], onward: Mapping[Hop, Mapping[Link, int]]
+) -> Mapping[Link, int]:
+    """Count how often, at most, a packet crosses each link if it goes on by any of these hops."""
+    most: dict[Link, int] = {}
+    for hop in hops:
+        own, link = dict(onward[hop]), (at.node, hop.node)
+        own[link] = own.get(link, 0) + 1
+        most = own | {each: times for each, times in most.items() if times > own.get(each, 0)}
+    return most

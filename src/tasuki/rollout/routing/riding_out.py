@@ -1,0 +1,118 @@
+"""Lets a generation *ride out* a switch's planned outage on the backups that it has, with no new generation.
+
+The nodes move the flows and prove the switch empty: see `forwarding/machine/outages.py`. The leader takes
+four steps, and stores each in the generation's `Ride`, so a new leader just carries on.
+
+1. It **orders** the switch to leave, as it claims it. `boarding.py` says which generations can do without it.
+2. It **grants** the switch once that has reported itself empty for this very order.
+3. It **ends the order** once the switch is in service again, and its segments have all written entries. If
+   nothing was granted, that is a withdrawal. So a granted switch stays empty until the leader says otherwise.
+4. It **ends the ride**, and frees its room on links, once no link is suspended any more.
+
+A ride never holds up new routes, since a commit closes the generation without the switch. So every mishap has
+the same remedy as ever, a new generation, and so has a ride that `needs_fresh_routes`.
+"""
+
+from collections.abc import Collection
+from dataclasses import replace
+
+from tasuki.forwarding import Run
+from tasuki.rollout.model.generation_records import Absence, Generation, Ride, Stage
+from tasuki.rollout.model.lifecycle import AdminState
+from tasuki.rollout.model.room import wanted_when_empty
+from tasuki.rollout.view.situation import Situation
+
+
+def advance(situation: Situation, generation: Generation) -> None:
+    """End the orders of the switches that are back, and then the ride."""
+    if (ride := generation.ride) is None or generation.stage is not Stage.COMMITTED:
+        return
+    staying_out = {
+        switch: absence
+        for switch, absence in ride.absences.items()
+        if not _may_return(situation, generation, switch, absence)
+    }
+    if staying_out != ride.absences:
+        situation.update_generation(
+            generation, ride=replace(ride, absences=staying_out, returned_s=situation.now_s)
+        )
+    elif not ride.absences and _have_all_returned(situation, generation, ride):
+        situation.update_generation(generation, ride=None)
+
+
+def _may_return(situation: Situation, generation: Generation, switch: str, absence: Absence) -> bool:
+    if situation.admin_state(switch) is not AdminState.IN_SERVICE:
+        return False
+    if not absence.is_granted:
+        return True
+    if generation is not situation.state.current(generation.deployment):
+        return False
+    is_behind = generation.number in situation.observed.lagging and bool(segments_on(generation, switch))
+    return is_installed_again(situation, generation, switch) and not is_behind
+
+
+def is_installed_again(situation: Situation, generation: Generation, switch: str) -> bool:
+    """Say whether a granted switch has its share, in the last pipeline that it was ordered to load."""
+    progress = situation.heard(switch, generation)
+    if progress is None or progress.is_unloaded:
+        return False
+    return situation.observed.reports[switch].pipeline == situation.state.node(switch).pipeline.number
+
+
+def _have_all_returned(situation: Situation, generation: Generation, ride: Ride) -> bool:
+    """A failure on a backup has hit the generation, so after one the ride stays on record."""
+    if situation.now_s < ride.returned_s + situation.policy.flows_return_within_s:
+        return False
+    if not generation.routing.lasting <= situation.observed.faultless_on(generation.number):
+        return False
+    heard = (situation.heard(node, generation) for node in generation.routing.lasting)
+    return not any(progress and (progress.away or progress.left_for) for progress in heard)
+
+
+def has_left(situation: Situation, generation: Generation, switch: str) -> bool:
+    """Say whether a switch is empty of a generation that rides out its outage, and will stay so."""
+    if (absence := generation.absences.get(switch)) is None:
+        return False
+    progress = situation.heard(switch, generation)
+    return absence.is_granted or (progress is not None and progress.left_for == absence.order)
+
+
+def note_grant(situation: Situation, switch: str) -> None:
+    """Store that a switch is being reprogrammed or handed over. What becomes of it now costs no packet."""
+    for generation in situation.state.generations.on(switch):
+        if generation.ride and switch not in generation.granted and has_left(situation, generation, switch):
+            granted = {switch: replace(generation.absences[switch], is_granted=True)}
+            ride = replace(generation.ride, absences={**generation.absences, **granted})
+            situation.update_generation(generation, ride=ride)
+
+
+def segments_on(generation: Generation, switch: str) -> set[int]:
+    actions = (entry.action for entry in generation.routing.entries.get(switch, ()))
+    return {action.segment for action in actions if isinstance(action, Run)}
+
+
+def keeps_its_segments(situation: Situation, generation: Generation, switch: str) -> bool:
+    """Say whether a switch's next pipeline has all that a generation runs there."""
+    release, running = situation.state.release(generation.release), segments_on(generation, switch)
+    if release is None or not running:
+        return True
+    wanted = wanted_when_empty(situation.state).get(switch, {})
+    return all(release.chain.segments[index].id in wanted for index in running)
+
+
+def needs_fresh_routes(situation: Situation, generation: Generation) -> bool:
+    """Say whether a ride has lasted too long to do without further backups, or is not going to end."""
+    if (ride := generation.ride) is None:
+        return False
+    since_s = min((each.since_s for each in ride.absences.values()), default=ride.returned_s)
+    if not since_s <= situation.now_s <= since_s + situation.policy.fresh_backups_after_s:
+        return True
+    return any(
+        not situation.holds(switch, generation) or situation.admin_state(switch) is AdminState.DRAINED
+        for switch in generation.granted
+    )
+
+
+def present_hosts(hosts: Collection[tuple[str, ...]], generation: Generation) -> list[tuple[str, ...]]:
+    """Leave out of each segment's hosts those whose outage a generation rides out."""
+    return [tuple(host for host in row if host not in generation.absences) for row in hosts]
