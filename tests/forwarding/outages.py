@@ -84,7 +84,9 @@ def routes_of(text, generation, streams=()):
 def full_mesh(names):
     switches = {name: Switch(name, RMT, "all") for name in sorted(names - {*RACKS.values()})}
     links = tuple(Link(a, b, 1000.0) for a, b in combinations(switches, 2))
-    return Fabric("mesh", 48, 1514, switches, links, {r: Endpoint(r, tuple(switches)) for r in RACKS.values()})
+    return Fabric(
+        "mesh", 48, 1514, switches, links, {r: Endpoint(r, tuple(switches)) for r in RACKS.values()}
+    )
 
 
 class Outages(Scene):

@@ -21,6 +21,7 @@ from tests.simulator.ports import PortMovingWorld
 from tests.simulator.promises import LOSS, ORDER, PROGRESS, BrokenPromiseError
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.registers import RegisterWorld
+from tests.simulator.rides import RidingWorld
 from tests.simulator.silence import SilentWorld
 from tests.simulator.stops import StoppingWorld
 from tests.simulator.unheard import UnheardWorld
@@ -46,6 +47,7 @@ WORLDS = {
     "interruptions": (InterruptedWorld, "a few at a time, with rest between"),
     "unheard": (UnheardWorld, "only the control plane is cut off, and no packet may be lost"),
     "registers": (RegisterWorld, "pauses, kills and partitions are aimed at registers"),
+    "rides": (RidingWorld, "failures and operations are aimed at each step of riding out an outage"),
     "outages": (OutageWorld, "nodes keep their disks, all may be killed at once, and the store is restored"),
 }
 CLASSES = {

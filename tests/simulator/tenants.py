@@ -49,6 +49,8 @@ class Setting:
     allows_drops: bool = False
     has_forks: bool = False
     """Whether each chain ends with steered shards, and the segment that they lead to."""
+    stateful_share: float = 0.4
+    """The share of segments that have a register."""
     lasting_drains: float = 0.0
     """The share of drains that are still in force when the faults end."""
 
@@ -119,7 +121,10 @@ def first_build(
     )
     segments = tuple(
         draw_segment(
-            rng, deployment, (Register(f"{deployment}:r{i}", f"r{i}", 32, 8),) * (rng.random() < 0.4), setting
+            rng,
+            deployment,
+            (Register(f"{deployment}:r{i}", f"r{i}", 32, 8),) * (rng.random() < setting.stateful_share),
+            setting,
         )
         for i in range(rng.randint(1, 3))
     )

@@ -5,11 +5,12 @@ a crash is therefore the same as carrying on.
 """
 
 from collections import defaultdict
+from functools import partial
 
 from tasuki.forwarding import NodeReport, Pipeline
 from tasuki.rollout.background.wanted_moves import forget_what_is_unstuck
 from tasuki.rollout.counts import accounts, counters, last_counts, losses, settlement
-from tasuki.rollout.draining import switches
+from tasuki.rollout.draining import boarding, switches
 from tasuki.rollout.draining.claims import Claims, claim, is_a_drain_overdue
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts, stored_queues
 from tasuki.rollout.model.deployment_records import Release
@@ -57,7 +58,7 @@ def step(given: Situation) -> Procedure[State]:
     has_failures = bool(situation.observed.down or situation.observed.troubled)
     switches.advance(situation, may_take=not has_failures)
     forget_what_is_unstuck(situation)
-    drain_plan.advance(situation)
+    yield from drain_plan.advance(situation, partial(boarding.riders, situation))
 
     # Routing is slow, and no repair, commit or count of losses should have to wait for it to be sent.
     has_news = _has_urgent_news(given, situation.state)
@@ -256,12 +257,16 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
 
 
 def _within_the_pace(situation: Situation, needs: dict[str, Need]) -> dict[str, Need]:
-    """Leave out the paced deployments that have no turn. Those whose routes are ordered go first."""
+    """Leave out the paced deployments that have no turn.
+
+    Those whose routes are ordered go first, and those for which no drain waits go last.
+    """
     state, orders = situation.state, situation.memory.orders
     if (turns := pace.free_turns(situation)) >= len(needs):
         return needs
     paced = [name for name, need in needs.items() if _is_paced(situation, name, need)]
-    paced.sort(key=lambda name: (name not in orders, not _is_awaited(state, name)))
+    riding = situation.memory.drain_plan.riding
+    paced.sort(key=lambda name: (name not in orders, name in riding, not _is_awaited(state, name)))
     waiting = set(paced[max(0, int(turns)) :])
     return {name: need for name, need in needs.items() if name not in waiting}
 

@@ -23,6 +23,7 @@ from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.model.sums import others_of
 from tasuki.rollout.routing import riding_out
 from tasuki.rollout.routing.flips import has_lost_a_part
+from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.misfits import is_outdated
 from tasuki.rollout.view.situation import Situation
 
@@ -32,12 +33,13 @@ Riders = Mapping[int, OnBackups]
 """By the number of each generation that can ride, where its packets will go."""
 
 
-def riders(situation: Situation, switches: Collection[str]) -> Riders:
+def riders(situation: Situation, switches: Collection[str]) -> Procedure[Riders]:
     """Choose the generations that can do without these switches, all at the same time."""
     found, taken = {}, Counter[tuple[str, str]]()
     for generation in situation.state.generations.on(*switches):
+        yield ForSlice()
         with situation.containing_faults(generation.deployment):
-            if (ways := ways_without(situation, generation, switches)) is None:
+            if (ways := _ways_without(situation, generation, switches)) is None:
                 continue
             growth = _growth(situation, generation, ways)
             is_for_long = not situation.state.requested().isdisjoint(generation.routing.lasting & {*switches})
@@ -62,13 +64,15 @@ def board(trial: Situation, switches: Collection[str], chosen: Riders) -> None:
         trial.update_generation(generation, ride=ride)
 
 
-def ways_without(situation: Situation, generation: Generation, switches: Collection[str]) -> OnBackups | None:
+def _ways_without(
+    situation: Situation, generation: Generation, switches: Collection[str]
+) -> OnBackups | None:
     """Check all but the room on links."""
     state, routing = situation.state, generation.routing
     leaving, release = routing.lasting.intersection(switches), state.release(generation.release)
     if not leaving or release is None or not _is_fit(situation, generation, switches):
         return None
-    if not all(can_do_without(situation, generation, switch) for switch in leaving):
+    if not all(_can_do_without(situation, generation, switch) for switch in leaving):
         return None
     away = leaving.union(generation.absences)
     if release.chain.service.min_copies > 1 or not _fits_a_buffer(situation, release.chain, away):
@@ -77,7 +81,7 @@ def ways_without(situation: Situation, generation: Generation, switches: Collect
     return None if ways is None or ways.standbys else ways
 
 
-def can_do_without(situation: Situation, generation: Generation, switch: str) -> bool:
+def _can_do_without(situation: Situation, generation: Generation, switch: str) -> bool:
     """Say whether a switch has no part in a generation but packets' ways, and leaves for a fitting reason."""
     state, policy = situation.state, situation.policy
     if switch in _with_more_than_ways(generation.routing):

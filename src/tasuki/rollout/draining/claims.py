@@ -92,7 +92,7 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         # that moment is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
-    to_drain = _first_portion(situation, _least_decided(situation, to_drain))
+    to_drain = yield from _first_portion(situation, _least_decided(situation, to_drain))
     if to_drain and lent_releases(situation):
         # Detours for maintenance last long, so they must not start from borrowed room. The room is soon given
         # back.
@@ -132,17 +132,18 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         if not (to_restart := restarts.to_claim(situation)):
             return (yield from _collect(situation, claims))
         to_load = _due(situation, to_restart)
-    return (yield from _claim_harmless(situation, _first_portion(situation, to_load), claims))
+    to_load = yield from _first_portion(situation, to_load)
+    return (yield from _claim_harmless(situation, to_load, claims))
 
 
-def _first_portion(situation: Situation, switches: list[str]) -> list[str]:
+def _first_portion(situation: Situation, switches: list[str]) -> Procedure[list[str]]:
     """Keep as many switches as one step may claim. The first goes however many deployments cross it.
 
     The detours round a switch that no tenant waits for are paced. If they are too many to go together, they
     are left to the drain's plan, while that lays them ahead of the claim.
     """
     state, turns = situation.state, pace.free_turns(situation) if switches else 0
-    plan, riders = situation.memory.drain_plan, boarding.riders(situation, switches)
+    plan, riders = situation.memory.drain_plan, (yield from boarding.riders(situation, switches))
     portion, detouring = [], set[str]()
     for switch in switches:
         added = {each.id for each in deployments_crossing(state, [switch], riders)} - detouring
@@ -308,7 +309,7 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
     """
     state, orders = situation.state, situation.memory.orders
     waves = [kept for wave in orders.waves if (kept := [switch for switch in wave if switch in switches])]
-    riders = boarding.riders(situation, switches)
+    riders = yield from boarding.riders(situation, switches)
     detouring = {each.id for wave in waves for each in deployments_crossing(state, wave, riders)}
     waiting, new_wave = set(), []
     for switch in sorted(set(switches).difference(*waves)):

@@ -62,7 +62,8 @@ def try_claiming(
     for switch in filter(situation.up, switches):
         if held := cannot_empty(situation, switch):
             return trial, held, None
-    riders = boarding.riders(situation, switches) if may_ride and not (lenders or step or allow_drops) else {}
+    may_ride &= not (lenders or step or allow_drops)
+    riders = yield from boarding.riders(situation, switches if may_ride else ())
     for switch in switches:
         trial.transition(switch, Cause.CLAIMED)
         trial.update_node(switch, blocked=(), hindered=())

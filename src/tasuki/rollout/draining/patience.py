@@ -36,7 +36,12 @@ def awaiting_moves(situation: Situation) -> set[str]:
     A switch that is allowed to drop packets goes on waiting while it may have the last copy of a segment.
     """
     state, tired = situation.state, set[str]()
-    hosts = _movers_by_switch(plans_of(state)).keys() & state.under_maintenance()
+    movers = _movers_by_switch(plans_of(state))
+    hosts = {
+        switch
+        for switch in movers.keys() & state.under_maintenance()
+        if not all(_can_move_afterwards(situation, name, switch) for name in movers[switch])
+    }
     for request in state.maintenance.values() if hosts else ():
         if situation.now_s > deadline_s(situation, request) - situation.policy.wait_for_rest_s:
             tired |= hosts.intersection(request.switches)
@@ -45,6 +50,15 @@ def awaiting_moves(situation: Situation) -> set[str]:
         if not all(outlasts_the_drains(situation, release) for release in releases):
             tired.remove(switch)
     return hosts - tired
+
+
+def _can_move_afterwards(situation: Situation, name: str, switch: str) -> bool:
+    """Say whether a deployment can ride a drain out on its other copies, and is placed elsewhere already.
+
+    The grant is rehearsed beside that rollout, so it will finish.
+    """
+    coming = plans_of(situation.state)[name].coming
+    return name in situation.memory.drain_plan.riding and coming is not None and switch not in coming.switches
 
 
 @inverted

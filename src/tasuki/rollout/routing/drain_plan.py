@@ -3,14 +3,15 @@
 A switch with a copy stays in service until the copy's successor has taken over, which takes an outage. During
 that time every new generation *keeps off* all the switches that are to leave, and the deployments that only
 cross them detour. So each deployment gets one generation, and the claim at the end has no deployment left to
-reroute.
+reroute. A deployment that can ride the drain out on its backups holds no switch back, and gets its generation
+after the grant.
 
 This grants nothing. To all other code those routes are passing detours round switches that are in service.
 So no failure beside them is final, and the plan is given up as soon as anything is obstructed: the detours
 then end, and `claims.py` claims the switches as if there had been no plan.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from itertools import filterfalse, islice
 
@@ -18,12 +19,18 @@ from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.plans import Plan, plans_of, unsettled
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.routing import pace
+from tasuki.rollout.view.jobs import Procedure
 from tasuki.rollout.view.memory import DrainPlan
 from tasuki.rollout.view.situation import Situation
 
 
-def advance(situation: Situation) -> None:
-    """Begin a plan for switches that are newly asked for, bring the plan up to date, or end it."""
+def advance(
+    situation: Situation, riders: Callable[[frozenset[str]], Procedure[Iterable[int]]]
+) -> Procedure[None]:
+    """Begin a plan for switches that are newly asked for, bring the plan up to date, or end it.
+
+    `riders` finds the generations that could ride out the drain of some switches.
+    """
     state, memory = situation.state, situation.memory
     is_new = not state.requested() <= memory.drain_plan.requested
     plan = memory.drain_plan = replace(memory.drain_plan, requested=state.requested())
@@ -38,10 +45,12 @@ def advance(situation: Situation) -> None:
     if not plan.leaving or _is_obstructed(situation) or situation.now_s > plan.began_s + longest_s:
         memory.drain_plan = DrainPlan(plan.requested)
         return
-    crossing = filterfalse(plan.excepted.__contains__, _only_crossing(situation, leaving))
+    riding = frozenset([state.generations[number].deployment for number in (yield from riders(leaving))])
+    crossing = filterfalse((plan.excepted | riding).__contains__, _only_crossing(situation, leaving))
     memory.drain_plan = replace(
         plan,
         leaving=leaving,
+        riding=riding,
         claimed_s=plan.claimed_s if plan.leaving <= leaving else situation.now_s,
         to_detour=frozenset(islice(crossing, situation.policy.detours_ahead_of_a_drain)),
     )

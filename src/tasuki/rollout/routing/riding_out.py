@@ -107,10 +107,14 @@ def needs_fresh_routes(situation: Situation, generation: Generation) -> bool:
     since_s = min((each.since_s for each in ride.absences.values()), default=ride.returned_s)
     if not since_s <= situation.now_s <= since_s + situation.policy.fresh_backups_after_s:
         return True
-    return any(
-        not situation.holds(switch, generation) or situation.admin_state(switch) is AdminState.DRAINED
-        for switch in generation.granted
+    drained = {each for each in generation.granted if situation.admin_state(each) is AdminState.DRAINED}
+    if not all(situation.holds(switch, generation) for switch in generation.granted - drained):
+        return True
+    deployment = situation.state.deployments[generation.deployment]
+    is_flip_coming = situation.state.next_release(deployment) is not situation.state.release(
+        deployment.serving
     )
+    return bool(drained) and not is_flip_coming
 
 
 def present_hosts(hosts: Collection[tuple[str, ...]], generation: Generation) -> list[tuple[str, ...]]:

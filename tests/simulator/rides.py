@@ -1,0 +1,152 @@
+"""A world in which deployments often ride out outages, and something is aimed at each step of a ride.
+
+What strikes is a failure of the leaving switch or of a node that stands in for it, the loss of the leader, a
+slow link, or an operation that ends the ride. Tenants write entries all the while. Half of all seeds spare
+the data plane, and must then lose and reorder nothing.
+"""
+
+import random
+from collections import Counter
+from collections.abc import Callable, Hashable
+from dataclasses import replace
+from functools import partial
+
+from tasuki.rollout import Generation
+from tasuki.rollout.wishes import intent
+from tests.simulator import tenants
+from tests.simulator.world import Weather, World
+from tests.simulator.writes import WritingWorld
+
+OUTAGES_MS = (200, 200, 1000, 1000, 4000)
+"""The longest outlasts `Policy.fresh_backups_after_s`."""
+BETWEEN_STRIKES_S = 1.5
+
+
+class RidingWorld(WritingWorld):
+    """`struck` counts the strikes by the step that they were aimed at."""
+
+    sizes = (12, 16)
+
+    def __init__(self, seed: int, log: Callable[[str], None] | None = None) -> None:
+        rng = random.Random(f"setting {seed}")
+        setting = tenants.Setting(
+            link_mbps=rng.choice([(1000,), (1000,), (5, 10, 1000)]),
+            models=(replace(tenants.MODEL, reprogram_ms=rng.choice(OUTAGES_MS)),),
+            blocks=rng.choice([(1, 3), (1, 7)]),
+            names="abcd",
+            has_forks=rng.random() < 0.15,
+            lasting_drains=0.2,
+            stateful_share=rng.choice((0, 0.2, 0.5)),
+        )
+        super().__init__(seed, Weather(edits=0.2, maintenance=0.04, storm_s=10), log, setting=setting)
+        self.struck = Counter[str]()
+        self._may_fail_nodes = seed % 2 == 1
+        self._aim: tuple[str, set[Hashable], int] | None = None
+        self._next_aim_s = self._storm_s = 0.0
+        self.wiring.after_reading = self._watch
+
+    @classmethod
+    def of(cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None) -> World:
+        return cls(seed, log)
+
+    def storm(self) -> None:
+        super().storm()
+        for _ in range(self.rng.choice((0, 0, 1, 4))):
+            self.send_packets()
+        self._storm_s = self.now_s
+        if self.now_s >= self._next_aim_s:
+            step = self.rng.choice(list(self._steps()))
+            self._aim = step, self._steps()[step](), int(self.rng.expovariate(1 / 10))
+            self._next_aim_s = self.now_s + BETWEEN_STRIKES_S
+
+    def _riding(self) -> list[Generation]:
+        return [generation for generation in self.stored.generations.values() if generation.ride]
+
+    def _steps(self) -> dict[str, Callable[[], set[Hashable]]]:
+        """Gives, for each step of a ride, a set that gains a member as the step is taken."""
+
+        def stored(is_so: Callable[[Generation], object]) -> set[Hashable]:
+            return {(each.number, *each.absences.values()) for each in self._riding() if is_so(each)}
+
+        def on_switches(is_so: Callable[..., object]) -> set[Hashable]:
+            processes, found = self.wiring.processes, set()
+            for generation in self._riding():
+                for switch in generation.absences.keys() & processes.keys():
+                    progress = processes[switch].machine.progress().get(generation.number)
+                    if progress and is_so(processes[switch], progress):
+                        found.add((generation.number, switch, processes[switch].pipeline.number))
+            return found
+
+        return {
+            "an order": partial(stored, lambda each: each.absences),
+            "an empty switch": partial(on_switches, lambda _, progress: progress.left_for),
+            "a grant": partial(stored, lambda each: each.granted),
+            "an outage": partial(on_switches, lambda process, _: process.loading),
+            "the end of an outage": partial(on_switches, lambda p, each: each.is_unloaded and not p.loading),
+            "a return": lambda: {
+                (each.number, each.ride.returned_s) for each in self._riding() if not each.absences
+            },
+        }
+
+    def _watch(self) -> None:
+        """Strikes some of the nodes' turns after the step."""
+        if self._aim is None or self.now_s > self._storm_s:
+            return
+        step, seen, turns = self._aim
+        if seen is not None and self._steps()[step]() <= seen:
+            return
+        self._aim = (step, None, turns - 1) if turns else None
+        if not turns and (riding := self._riding()):
+            self.note(f"? a strike at {step}")
+            self.struck[step] += 1
+            self._strike(self.rng.choice(riding))
+
+    def _strike(self, generation: Generation) -> None:
+        if self.rng.random() < 0.5:
+            self.after(0, self._lose_the_leader)
+        if self._may_fail_nodes:
+            self._fail_a_node_of(generation)
+        if self.rng.random() < 0.5:
+            self.after(0, partial(self.rng.choice((self._crawl, self._replace, self._hide)), generation))
+
+    def _lose_the_leader(self) -> None:
+        self._depose()
+        if self.rng.random() < 0.5:
+            self.has_election = False
+            self.after(self.rng.uniform(1, 5), partial(setattr, self, "has_election", True))
+
+    def _near(self, generation: Generation) -> str:
+        """Picks a leaving switch, one of its neighbours, or a node that stands in for it."""
+        nodes, leaving = generation.routing.entries.keys(), set(generation.absences)
+        neighbours = {each for switch in leaving for each in self.fabric.neighbours[switch] if each in nodes}
+        standing_in = generation.carrying - generation.routing.carrying
+        return self.rng.choice(sorted(self.rng.choice([leaving, neighbours, standing_in]) or nodes))
+
+    def _fail_a_node_of(self, generation: Generation) -> None:
+        if (node := self._near(generation)) in self.wiring.processes:
+            kind = self.rng.choice(["kill", "pause", "cut", "cut", "isolate"])
+            self.fail_node(node, kind, self.rng.choice([0.3, 1.5, 3, 10]))
+
+    def _crawl(self, generation: Generation) -> None:
+        node = self._near(generation)
+        self.note(f"~ the links of {node} crawl")
+        self.wiring.crawling |= {frozenset((node, each)) for each in self.fabric.neighbours[node]}
+        self.after(self.rng.choice((0.5, 1.5, 4)), self.wiring.crawling.clear)
+
+    def _hide(self, generation: Generation) -> None:
+        if (node := self._near(generation)) not in self.out_of_reach:
+            self.note(f"! {node} is out of reach")
+            self.out_of_reach.add(node)
+            self.after(self.rng.uniform(0.5, 4), partial(self.out_of_reach.discard, node))
+
+    def _replace(self, generation: Generation) -> None:
+        """Withdraws the drain, or else edits the deployment that rides."""
+        state = self.leader and self.leader.state
+        deployment = state and state.deployments.get(generation.deployment)
+        if state and "m" in state.maintenance and not self.leader.has_requests:
+            self.change(intent.end_maintenance, "m", "operator")
+        elif deployment and deployment.target:
+            build = state.target(deployment).build
+            self.send_version(
+                deployment.id, tenants.edited(self.rng, self.fabric, deployment.id, build, self.setting)
+            )
