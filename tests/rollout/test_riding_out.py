@@ -1,0 +1,199 @@
+"""Bystanders ride out a planned outage on their backups, and get a detour only where they cannot."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from tasuki.fabric import Fabric
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Generation, packet_counts
+from tasuki.rollout.operations.health import health_of
+from tasuki.rollout.wishes import intent
+from tests.rollout.scenario import Scenario
+from tests.rollout.test_drain_plan import generations_until
+from tests.rollout.test_full_links import fabric
+from tests.rollout.test_maintenance import drain
+
+WAYS = "wp{0} pm{0} me{0} pn{1} ne{1} wq{0} qm{0} qn{0}"
+"""Packets run from w by way of p and m to e. The copy on q and the way by n are their backups."""
+
+
+def ladder(*, mbps: int = 900, backup_mbps: int = 900, reprogram_ms: int = 1000) -> Fabric:
+    drawn = fabric(WAYS.format(mbps, backup_mbps), "pqmn", from_rack="w", to_rack="e")
+    switches = {
+        n: replace(s, model=replace(s.model, reprogram_ms=reprogram_ms)) for n, s in drawn.switches.items()
+    }
+    return replace(drawn, switches=switches)
+
+
+def put(cluster: Scenario, name: str, hosts: str, *, min_copies: int = 1, **options) -> None:
+    build = cluster.build(name, "x", blocks=2, copies=len(hosts), **options)
+    service = replace(build.chain.service, min_copies=min_copies)
+    build = replace(build, chain=replace(build.chain, service=service))
+    cluster.acknowledge(name, build, cluster.propose(name, build, frozenset("pqmn").difference(hosts)))
+
+
+def with_a_bystander(drawn: Fabric | None = None, policy=DEFAULT_POLICY, **options) -> Scenario:
+    cluster = Scenario(drawn or ladder(), policy)
+    put(cluster, "a", "pq", **options)
+    cluster.settle()
+    cluster.until(lambda: cluster.deployment("a").live_version)
+    return cluster
+
+
+def routes(cluster: Scenario) -> Generation:
+    return cluster.leader.state.current("a")
+
+
+def role(cluster: Scenario, kind: str) -> str:
+    """Names the switch that is a's relay, idle backup, host or spare host."""
+    carrying, hosts = routes(cluster).routing.carrying, set("pq")
+    relays = set("mn") & routes(cluster).routing.lasting
+    [switch] = {
+        "relay": relays & carrying,
+        "idle": relays - carrying,
+        "host": hosts & carrying,
+        "spare": hosts - carrying,
+    }[kind]
+    return switch
+
+
+def reprogram(cluster: Scenario, switch: str) -> Counter[str]:
+    """Has another deployment load a switch, and counts the generations until all is at rest."""
+    began_s = cluster.now_s
+    put(cluster, "b", switch, pps=1)
+    laid = generations_until(cluster, lambda: cluster.now_s > began_s + 15)
+    assert cluster.deployment("b").live_version
+    return laid
+
+
+@pytest.mark.parametrize("kind", ["idle", "relay", "host", "spare"])
+def test_a_bystander_keeps_its_generation_and_loses_nothing(kind):
+    cluster = with_a_bystander()
+    assert reprogram(cluster, role(cluster, kind)) == {"b": 1}
+    assert routes(cluster).ride is None
+    cluster.expect_nothing_lost()
+
+
+def test_without_rides_it_needs_one_generation_to_leave_and_one_to_return():
+    cluster = with_a_bystander(policy=replace(DEFAULT_POLICY, rides_out_reprogramming=False))
+    assert reprogram(cluster, role(cluster, "relay")) == {"a": 2, "b": 1}
+
+
+def test_it_is_degraded_only_meanwhile():
+    cluster = with_a_bystander()
+
+    def reasons() -> set[str]:
+        return {each.code for each in health_of(cluster.situation, cluster.deployment("a")).reasons}
+
+    before = reasons()
+    put(cluster, "b", switch := role(cluster, "relay"), pps=1)
+    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING)
+    assert reasons() - before == {"on_backups"}
+    cluster.until(lambda: cluster.situation.in_service(switch))
+    cluster.wait(0.5)
+    assert reasons() == before
+
+
+def test_a_long_outage_begins_at_once_and_gets_fresh_routes_afterwards():
+    cluster = with_a_bystander(ladder(reprogram_ms=25_000))
+    first, switch = routes(cluster).number, role(cluster, "relay")
+    put(cluster, "b", switch, pps=1)
+    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING)
+    assert routes(cluster).number == first
+    cluster.until(
+        lambda: first not in cluster.leader.state.generations, DEFAULT_POLICY.fresh_backups_after_s + 2
+    )
+    assert switch not in routes(cluster).routing.lasting
+    cluster.expect_nothing_lost()
+
+
+def test_a_rate_that_would_overflow_a_buffer_gets_a_detour():
+    cluster = with_a_bystander(ladder(mbps=9000, backup_mbps=9000), pps=1_000_000)
+    assert reprogram(cluster, role(cluster, "relay"))["a"] == 2
+
+
+def test_a_tenant_that_asks_for_more_copies_gets_a_detour():
+    cluster = with_a_bystander(min_copies=2)
+    assert reprogram(cluster, role(cluster, "idle"))["a"]
+
+
+def test_the_backups_of_all_riders_must_fit_a_link_together():
+    """Each backup has room for one of two deployments. So one rides, and the other is routed by way of q."""
+    cluster = with_a_bystander(ladder(backup_mbps=3))
+    put(cluster, "c", "pq")
+    cluster.until(lambda: cluster.deployment("c").live_version)
+    cluster.settle()
+    put(cluster, "b", "m", pps=1)
+    cluster.until(
+        lambda: (
+            cluster.situation.admin_state("m") is not AdminState.IN_SERVICE
+            or cluster.leader.state.node("m").blocked
+        )
+    )
+    riding = [each for each in cluster.leader.state.generations.values() if each.ride and each.ride.load]
+    assert len(riding) <= 1
+    cluster.expect_nothing_lost()
+
+
+def test_a_drain_is_granted_before_any_new_routes_and_the_switch_can_be_powered_off():
+    cluster = with_a_bystander()
+    first, switch = routes(cluster).number, role(cluster, "relay")
+    cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
+    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.DRAINED)
+    assert routes(cluster).number == first
+    cluster.wiring.kill(switch)
+    cluster.until(lambda: first not in cluster.leader.state.generations, 3)
+    assert switch not in routes(cluster).routing.lasting
+    assert not packet_counts(cluster.leader.state)["a"]["unknown_fate"]
+    cluster.wiring.start(switch)
+    cluster.expect_nothing_lost()
+
+
+def test_a_host_is_granted_while_its_successor_is_still_being_loaded():
+    cluster = with_a_bystander(ladder(reprogram_ms=2000))
+    first, host = routes(cluster).number, role(cluster, "host")
+    assert drain(cluster, [host]).state == "ready"
+    assert routes(cluster).number == first and cluster.situation.reprogramming()
+    cluster.until(lambda: host not in cluster.leader.state.releases[routes(cluster).release].switches)
+    cluster.expect_nothing_lost()
+
+
+def test_flows_return_when_a_drain_is_withdrawn_before_fresh_routes_are_laid():
+    cluster = with_a_bystander(policy=replace(DEFAULT_POLICY, pace_above_pps=0, paced_generations=1))
+    first, switch = routes(cluster).number, role(cluster, "relay")
+    cluster.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
+    cluster.until(lambda: routes(cluster).absences)
+    cluster.change(intent.end_maintenance, "m", "operator")
+    cluster.until(lambda: not routes(cluster).ride)
+    assert routes(cluster).number == first
+    cluster.expect_nothing_lost()
+
+
+def test_a_new_leader_carries_a_ride_on_from_every_step():
+    cluster = with_a_bystander()
+    first, seen = routes(cluster).number, []
+    put(cluster, "b", role(cluster, "host"), pps=1)
+
+    def has_ended() -> bool:
+        if (ride := cluster.stored.current("a").ride) not in seen[-1:]:
+            seen.append(ride)
+            cluster.leader = None
+        return len(seen) > 2 and ride is None and cluster.leader is not None
+
+    cluster.until(has_ended)
+    assert routes(cluster).number == first
+    cluster.expect_nothing_lost()
+
+
+def test_a_failure_of_the_backup_in_use_costs_only_the_packets_of_its_first_second():
+    cluster = with_a_bystander(ladder(reprogram_ms=2500))
+    relay, backup = role(cluster, "relay"), role(cluster, "idle")
+    put(cluster, "b", relay, pps=1)
+    cluster.until(lambda: cluster.situation.admin_state(relay) is AdminState.REPROGRAMMING)
+    cluster.fail_node(backup, "kill", 20)
+    failed_s = cluster.now_s
+    cluster.wait(10)
+    cluster.settle()
+    assert all(each.delivered or abs(each.sent_s - failed_s) <= 1 for each in cluster.promises.packets)
+    cluster.promises.check_accounts(cluster.leader.state, nodes_failed=True, endpoints_died=False)
