@@ -12,7 +12,7 @@ from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import retry
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, square, stateless
-from tests.support.network import Network, Step, datagram, frame
+from tests.support.network import Network, Step, datagram, frame, unsent_packet_bytes
 
 PADDING = [Step("x" * (TENANT_MTU_BYTES - 200), "", {})]
 TURN_PACKETS = TURN_BYTES // (TENANT_MTU_BYTES - 200)
@@ -387,7 +387,7 @@ def test_a_turn_of_a_backlog_that_comes_back_from_a_dead_link_stays_ahead_of_the
     scene.prepare(stateless(2))
     west = scene.nodes["west"]
     west.commit("tenant", (1, 2))
-    while not any(outbox.packet_bytes for outbox in west.waiting.values()):
+    while not any(unsent_packet_bytes(west, neighbour) for neighbour in west.waiting):
         west.tick()
         west.advance()
     for switch in dying:
