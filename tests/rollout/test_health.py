@@ -46,6 +46,8 @@ def test_a_lost_copy_degrades_it_until_that_is_rebuilt():
 def test_a_drain_that_leaves_it_one_switch_from_an_outage_degrades_it():
     cluster = deployed()
     assert drain(cluster, ["w-leaf1"]).state == "ready"
+    assert verdict(cluster) == ("degraded", {"on_backups"})
+    cluster.settle()
     assert verdict(cluster) == ("degraded", {"single_failure"})
     cluster.change(intent.end_maintenance, "m", "operator")
     cluster.settle()

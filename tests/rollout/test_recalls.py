@@ -2,23 +2,24 @@
 
 import pytest
 
-from tasuki.rollout import AdminState
+from tasuki.rollout import AdminState, Policy
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle
 
 
-@pytest.mark.parametrize("why", ["maintenance", "edit"])
-def test_a_new_leader_does_not_take_an_empty_switch_whose_twin_has_died_meanwhile(why):
-    cluster = Scenario(fabric("wp9 pe9 wq9 qe9", "pq", from_rack="w", to_rack="e"))
+@pytest.mark.parametrize(("why", "may_ride"), [("maintenance", False), ("maintenance", True), ("edit", True)])
+def test_a_new_leader_does_not_take_an_empty_switch_whose_twin_has_died_meanwhile(why, may_ride):
+    policy = Policy(rides_out_drains=may_ride)
+    cluster = Scenario(fabric("wp9 pe9 wq9 qe9", "pq", from_rack="w", to_rack="e"), policy)
     cluster.deploy("a", "x", blocks=9)
     before = cluster.leader.state.current("a").number
     if why == "edit":
         assert cluster.submit("a", "y", blocks=9) is None
     else:
         cluster.change(intent.request_maintenance, "m", ("q",), "operator", allow_drops=False)
-    while cluster.leader.state.current("a").number == before:
+    while (current := cluster.leader.state.current("a")).number == before and not current.absences:
         cluster.now_s += cluster.tick_s
         cluster.wiring.turn(cluster.now_s, tick=True)
         cluster.leader.drive_nodes()

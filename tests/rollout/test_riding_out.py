@@ -60,9 +60,10 @@ def role(cluster: Scenario, kind: str) -> str:
 
 def reprogram(cluster: Scenario, switch: str) -> Counter[str]:
     """Has another deployment load a switch, and counts the generations until all is at rest."""
-    began_s = cluster.now_s
+    began_s, first = cluster.now_s, routes(cluster).number
     put(cluster, "b", switch, pps=1)
-    laid = generations_until(cluster, lambda: cluster.now_s > began_s + 15)
+    at_once = Counter(each.deployment for n, each in cluster.leader.state.generations.items() if n > first)
+    laid = at_once + generations_until(cluster, lambda: cluster.now_s > began_s + 15)
     assert cluster.deployment("b").live_version
     return laid
 

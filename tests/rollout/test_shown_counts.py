@@ -79,6 +79,7 @@ def test_counts_say_that_they_are_stale_while_a_rack_counts_unheard():
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "x", racks=(0, 2))
     cluster.deploy("b", "x", racks=(2, 4))
+    cluster.wait(1)  # A simulated rack reports only while it has news.
     cluster.out_of_reach.add(RACKS[0])
     cluster.wait(20)
     assert stale_counts_s(cluster.situation, "a") == pytest.approx(20, abs=1)
