@@ -63,6 +63,7 @@ class Scenario(World):
         blocks: int = 5,
         racks=(0, -1),
         copies: int = 2,
+        min_copies: int = 1,
         pps: float = 1000,
     ) -> Build:
         """One segment for each letter. A capital has a register, named for its place in the chain."""
@@ -75,7 +76,7 @@ class Scenario(World):
             arrays = tuple(ArrayNeed(register.name, 1) for register in registers)
             chain.append(ChainSegment(f"{name}:{letter}{i}", Needs(tables, arrays), registers))
         ids = tuple(segment.id for segment in chain)
-        service = Service(ports, (Demand(1, 2, pps, 256),), copies=copies)
+        service = Service(ports, (Demand(1, 2, pps, 256),), copies=copies, min_copies=min_copies)
         return Build(Chain(name, service, 4, tuple(chain)), "", "", ids, tuple(i + entries for i in ids))
 
     def submit(self, name: str, segments: str, **options) -> Refusal | None:

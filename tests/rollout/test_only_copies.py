@@ -30,7 +30,8 @@ def spines(names: str, **models: SwitchModel) -> Scenario:
 
 def pinned(cluster: Scenario) -> set[str]:
     state = cluster.leader.state
-    return set().union(*(only_copies(state.target(each).placement) for each in state.deployments.values()))
+    targets = map(state.target, state.deployments.values())
+    return set().union(*(only_copies(each.chain, each.placement) for each in targets))
 
 
 def pin(cluster: Scenario, name: str, switch: str, *, blocks: int = 1, tenant: str = "") -> None:

@@ -9,7 +9,7 @@ from tasuki.fabric import Fabric
 from tasuki.rollout import DEFAULT_POLICY, AdminState, Generation, packet_counts
 from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.wishes import intent
-from tests.rollout.scenario import Scenario
+from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_drain_plan import generations_until
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
@@ -26,10 +26,8 @@ def ladder(*, mbps: int = 900, backup_mbps: int = 900, reprogram_ms: int = 1000)
     return replace(drawn, switches=switches)
 
 
-def put(cluster: Scenario, name: str, hosts: str, *, min_copies: int = 1, **options) -> None:
+def put(cluster: Scenario, name: str, hosts: str, **options) -> None:
     build = cluster.build(name, "x", blocks=2, copies=len(hosts), **options)
-    service = replace(build.chain.service, min_copies=min_copies)
-    build = replace(build, chain=replace(build.chain, service=service))
     cluster.acknowledge(name, build, cluster.propose(name, build, frozenset("pqmn").difference(hosts)))
 
 
@@ -114,9 +112,14 @@ def test_a_rate_that_would_overflow_a_buffer_gets_a_detour():
     assert reprogram(cluster, role(cluster, "relay"))["a"] == 2
 
 
-def test_a_tenant_that_asks_for_more_copies_gets_a_detour():
-    cluster = with_a_bystander(min_copies=2)
-    assert reprogram(cluster, role(cluster, "idle"))["a"]
+@pytest.mark.parametrize(("min_copies", "rides"), [(1, True), (2, False)])
+def test_a_tenant_that_asks_for_more_copies_gets_a_detour_before_the_grant(min_copies, rides):
+    cluster = Scenario(small_clos(pods=3, racks=4, spines=3))
+    cluster.deploy("a", "x", min_copies=min_copies)
+    first = routes(cluster)
+    switch = min(first.routing.lasting & cluster.fabric.switches.keys() - set(first.hosts[0]))
+    assert drain(cluster, [switch]).state == "ready"
+    assert (routes(cluster).number == first.number) == rides
 
 
 def test_the_backups_of_all_riders_must_fit_a_link_together():

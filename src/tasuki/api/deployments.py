@@ -52,6 +52,8 @@ class DeploymentRequest(Input):
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
     copies: int = Field(default=2, ge=1)
+    min_copies: int | None = Field(default=None, ge=1)
+    """How many copies of each segment a planned operation must leave in service: 1 by default."""
     max_passes: int | None = Field(default=None, ge=1, le=16)
     """The most passes of one packet through the program.
 

@@ -100,6 +100,7 @@ class _Service(msgspec.Struct):
     copies: _Positive = 2
     cpu_port: _PortNumber | None = None
     max_passes: Annotated[int, msgspec.Meta(ge=1, le=MOST_PASSES)] | None = None
+    min_copies: _Positive | None = None
 
 
 _NESTED: Mapping[str, type[msgspec.Struct]] = {
@@ -210,12 +211,17 @@ def read_service(document: Mapping[str, Any]) -> Service:
         raise InputError(f"deployment.cpu_port: port {read.cpu_port} is among the ports, which are hosts'.")
     if read.cpu_port is not None:
         ports.append(Port(read.cpu_port, ports[0].endpoint, NO_VNI))
+    if read.min_copies and read.min_copies > read.copies:
+        raise InputError(
+            f"deployment.min_copies: {read.min_copies} is more than copies, which is {read.copies}."
+        )
     return Service(
         tuple(ports),
         tuple(Demand(d.from_port, d.to_port, d.pps, d.packet_bytes, d.fan_out) for d in read.demand),
         read.max_hops,
         read.copies,
         read.max_passes,
+        min_copies=read.min_copies or 1,
     )
 
 
@@ -224,8 +230,9 @@ def dump_service(service: Service) -> dict[str, Any]:
     ports = [_Port(p.port, p.endpoint, p.vni, p.deliver_to) for p in service.host_ports]
     demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes, d.fan_out) for d in service.demand]
     cpu_port = service.cpu_port.port if service.cpu_port else None
+    min_copies = service.min_copies if service.min_copies > 1 else None
     keys = msgspec.to_builtins(
-        _Service(ports, demand, service.max_hops, service.copies, cpu_port, service.max_passes)
+        _Service(ports, demand, service.max_hops, service.copies, cpu_port, service.max_passes, min_copies)
     )
     return {key: value for key, value in keys.items() if value is not None}
 

@@ -17,8 +17,7 @@ def pinned_by(fabric: Fabric, placed: Placed, away: frozenset[str] = frozenset()
     They are the hosts of only copies, the last switches of its racks, and the switches that it crosses and
     without which the fabric would fall apart. The switches that are `away` are out of service.
     """
-    _, placement = placed
-    return only_copies(placement) | _pinned_by_routes(fabric, placed, away)
+    return only_copies(*placed) | _pinned_by_routes(fabric, placed, away)
 
 
 def _pinned_by_routes(fabric: Fabric, placed: Placed, away: frozenset[str]) -> set[str]:

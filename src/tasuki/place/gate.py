@@ -218,7 +218,7 @@ def _capped(use: tuple[StageUse, ...], model: SwitchModel) -> tuple[StageUse, ..
 
 
 def transition_faults(chain: Chain, placement: Placement, serving: Placed | None) -> Iterator[Reason]:
-    """Checks that each segment in use has a copy on another switch, while any one is out to be loaded."""
+    """Checks that each segment in use has its `min_copies` elsewhere, while any one switch is loading."""
     old, new = _copies_by_switch(serving), _copies_by_switch((chain, placement))
     early_switches, late_switches = set(), set()
     evicted_early: set[tuple[str, str]] = set()
@@ -231,14 +231,19 @@ def transition_faults(chain: Chain, placement: Placement, serving: Placed | None
             early_switches.add(copy.switch)
             evicted_early.update((copy.switch, name) for name in copy.evicts - new[copy.switch].keys())
 
+    least = chain.service.min_copies
+    kept = serving[0].service.min_copies if serving else least
+    too_few = "no copy" if least == kept == 1 else "fewer copies than min_copies"
     for segment, copies in zip(serving[0].segments, serving[1].copies, strict=True) if serving else ():
         left = {copy.switch for copy in copies if (copy.switch, segment.id) not in evicted_early}
-        if len(left) < 2 and left <= early_switches:
-            yield Reason("copies", "A serving segment would have no copy at some time before the flip.", 1, 0)
+        if (fewest := len(left) - (not left.isdisjoint(early_switches))) < kept:
+            message = f"A serving segment would have {too_few} at some time before the flip."
+            yield Reason("copies", message, kept, fewest)
     for index, (segment, copies) in enumerate(zip(chain.segments, placement.copies, strict=True)):
         ready = {copy.switch for copy in copies if not copy.late or segment.id in old[copy.switch]}
-        if len(ready) < 2 and ready <= late_switches:
-            yield Reason("copies", f"Segment {index} would have no copy at some time after the flip.", 1, 0)
+        if (fewest := len(ready) - (not ready.isdisjoint(late_switches))) < least:
+            message = f"Segment {index} would have {too_few} at some time after the flip."
+            yield Reason("copies", message, least, fewest)
 
 
 def routing_faults(

@@ -276,9 +276,10 @@ class Placement:
         return self.hosts().union(*(route.path for route in self.routes if route.share))
 
 
-def only_copies(placement: Placement) -> set[str]:
-    """Returns the switches that hold a segment's only copy."""
-    return {copies[0].switch for copies in placement.copies if len(copies) == 1}
+def only_copies(chain: Chain, placement: Placement) -> set[str]:
+    """Returns the switches that hold a segment's only copy, or one that its `min_copies` cannot spare."""
+    least = chain.service.min_copies
+    return {copy.switch for copies in placement.copies if len(copies) <= least for copy in copies}
 
 
 def _ends_a_hand_over(entry: Entry) -> bool:

@@ -24,7 +24,7 @@ _OPEN_SHARE = 1 / 3
 
 def wasteful_pins(fabric: Fabric, placed: Placed, shared: Container[str]) -> set[str]:
     """Returns the pins that cost others more than their room: of `shared` or half-empty switches."""
-    pins, uses = only_copies(placed[1]), defaultdict[str, list[StageUse]](list)
+    pins, uses = only_copies(*placed), defaultdict[str, list[StageUse]](list)
     for segment, copy in each_copy(placed):
         uses[copy.switch].append(segment.needs.totals())
 
@@ -37,16 +37,19 @@ def wasteful_pins(fabric: Fabric, placed: Placed, shared: Container[str]) -> set
 
 def keeping_switches_open(site: Site, view: View, placement: Placement, effort: Effort) -> Placement:
     """Adds spare copies in place of new wasteful pins that would leave too few switches open, if they fit."""
-    if site.others.needed_open is None or site.chain.service.copies > 1:
+    service = site.chain.service
+    if site.others.needed_open is None or service.copies > service.min_copies:
         return placement
-    pins = {switch for switch in only_copies(placement) if site.open[site.network.index[switch]]}
+    pins = {switch for switch in only_copies(site.chain, placement) if site.open[site.network.index[switch]]}
     if site.open.sum() - len(pins) >= max(
         site.others.needed_open, int(_OPEN_SHARE * site.programmable.sum())
     ):
         return placement
     pins &= wasteful_pins(site.network.fabric, (site.chain, placement), site.others.stages)
     segments = [
-        index for index, row in enumerate(placement.copies) if len(row) == 1 and row[0].switch in pins
+        index
+        for index, row in enumerate(placement.copies)
+        if len(row) <= service.min_copies and any(copy.switch in pins for copy in row)
     ]
     return with_spares(site, view, placement, segments, effort) or placement
 

@@ -63,7 +63,7 @@ class _Mover:
         """
         before = dict(self._bookings.placed)
         fixed = request.fixed.plus(self._bookings.occupancy_of(request.old))
-        pinning = [placed for placed in before.values() if only_copies(placed[1])]
+        pinning = [placed for placed in before.values() if only_copies(*placed)]
         for chain, old in sorted(pinning, key=lambda placed: charge_of(placed[0])):
             if self._wishes.effort.is_spent:
                 break
@@ -158,7 +158,7 @@ class _Mover:
         old = self._bookings.placed[name]
         self._bookings.release(name)
         chain, _ = old
-        if chain.service.copies == 1:
+        if chain.service.copies == chain.service.min_copies:
             # An only copy would pin the switch, which has yet to be loaded for the claim.
             claim = replace(claim, room=replace(claim.room, pinned=frozenset(claim.room.stages)))
         request = Request(chain, old, fixed, claim)

@@ -104,12 +104,13 @@ class Wishes:
     def unpinned(self, request: Request, old: Placement) -> Placement | None:
         """Leaves a deployment's copies where they are, and adds spare copies so that they pin no switch."""
         site = self.site_beside_all(request)
-        segments = [index for index, copies in enumerate(old.copies) if len(copies) == 1]
+        chain = site.chain
+        segments = [index for index, row in enumerate(old.copies) if len(row) <= chain.service.min_copies]
         staying = tuple(tuple(Copy(copy.switch, copy.layout) for copy in row) for row in old.copies)
         found = with_spares(
             site, next(views_to_try(site)), replace(old, copies=staying), segments, self.effort
         )
-        return found if found and only_copies(found) < only_copies(old) else None
+        return found if found and only_copies(chain, found) < only_copies(chain, old) else None
 
     def penalise(self, resource: Resource) -> None:
         """Makes a switch or a link more expensive for later wishes."""

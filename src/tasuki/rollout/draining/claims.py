@@ -279,13 +279,13 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     needs, maintained = needs_by_switch(situation, switches), situation.state.under_maintenance()
     for switch in switches:
         yield ForSlice()
-        unmet = [need for need in needs.get(switch, ()) if need.one_of - away == {switch}]
+        unmet = [need for need in needs.get(switch, ()) if need.is_unmet_without(switch, away)]
         if not unmet:
             chosen.append(switch)
             away.add(switch)
             if situation.up(switch) and switch not in maintained:
                 returning.add(switch)
-        elif any(returning.isdisjoint(need.one_of) for need in unmet):
+        elif any(returning.isdisjoint(need.switches) for need in unmet):
             mark_blocked(situation, switch, tuple(need.reason for need in unmet))
     if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
         chosen = yield from _with_detours_at_hand(situation, chosen)

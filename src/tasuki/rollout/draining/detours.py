@@ -4,6 +4,7 @@ from collections.abc import Container
 from dataclasses import replace
 
 from tasuki.fabric import Reason, Refusal
+from tasuki.place import single_failures
 from tasuki.rollout.draining import boarding
 from tasuki.rollout.draining.switches import cannot_empty
 from tasuki.rollout.model.deployment_records import Deployment, Release, Step
@@ -17,7 +18,7 @@ from tasuki.rollout.routing.relocations import nodes_with_long_waits
 from tasuki.rollout.routing.router import Router, unreserved_entries
 from tasuki.rollout.routing.routes import install, record_detour
 from tasuki.rollout.view.jobs import ForSlice, Procedure
-from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.view.situation import Situation, in_words
 
 
 def deployments_crossing(state: State, switches: list[str], riders: Container[int] = ()) -> list[Deployment]:
@@ -135,12 +136,33 @@ def _detour(
     if reasons := standbys.lost_standbys(trial, before.routing, after.routing, switches):
         return reasons
     release = state.release(after.release)
+    if release and not allow_drops and (reasons := _lost_backups(trial, release, before, after)):
+        return reasons
     is_to_last = not switches.isdisjoint(state.under_maintenance())
     if release and is_to_last and (reasons := _takes_more_entries(trial, deployment, release, before, after)):
         return reasons
     install(state, after)
     record_detour(trial, before, after, switches)
     return ()
+
+
+def _lost_backups(
+    situation: Situation, release: Release, before: Generation, after: Generation
+) -> tuple[Reason, ...]:
+    """With `min_copies` above 1, a detour may depend on no further switch, unless that is a rack's last."""
+    if release.chain.service.min_copies == 1:
+        return ()
+    racks = (situation.fabric.neighbours.get(port.endpoint, ()) for port in release.chain.service.ports)
+    uplinks = (list(filter(situation.in_service, each)) for each in racks)
+    excused = {each[0] for each in uplinks if len(each) == 1}
+    fatal = single_failures(after.routing.warnings) - single_failures(before.routing.warnings)
+    if not (
+        needed := [each for each in sorted(after.routing.lasting - excused) if f"switch {each}" in fatal]
+    ):
+        return ()
+    name = release.chain.name
+    message = f"Flows of {name}, whose min_copies is above 1, would have no backup for {in_words(needed)}."
+    return (Reason("copies", message, subjects=(name,), remedy="Add a way round, or set min_copies to 1."),)
 
 
 def _takes_more_entries(

@@ -1,7 +1,7 @@
 """A cheap test of whether switches can drain together, from sets of which traffic needs one switch each."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Set
 from typing import NamedTuple
 
 from tasuki.fabric import Reason
@@ -13,10 +13,15 @@ from tasuki.rollout.view.situation import Situation
 
 
 class Necessity(NamedTuple):
-    """Traffic needs one of these switches. `reason` is the refusal for a drain of the last one."""
+    """Traffic needs `least` of these switches. `reason` is the refusal for a drain that leaves fewer."""
 
-    one_of: frozenset[str]
+    switches: frozenset[str]
     reason: Reason
+    least: int = 1
+
+    def is_unmet_without(self, switch: str, away: Set[str]) -> bool:
+        left = self.switches - away
+        return switch in left and len(left) <= self.least
 
 
 def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[str, list[Necessity]]:
@@ -27,7 +32,7 @@ def needs_by_switch(situation: Situation, switches: Collection[str]) -> Mapping[
     nearby = {name: each for node in (*switches, *racks) for name, each in users.get(node, {}).items()}
     for _, serving in sorted(nearby.items()):
         for need in _necessities(situation, serving):
-            for switch in need.one_of:
+            for switch in need.switches:
                 needs[switch].append(need)
     return needs
 
@@ -42,7 +47,7 @@ def _serving_by_host_or_rack(plan: Plan) -> Mapping[str, Release]:
 
 
 def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
-    name, needs = serving.chain.name, []
+    name, least, needs = serving.chain.name, serving.chain.service.min_copies, []
     for number, segment in enumerate(serving.chain.segments):
         hosts = set()
         for copy in serving.placement.copies[number]:
@@ -50,8 +55,10 @@ def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
             if is_loading or segment.id in situation.loaded(copy.switch):
                 hosts.add(copy.switch)
         message = f"It runs the last copy of segment {number} of {name}, which all its flows need."
+        if least > 1:
+            message = f"Without it, segment {number} of {name} would have fewer than its {least} min_copies."
         reason = Reason("copies", message, subjects=(name,), remedy="Make room for another copy.")
-        needs.append(Necessity(frozenset(hosts), reason))
+        needs.append(Necessity(frozenset(hosts), reason, least))
     for port in serving.chain.service.ports:
         endpoint = port.endpoint
         message = f"It is the last switch of {endpoint}: all flows of {name} at port {port.port} need it."
@@ -63,7 +70,8 @@ def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
 
 
 def outlasts_the_drains(situation: Situation, release: Release) -> bool:
-    """Say whether a release has copies on switches under maintenance, and one of each segment elsewhere."""
+    """Say whether a release has copies on switches under maintenance, and enough others of each segment."""
     requested = situation.state.requested()
     away = requested.union(situation.observed.down)
-    return not requested.isdisjoint(release.switches) and not any(map(away.issuperset, release.hosts))
+    has_enough = all(len(set(hosts) - away) >= release.chain.service.min_copies for hosts in release.hosts)
+    return has_enough and not requested.isdisjoint(release.switches)

@@ -105,7 +105,7 @@ def _waves(situation: Situation, waiting: list[str]) -> Iterator[set[str]]:
     while waiting:
         wave = {waiting[0]}
         for switch in waiting:
-            if not any(need.one_of - wave == {switch} for need in needs.get(switch, ())):
+            if not any(need.is_unmet_without(switch, wave) for need in needs.get(switch, ())):
                 wave.add(switch)
         yield wave
         waiting = [switch for switch in waiting if switch not in wave]

@@ -59,9 +59,14 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
 
 
 def _has_its_copies(situation: Situation, deployment: Deployment, coming: Release) -> bool:
+    """A flip keeps to `min_copies`, unless the serving release has fewer, or a first release can get no more."""
     if counted_on(situation, deployment, coming):
         return True
-    return all(situation.hosts(coming)) and not awaits_a_copy(situation, deployment, coming)
+    serving, least = situation.state.release(deployment.serving), coming.chain.service.min_copies
+    if least > 1 and (serving or deployment.stuck):
+        least = max(1, min(least, *map(len, situation.hosts(serving or coming))))
+    has_enough = all(len(hosts) >= least for hosts in situation.hosts(coming))
+    return has_enough and not awaits_a_copy(situation, deployment, coming)
 
 
 def counted_on(situation: Situation, deployment: Deployment, release: Release | None) -> frozenset[str]:

@@ -217,7 +217,9 @@ def _by_copies(plan: Plan) -> Mapping[int, bool]:
 
 @inverted
 def _by_only_copy(plan: Plan) -> Mapping[str, bool]:
-    return {switch: True for release in plan.releases for switch in only_copies(release.placement)}
+    return {
+        switch: True for release in plan.releases for switch in only_copies(release.chain, release.placement)
+    }
 
 
 @inverted

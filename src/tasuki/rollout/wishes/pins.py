@@ -26,13 +26,13 @@ def pin_faults(
     situation: Situation, deployment: str, chain: Chain, placement: Placement, *, is_held: bool
 ) -> tuple[Reason, ...]:
     """Say why a version may not pin its switches: another deployment could then not be edited."""
-    if not (pins := only_copies(placement)):
+    if not (pins := only_copies(chain, placement)):
         return ()
     state = situation.state
     known, pinning = state.deployments.get(deployment), pinning_deployments(state)
     held = {switch for switch, names in pinning.items() if deployment in names}
     if known and (known.paused or is_held) and (serving := state.release(known.serving)):
-        pins |= only_copies(serving.placement)
+        pins |= only_copies(serving.chain, serving.placement)
     others = {switch for switch, names in pinning.items() if names.keys() - {deployment}}
     free = _with_stages(situation) - others - only_uplinks(situation) - _only_uplinks_of(chain, situation)
     left, needed = len(free - pins), needed_open(state, besides=deployment)
