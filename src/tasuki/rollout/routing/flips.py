@@ -59,7 +59,7 @@ def release_to_run(situation: Situation, deployment: Deployment) -> int | None:
 
 
 def _has_its_copies(situation: Situation, deployment: Deployment, coming: Release) -> bool:
-    """A flip keeps to `min_copies`, unless the serving release has fewer, or a first release can get no more."""
+    """A flip keeps to `min_copies`, unless the serving release has fewer, or a first one is stuck."""
     if counted_on(situation, deployment, coming):
         return True
     serving, least = situation.state.release(deployment.serving), coming.chain.service.min_copies
