@@ -70,6 +70,7 @@ One that is *superseded in part* says at its top by what.
 - [An edit inside the outage](decisions/an-edit-inside-the-outage.md)
 - [A backbone, and a pool of uncrossed switches](decisions/a-backbone-and-a-pool.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
+- [What is left of the walks over everything](decisions/walks-over-everything.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
@@ -137,6 +138,7 @@ One that is *superseded in part* says at its top by what.
 - [Bounding the work for one packet, and ending a switch that hangs](decisions/work-for-one-packet.md)
 - [When a node wakes up](decisions/batching.md)
 - [The batch interval follows the packet rate](decisions/batch-interval.md)
+- [Shared rings, and runs of one tag](decisions/shared-rings.md)
 - [Taking Python off the packet's path](decisions/datapath.md)
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
