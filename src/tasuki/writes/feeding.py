@@ -30,12 +30,12 @@ from dataclasses import dataclass, field
 from tasuki.forwarding import Run
 from tasuki.forwarding.feeds import Fed, Feed, Record, piece_of
 from tasuki.rollout import (
+    AdminState,
     Build,
     Deployment,
     Generation,
     Situation,
     Stage,
-    State,
     admitting_racks,
     is_cut_off,
     is_installed_again,
@@ -83,8 +83,8 @@ class _Host:
     piece: int = 0
     sent_s: float = 0.0
     retry_s: float = 0.0
-    absence: tuple[int, int] | None = None
-    """The order and the pipeline of its last planned outage."""
+    grant: int = 0
+    """That of its last planned outage."""
     is_absent: bool = False
     rejoined_at: int | None = None
     """Once it is no longer absent, the revision that it must have before it takes packets."""
@@ -117,15 +117,13 @@ class _Audience:
         self.firsts = [host for host in present if host.segment == 0]
         self.laters = [host for host in present if host.meets_stamped_packets]
 
-    def follow_absences(self, state: State, generation: Generation) -> bool:
-        """Begin afresh with each host that is newly granted or loaded again. Say whether there is any."""
-        self.generation, granted, is_news = generation, generation.granted, False
-        for key, host in self.hosts.items() if granted else ():
-            if host.node in granted:
-                absence = generation.absences[host.node].order, state.node(host.node).pipeline.number
-                if absence != host.absence:
-                    self.hosts[key] = _Host(*key, host.meets_stamped_packets, absence=absence, is_absent=True)
-                    is_news = True
+    def follow_absences(self, generation: Generation) -> bool:
+        """Begin afresh with each host that is newly granted. Say whether there is any."""
+        self.generation, is_news = generation, False
+        for key, host in self.hosts.items() if generation.ride else ():
+            if (absence := generation.absences.get(host.node)) and absence.grant > host.grant:
+                self.hosts[key] = _Host(*key, host.meets_stamped_packets, grant=absence.grant, is_absent=True)
+                is_news = True
         if is_news:
             self._list_present_hosts()
         return is_news
@@ -143,10 +141,11 @@ class _Audience:
                 host.rejoined_at = host.rejoined_at if has < host.rejoined_at else None
 
     def can_feed(self, situation: Situation, host: _Host) -> bool:
-        """An absent host is fed only once it is back in service. Until then it may yet be switched off."""
+        """An absent host is fed once it has its share again, unless it is drained and may be switched off."""
         if not host.is_absent:
             return situation.holds(host.node, self.generation)
-        return situation.in_service(host.node) and is_installed_again(situation, self.generation, host.node)
+        is_drained = situation.admin_state(host.node) is AdminState.DRAINED
+        return not is_drained and is_installed_again(situation, self.generation, host.node)
 
     @property
     def awaits_a_host(self) -> bool:
@@ -279,7 +278,7 @@ class Feeding:
         for audience in self._audiences.values():
             for host in audience.hosts.values() if audience.is_inherited else ():
                 is_unheard = host.node not in observed.reports and host.node not in observed.down
-                if not (host.has_answered or host.absence) and (
+                if not (host.has_answered or host.grant) and (
                     is_unheard or audience.can_feed(situation, host)
                 ):
                     return True
@@ -305,7 +304,7 @@ class Feeding:
             if release and generation.number not in self._shut:
                 audience = known.get(generation.number) or self._audience(generation, release.build)
                 self._audiences[generation.number] = audience
-                self.is_idle &= not audience.follow_absences(situation.state, generation)
+                self.is_idle &= not audience.follow_absences(generation)
                 audience.may_be_committed = (
                     audience.may_be_committed
                     or generation.stage is not Stage.PENDING

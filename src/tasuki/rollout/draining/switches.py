@@ -59,7 +59,6 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
         if state.node(switch).blocked or not is_to_be_loaded:
             situation.transition(switch, Cause.RELEASED)
         elif may_take and may_go(situation, switch, Departure.REPROGRAMMING):
-            riding_out.note_grant(situation, switch)
             _start_loading(situation, switch, Cause.EMPTY_FOR_LOADING)
 
 
@@ -124,6 +123,7 @@ def order_pipeline(
 ) -> None:
     loaded = tuple(segments[name] for name in sorted(segments))
     pipeline = Pipeline(situation.state.next_serial(), loaded, situation.state.clock_origin_us)
+    riding_out.note_grant(situation, switch)
     situation.transition(switch, cause)
     situation.update_node(switch, pipeline=pipeline, ordered_s=situation.now_s)
 

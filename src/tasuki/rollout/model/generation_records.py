@@ -31,11 +31,14 @@ class Wait:
 
 @dataclass(frozen=True, slots=True)
 class Absence:
-    """A switch's `order` to leave a generation. Once it `is_granted`, it has been touched or handed over."""
+    """A switch's `order` to leave a generation, and the number of its latest `grant` under that order, if any.
+
+    A switch is granted when it is handed over, and each time that it is reprogrammed.
+    """
 
     order: int
     since_s: float
-    is_granted: bool = False
+    grant: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,7 +130,7 @@ class Generation:
     @property
     def granted(self) -> frozenset[str]:
         """The `absences` that are proved empty. No packet of this generation is on them, or can come."""
-        return frozenset(switch for switch, absence in self.absences.items() if absence.is_granted)
+        return frozenset(switch for switch, absence in self.absences.items() if absence.grant)
 
     @property
     def carrying(self) -> frozenset[str]:

@@ -43,7 +43,7 @@ def advance(situation: Situation, generation: Generation) -> None:
 def _may_return(situation: Situation, generation: Generation, switch: str, absence: Absence) -> bool:
     if situation.admin_state(switch) is not AdminState.IN_SERVICE:
         return False
-    if not absence.is_granted:
+    if not absence.grant:
         return True
     if generation is not situation.state.current(generation.deployment):
         return False
@@ -74,14 +74,14 @@ def has_left(situation: Situation, generation: Generation, switch: str) -> bool:
     if (absence := generation.absences.get(switch)) is None:
         return False
     progress = situation.heard(switch, generation)
-    return absence.is_granted or (progress is not None and progress.left_for == absence.order)
+    return bool(absence.grant) or (progress is not None and progress.left_for == absence.order)
 
 
 def note_grant(situation: Situation, switch: str) -> None:
     """Store that a switch is being reprogrammed or handed over. What becomes of it now costs no packet."""
     for generation in situation.state.generations.on(switch):
-        if generation.ride and switch not in generation.granted and has_left(situation, generation, switch):
-            granted = {switch: replace(generation.absences[switch], is_granted=True)}
+        if generation.ride and has_left(situation, generation, switch):
+            granted = {switch: replace(generation.absences[switch], grant=situation.state.next_serial())}
             ride = replace(generation.ride, absences={**generation.absences, **granted})
             situation.update_generation(generation, ride=ride)
 
