@@ -6,13 +6,15 @@ from dataclasses import replace
 import pytest
 
 from tasuki.fabric import Fabric
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Generation, packet_counts
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Generation, packet_counts
 from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_drain_plan import generations_until
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
+from tests.simulator.promises import ONE_VERSION, BrokenPromiseError
+from tests.simulator.writes import WritingLeader, WritingWorld
 
 WAYS = "wp{0} pm{0} me{0} pn{1} ne{1} wq{0} qm{0} qn{0}"
 """Packets run from w by way of p and m to e. The copy on q and the way by n are their backups."""
@@ -201,3 +203,46 @@ def test_a_failure_of_the_backup_in_use_costs_only_the_packets_of_its_first_seco
     cluster.settle()
     assert all(each.delivered or abs(each.sent_s - failed_s) <= 1 for each in cluster.promises.packets)
     cluster.promises.check_accounts(cluster.leader.state, nodes_failed=True, endpoints_died=False)
+
+
+class Writing(Scenario, WritingWorld):
+    """A tenant writes in every tick. No feed reaches the switch that is `starved`."""
+
+    starved = None
+
+    def build(self, *arguments, **options) -> Build:
+        return replace(super().build(*arguments, **options), catalog="catalog", lineage=1)
+
+    def send_packets(self) -> None:
+        super().send_packets()
+        if "a" in self.promises.live and self.leader:
+            self.leader.write("a", self._draw_rows(self.rng))
+
+    def _deliver_feeds(self) -> None:
+        self.feeds = [each for each in self.feeds if each[0] != self.starved]
+        super()._deliver_feeds()
+
+
+def reload_a_host_that_is_slow_to_get_its_entries() -> None:
+    cluster = Writing(ladder())
+    put(cluster, "a", "pq")
+    cluster.until(lambda: cluster.promises.answered["a"] > 5)
+    first, host = routes(cluster).number, role(cluster, "host")
+    put(cluster, "b", host, pps=1)
+    cluster.until(lambda: routes(cluster).granted)
+    cluster.starved, answered = host, cluster.promises.answered["a"]
+    cluster.until(lambda: cluster.situation.in_service(host))
+    assert cluster.promises.answered["a"] > answered, "writes wait for the host"
+    cluster.wait(0.7)
+    cluster.starved = None
+    cluster.until(lambda: not routes(cluster).ride)
+    assert routes(cluster).number == first
+    cluster.expect_nothing_lost()
+
+
+def test_writes_go_on_without_a_host_which_returns_only_once_it_has_them(monkeypatch):
+    reload_a_host_that_is_slow_to_get_its_entries()
+    monkeypatch.setattr(WritingLeader, "lagging", lambda _: frozenset())
+    with pytest.raises(BrokenPromiseError) as caught:
+        reload_a_host_that_is_slow_to_get_its_entries()
+    assert caught.value.promise == ONE_VERSION

@@ -6,8 +6,7 @@ import pytest
 
 from tasuki.rollout.draining import boarding
 from tasuki.rollout.routing import riding_out
-from tasuki.writes import feeding
-from tests.simulator.promises import NO_DROPS, ONE_VERSION, BrokenPromiseError
+from tests.simulator.promises import NO_DROPS, BrokenPromiseError
 from tests.simulator.rides import RidingWorld
 from tests.simulator.world import World
 
@@ -25,23 +24,14 @@ def grants_a_switch_that_has_not_left(patch):
     patch.setattr(riding_out, "has_left", lambda _, generation, switch: switch in generation.absences)
 
 
-def lets_a_host_return_without_its_entries(patch):
-    patch.setattr(feeding._Audience, "awaits_a_host", False)
-
-
 def checks_no_link(patch):
     patch.setattr(boarding, "_fits", lambda *_, **__: True)
 
 
 @pytest.mark.parametrize(
-    ("mutate", "world", "promise"),
-    [
-        (grants_a_switch_that_has_not_left, RidingWorld, NO_DROPS),
-        (lets_a_host_return_without_its_entries, RidingWorld, ONE_VERSION),
-        (checks_no_link, World, NO_DROPS),
-    ],
+    ("mutate", "world"), [(grants_a_switch_that_has_not_left, RidingWorld), (checks_no_link, World)]
 )
-def test_a_hasty_leader_is_caught(mutate, world, promise, monkeypatch):
+def test_a_hasty_leader_is_caught(mutate, world, monkeypatch):
     def broken_promise(seed):
         try:
             world.of(seed, "tight").run()
@@ -49,4 +39,4 @@ def test_a_hasty_leader_is_caught(mutate, world, promise, monkeypatch):
             return error.promise
 
     mutate(monkeypatch)
-    assert any(broken_promise(seed) == promise for seed in range(0, 200, 2))
+    assert any(broken_promise(seed) == NO_DROPS for seed in range(0, 200, 2))
