@@ -4,15 +4,16 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 
-from tasuki.rollout import AdminState, maintenance_progress
+from tasuki.rollout import AdminState, Policy, maintenance_progress
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_maintenance import drain
 
 
 def with_a_shared_switch() -> tuple[Scenario, str]:
-    """The switch has a copy of `a`, and the routes of `b` only cross it."""
-    cluster = Scenario(small_clos(pods=5, racks=6, model=replace(MODEL, reprogram_ms=3000)))
+    """The switch has a copy of `a`, and the routes of `b` only cross it. Neither may ride a drain out."""
+    fabric = small_clos(pods=5, racks=6, model=replace(MODEL, reprogram_ms=3000))
+    cluster = Scenario(fabric, Policy(rides_out_drains=False))
     cluster.deploy("b", "x")
     crossed = cluster.leader.state.current("b").routing.carrying - hosts(cluster, "b")
     shared = min(crossed & cluster.fabric.switches.keys())

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Stage
+from tasuki.rollout import DEFAULT_POLICY, Stage
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.simulator.world import World
@@ -51,7 +51,7 @@ def most_at_once_until(cluster: Scenario, reached: Callable[[], object]) -> int:
 def test_a_drain_and_its_end_are_paced_only_under_load(policy, is_paced):
     cluster, common = with_a_common_switch(policy)
     cluster.change(intent.request_maintenance, "m", (common,), "operator", allow_drops=False)
-    leaving = most_at_once_until(cluster, lambda: cluster.situation.admin_state(common) is AdminState.DRAINED)
+    leaving = most_at_once_until(cluster, lambda: not any(crosses(cluster, name, common) for name in NAMES))
     cluster.wait(DEFAULT_POLICY.detour_lasts_s + 2)
     cluster.change(intent.end_maintenance, "m", "operator")
     returning = most_at_once_until(cluster, lambda: all(crosses(cluster, name, common) for name in NAMES))

@@ -49,19 +49,16 @@ def riders(situation: Situation, switches: Collection[str]) -> Procedure[Riders]
     return found
 
 
-def board(trial: Situation, switches: Collection[str], chosen: Riders) -> None:
-    """Order these switches, which are being claimed, to leave the chosen generations."""
-    for number, ways in chosen.items():
-        generation, absence = trial.state.generations[number], Absence(trial.state.next_serial(), trial.now_s)
-        earlier = generation.ride or Ride({}, {}, frozenset())
-        # A switch that has yet to return from its last outage is still empty.
-        ordered = dict.fromkeys(sorted(generation.routing.lasting.intersection(switches)), absence)
-        ordered.update((switch, earlier.absences[switch]) for switch in generation.granted)
-        load = {link: max(mbps, earlier.load.get(link, 0.0)) for link, mbps in _load(trial, generation, ways)}
-        ride = Ride(
-            {**earlier.absences, **ordered}, {**earlier.load, **load}, earlier.carrying | ways.carrying
-        )
-        trial.update_generation(generation, ride=ride)
+def board(trial: Situation, generation: Generation, switches: Collection[str], ways: OnBackups) -> None:
+    """Order these switches, which are being claimed, to leave one of the `riders`."""
+    earlier = generation.ride or Ride({}, {}, frozenset())
+    absence = Absence(trial.state.next_serial(), trial.now_s)
+    # A granted switch that has yet to return is still empty, and keeps its order.
+    ordered = sorted(generation.routing.lasting.intersection(switches) - generation.granted)
+    absences = {**earlier.absences, **dict.fromkeys(ordered, absence)}
+    load = {link: max(mbps, earlier.load.get(link, 0.0)) for link, mbps in _load(trial, generation, ways)}
+    ride = Ride(absences, {**earlier.load, **load}, earlier.carrying | ways.carrying)
+    trial.update_generation(generation, ride=ride)
 
 
 def _ways_without(

@@ -69,8 +69,9 @@ def try_claiming(
         trial.transition(switch, Cause.CLAIMED)
         trial.update_node(switch, blocked=(), hindered=())
     state = trial.state
-    boarding.board(trial, switches, riders)
-    for rider in map(state.generations.__getitem__, riders):
+    for number, ways in riders.items():
+        yield ForSlice()
+        boarding.board(trial, rider := state.generations[number], switches, ways)
         record_detour(trial, rider, rider, frozenset(switches))
     crossing = sorted(
         deployments_crossing(state, switches, riders), key=lambda deployment: deployment.id != first
