@@ -31,7 +31,7 @@ class Wait:
 
 @dataclass(frozen=True, slots=True)
 class Absence:
-    """A switch's `order` to leave a generation, and the number of its latest `grant` under that order, if any.
+    """A switch's `order` to leave a generation, and the number of its latest `grant` since, if any.
 
     A switch is granted when it is handed over, and each time that it is reprogrammed.
     """
