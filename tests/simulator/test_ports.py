@@ -7,14 +7,7 @@ from tests.simulator.ports import PortMovingWorld
 from tests.simulator.promises import ORDER, BrokenPromiseError
 
 
-_BEHIND_A_SLOW_LINK = pytest.mark.xfail(
-    reason="An upgrade restarts a rack while its own packets queue on a slow link. They come late.",
-    raises=BrokenPromiseError,
-    strict=False,
-)
-
-
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=_BEHIND_A_SLOW_LINK), 3, 4, 5])
+@pytest.mark.parametrize("seed", range(6))
 def test_every_promise_holds_while_ports_move(seed):
     PortMovingWorld.of(seed).run()
 

@@ -177,9 +177,16 @@ def _groups_without_route(
             live = [hop for hop in live if hop.node not in silent]
             if not live and (hops or _wait_at(current, group)):
                 yield group
-            elif live and live[0] not in seen:
+            if not live and _has_restarted(situation, current, at.node):
+                live = list(hops)  # What the rack sent before may still be on its way.
+            if live and live[0] not in seen:
                 seen.add(live[0])
                 ahead.append(live[0])
+
+
+def _has_restarted(situation: Situation, current: Generation, node: str) -> bool:
+    is_a_rack = node in situation.fabric.endpoints and node not in current.invited
+    return is_a_rack and situation.up(node) and not situation.holds(node, current)
 
 
 def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> bool:
