@@ -1,6 +1,7 @@
 """Advances the claimed switches: reprograms or grants them once they are empty, and brings them back.
 
-A switch is touched only once it has reported that every entry on it is closed. `claims.py` decides which
+A switch is touched only once it has reported that every entry on it is closed, or that it has left
+the generations which ride its outage out. `claims.py` decides which
 switches begin to drain, and `lifecycle.py` has the legal moves.
 """
 
@@ -15,7 +16,7 @@ from tasuki.rollout.hardware import departures, restarts
 from tasuki.rollout.hardware.departures import Departure, may_go
 from tasuki.rollout.model.lifecycle import AdminState, Cause
 from tasuki.rollout.model.room import Wanted, releases_by_host, wanted_segments, wanted_when_empty, wanting
-from tasuki.rollout.routing import custody, rest
+from tasuki.rollout.routing import custody, rest, riding_out
 from tasuki.rollout.routing.phases import note_moments
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.view.jobs import Procedure, in_worker
@@ -48,6 +49,7 @@ def advance(situation: Situation, *, may_take: bool = True) -> None:
             continue
         if switch in maintained:
             if may_take and switch not in maybe_needed and may_go(situation, switch, Departure.POWER_OFF):
+                riding_out.note_grant(situation, switch)
                 situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
                 situation.record("drained", f"{switch} is drained.", switches=(switch,))
             continue
@@ -121,6 +123,7 @@ def order_pipeline(
 ) -> None:
     loaded = tuple(segments[name] for name in sorted(segments))
     pipeline = Pipeline(situation.state.next_serial(), loaded, situation.state.clock_origin_us)
+    riding_out.note_grant(situation, switch)
     situation.transition(switch, cause)
     situation.update_node(switch, pipeline=pipeline, ordered_s=situation.now_s)
 

@@ -159,7 +159,7 @@ def _groups_without_route(
     """
     entries, lasting = current.routing.entries, current.routing.lasting
     may_wait = current.waits or current.silent_waits or any(node in silent for node in lasting)
-    if not may_wait and lasting <= situation.observed.faultless_on(current.number):
+    if not may_wait and lasting - current.granted <= situation.observed.faultless_on(current.number):
         return
     ahead = []
     for endpoint in situation.endpoints_of(current):
@@ -177,16 +177,23 @@ def _groups_without_route(
             live = [hop for hop in live if hop.node not in silent]
             if not live and (hops or _wait_at(current, group)):
                 yield group
-            elif live and live[0] not in seen:
+            if not live and _has_restarted(situation, current, at.node):
+                live = list(hops)  # What the rack sent before may still be on its way.
+            if live and live[0] not in seen:
                 seen.add(live[0])
                 ahead.append(live[0])
+
+
+def _has_restarted(situation: Situation, current: Generation, node: str) -> bool:
+    is_a_rack = node in situation.fabric.endpoints and node not in current.invited
+    return is_a_rack and situation.up(node) and not situation.holds(node, current)
 
 
 def _is_link_dead(situation: Situation, current: Generation, a: str, b: str) -> bool:
     """Ask only the link's own ends. That the control plane cannot reach a node says nothing of its links."""
     for node, other in ((a, b), (b, a)):
         progress = situation.progress(node, current)
-        is_dead = other in progress.down if progress else node not in current.invited
+        is_dead = other in progress.down.union(progress.away) if progress else node not in current.invited
         if is_dead and situation.up(node):
             return True
     return False
