@@ -63,7 +63,8 @@ def test_the_queue_of_a_lasting_overload_is_worked_off_and_the_link_stays_full(t
         stood_s = {
             each.severity: each.stood_s for each in backlog.look(outbox.sizes_bytes(), capacity, tenth / 10)
         }
-        policer.step(stood_s.get(Severity.STANDING, 0), is_full=Severity.FULL in stood_s)
+        excess_s = stood_s.get(Severity.EXCESS, 0)
+        policer.step(stood_s.get(Severity.STANDING, 0), excess_s, is_full=Severity.FULL in stood_s)
     assert outbox.size_bytes / capacity.bytes_per_s < 1.5 * DEEP_QUEUE_S
     assert carried == 18_000
 
@@ -86,7 +87,9 @@ def queue_behind_one_port(sent_pieces, released_pieces=lambda _: 0):
         heard = Counter(
             {each.severity: each.stood_s for each in backlog.look(outbox.sizes_bytes(), capacity, tenth / 10)}
         )
-        policer.step(heard[Severity.STANDING], flood_bytes_per_s=heard[Severity.FLOOD])
+        policer.step(
+            heard[Severity.STANDING], heard[Severity.EXCESS], flood_bytes_per_s=heard[Severity.FLOOD]
+        )
         deepest_s = max(deepest_s, outbox.size_bytes / capacity.bytes_per_s)
     return deepest_s, shed
 

@@ -171,6 +171,15 @@ def test_brief_overloads_do_not_keep_traffic_within_demand_limited():
     assert within.pps > 5000
 
 
+def test_a_limit_at_a_hundredth_of_the_demand_is_out_of_the_way_two_seconds_after_the_last_notice():
+    within = Limit(pps=1000)
+    policer = Policer("tenant", Rate(1, 1), Rate(1, 1), (within, Limit()))
+    for _ in range(round(2 / STEP_S)):
+        within.has_shed = True
+        policer.step(0)
+    assert within.pps > 100_000
+
+
 def test_a_limit_returns_to_just_under_what_was_carried_once_the_queue_has_gone():
     limit, let_in_pps = Limit(admitted_pps=1e5), [1e5, 1e5]  # The first notice is a step old.
     for step in range(1, 12):

@@ -149,6 +149,21 @@ async def test_a_silent_neighbour_is_not_fenced_while_its_machine_sees_it_workin
     assert not any(progress.cut for progress in rig.progress(1).values())
 
 
+async def test_a_silent_neighbour_is_doubted_only_once_its_machine_no_longer_sees_it_working(owner_apart):
+    rig = owner_apart
+
+    def has_doubts():
+        return any(node._machine._doubts.needs_tick for node in rig.nodes.values())
+
+    with process_probe_of(rig.directory) as pids:
+        await freeze(rig)
+        await rig.traffic(40)
+        await asyncio.sleep(rig.fence_s / 2)
+        assert not has_doubts()
+        pids["b"] = rig.owner_pid
+        await until(has_doubts)
+
+
 async def test_a_starved_switch_keeps_its_other_links_when_a_neighbour_is_reprogrammed(owner_apart):
     rig = owner_apart
     with process_probe_of(rig.directory):

@@ -35,6 +35,8 @@ _LOWEST_LIMIT_PPS = 200
 # One packet may cost a second of processor time, or a megabyte of register writes.
 _LOWEST_SLASHED_PPS = 1
 _LIFTED_AFTER_STEPS = 20
+# After so many steps with no notice, a limit on traffic within demand is out of date, and rises fast.
+_QUIET_STEPS, _HURRIED_BY = 8, 1.5
 _SHARE_OF_A_FLOOD = 0.6
 _UNLIMITED = Rate(1e18, 1e18)
 
@@ -70,7 +72,7 @@ class Limit:
         self.pps = min(lowered_pps, self.pps or lowered_pps)
         self._steps_raised = self._steps_unused = 0
 
-    def relax(self) -> None:
+    def relax(self, *, is_quiet: bool = False) -> None:
         """Raises a limit that is in the way, and lifts one that has long been idle.
 
         A queue that has come and gone has carried all that was let in meanwhile, and no more could have been.
@@ -83,7 +85,7 @@ class Limit:
             self._overload_packets = self._overload_s = 0
         elif self.has_shed:
             self._steps_raised, self._steps_unused = self._steps_raised + 1, 0
-            self.pps *= 1 + _RAISED_BY * self._steps_raised**2
+            self.pps *= _HURRIED_BY if is_quiet else 1 + _RAISED_BY * self._steps_raised**2
         elif self._steps_unused < _LIFTED_AFTER_STEPS:
             self._steps_unused += 1
         else:
@@ -108,6 +110,7 @@ class Policer:
     bytes_: Rate
     limits: tuple[Limit, Limit] = field(default_factory=lambda: (Limit(), Limit()))
     mtu_bytes: int = 0
+    _quiet_steps: int = 0
 
     @property
     def is_limiting(self) -> bool:
@@ -124,6 +127,8 @@ class Policer:
     ) -> None:
         """Moves the limits, by the longest that notices of each `Severity` say a queue has stood, or 0."""
         within, beyond = self.limits
+        has_notice = stood_s or excess_s or is_full or flood_bytes_per_s
+        self._quiet_steps = 0 if has_notice else self._quiet_steps + 1
         if (longest_s := max(stood_s, excess_s)) >= LASTING_OVERLOAD_S or is_full:
             beyond.lower(longest_s, _SLASHED_TO)  # It must be out of the way before the overload is long.
         elif longest_s:
@@ -135,7 +140,7 @@ class Policer:
         elif stood_s >= (LONG_OVERLOAD_S if within.pps is None else LASTING_OVERLOAD_S):
             within.lower(stood_s)
         else:
-            within.relax()
+            within.relax(is_quiet=self._quiet_steps > _QUIET_STEPS)
         within.has_shed = beyond.has_shed = False
 
     def _may_be_sending(self, flood_bytes_per_s: float) -> bool:

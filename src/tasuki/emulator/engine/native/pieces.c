@@ -89,11 +89,16 @@ PyObject *divide_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
                           &most_bytes))
         return NULL;
     Division division = measure_pieces(records, origins, Py_MAX(most_bytes, 0));
+    Piece *first = (Piece *)division.pieces.bytes;
     PyObject *divided = PyList_New(0);
-    FOR_EACH(Piece, piece, division.pieces)
-        add_to(&divided, empty_batch(piece));
-    if (divided)
-        fill_pieces(&division, records, origins);
+    if (first && first->records.room == records.length && first->origins.room == origins.length)
+        add_to(&divided, PyTuple_GetSlice(arguments, 0, 2)); /* It is one piece already. */
+    else {
+        FOR_EACH(Piece, piece, division.pieces)
+            add_to(&divided, empty_batch(piece));
+        if (divided)
+            fill_pieces(&division, records, origins);
+    }
     release_division(&division);
     return divided;
 }
@@ -105,17 +110,25 @@ PyObject *readdress_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "y#y#HHHn", &records.bytes, &records.length, &origins.bytes, &origins.length,
                           &tag, &group, &next_tag, &most_bytes))
         return NULL;
-    Buffer fitting = {0}, words = {0};
+    Piece fitting = {0};
     Origin origin;
-    for (u16 old_tag; next_record(&records, &old_tag, &packet) && next_origin(&origins, &origin);) {
+    Frame unmeasured = records, their_origins = origins;
+    for (u16 old_tag; next_record(&unmeasured, &old_tag, &packet) && next_origin(&their_origins, &origin);)
+        if ((Py_ssize_t)packet.length <= most_bytes) {
+            fitting.records.room += RECORD_HEADER_BYTES + packet.length;
+            fitting.origins.room += sizeof origin;
+        }
+    PyObject *batch = empty_batch(&fitting);
+    u8 *record = fitting.records.bytes;
+    for (u16 old_tag; batch && next_record(&records, &old_tag, &packet) && next_origin(&origins, &origin);) {
         if ((Py_ssize_t)packet.length > most_bytes)
             continue;
         origin.tag = tag;
         origin.group = group;
-        append_record(&fitting, next_tag | (old_tag & EXCESS), packet);
-        append(&words, &origin, sizeof origin);
+        record = write_record(record, next_tag | (old_tag & EXCESS), packet);
+        fill(&fitting.origins, &origin, sizeof origin);
     }
-    return batch_of(&fitting, &words);
+    return batch;
 }
 
 PyObject *shed_excess_of_batch(PyObject *Py_UNUSED(module), PyObject *arguments) {

@@ -27,8 +27,9 @@ from tasuki.emulator.node.register_log.files import LogFile
 from tasuki.forwarding import NodeMachine
 from tasuki.forwarding.machine.custody.log import Checkpoint, Record
 
-_MOVE_EVERY_S = 0.2
-_SYNC_AFTER_S = 0.5
+_MOVE_EVERY_S = _SYNC_AFTER_S = 0.5
+_SOONER_WHEN_BUSY = 4
+"""A ring that would fill by an eighth between two usual moves is moved this many times as often."""
 _RETRY_AFTER_S = 2.0
 _LEAST_BYTES_AFTER_A_CHECKPOINT = 4 << 20
 """The next process replays this much in under a second. A larger checkpoint is followed by its own size."""
@@ -49,6 +50,7 @@ class RegisterLog:
         self._file: LogFile | None = None  # None while the disk fails.
         self._after_checkpoint: list[bytes] | None = None  # The frames since one that is being written.
         self._end = self._synced = self._compact_at = 0
+        self._rest_s = _MOVE_EVERY_S
         self._synced_s = self._failed_s = -math.inf
         self._callbacks: list[Callable[[], None]] = []
         self._on_mending: list[Callable[[], None]] = []
@@ -115,7 +117,7 @@ class RegisterLog:
         drafting: asyncio.Task[LogFile | None] | None = None
         while True:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_MOVE_EVERY_S if self._is_in_use else None):
+                async with asyncio.timeout(self._rest_s if self._is_in_use else None):
                     await self._woken.wait()
             self._woken.clear()
             if drafting and drafting.done():
@@ -143,6 +145,8 @@ class RegisterLog:
 
     def _write_out(self, *, syncs: bool) -> None:
         began_s, moved_bytes = time.monotonic(), self._move()
+        is_busy = moved_bytes * _MOVE_EVERY_S > files.RING_BYTES / 8 * self._rest_s
+        self._rest_s = _MOVE_EVERY_S / (_SOONER_WHEN_BUSY if is_busy else 1)
         file, end = self._file, self._end
         touch_ring(self.ring, _TOUCHED_AHEAD_BYTES + 2 * moved_bytes)
         if syncs and file:
