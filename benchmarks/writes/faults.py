@@ -52,6 +52,7 @@ class Tenant:
     def __init__(self, cluster: RunningCluster, number: int) -> None:
         self.name, self._vni = f"probe{number}", 100 + 2 * number
         self.client = Client(cluster.api, cluster.token, patience_s=PATIENCE_S)
+        self._is_stock = any(switch.p4runtime for switch in self.client.fabric().switches)
         self.writes = [Write(1, 0.0, 0.0)]
         self.packets: list[float] = []
         self.arrivals: list[tuple[int, int, float]] = []
@@ -64,7 +65,12 @@ class Tenant:
     def edit(self, *, large_size: int) -> int:
         deliver_to = "{}:{}".format(*self._host.getsockname())
         body = probe.deployment(
-            FABRIC, self._vni, large_size=large_size, deliver_to=deliver_to, keep_entries=True
+            FABRIC,
+            self._vni,
+            large_size=large_size,
+            deliver_to=deliver_to,
+            keep_entries=True,
+            stock=self._is_stock,
         )
         return self.client.apply(self.name, body).version
 

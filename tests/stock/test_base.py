@@ -4,67 +4,82 @@ import pytest
 
 from tasuki import p4, stock
 from tasuki.errors import InputError
-from tasuki.stock import Kind, LinkHeader
-from tasuki.stock.base import CPU_PORT
+from tasuki.stock import Kind, LinkHeader, Order
+from tasuki.stock.base import CPU_PORT, EntryWord
+from tests.support.interpreted_switch import ResubmittingInterpreter
 from tests.support.programs import samples
-from tests.support.stock import Switch, interpreted
 
-LINKED = stock.link({"only": samples.running(p4.Count("seen", p4.Const(0)))})
-ANY, BODY = p4.Masked(0, 0), samples.frame()
-
-
-def row(match, action, *arguments, priority=0):
-    parts = (each if isinstance(each, p4.Masked) else p4.Masked(each, (1 << 64) - 1) for each in match)
-    return p4.Entry(tuple(parts), (p4.Call(action, arguments),), priority)
+LINKED = stock.link({"only": samples.running(p4.Truncate(p4.Const(15)))})
+BODY = samples.frame()
+RELAY = EntryWord(sources=1 << 1, generation=7)
 
 
-def relay(*links):
-    """Generation 7's tag 1 comes by port 1. It goes on by port 2 while that is live, or else by port 3."""
-    rows = {
-        "arrive": [row((1, 7, 1, 0, 0), "accept")],
-        "links": links,
-        "depart": [
-            row((7, 1, ANY, p4.Masked(1 << 2, 1 << 2)), "go", 2, 20, 4, 0, priority=2),
-            row((7, 1, ANY, ANY), "go", 3, 30, 5, 0, priority=1),
-        ],
-    }
-    return Switch(LINKED, p4.Entries({name: p4.TableEntries(each) for name, each in rows.items()}))
+class Relay:
+    """Tag 1 leaves by port 2, as tag 20."""
+
+    def __init__(self):
+        self._interpreter = ResubmittingInterpreter(LINKED.dump())
+        going = p4.Entry((p4.Masked(1, 0xFFFF), p4.Masked(0, 0)), (p4.Call("go", (2, 20, 0)),))
+        self._interpreter.entries.tables["depart"] = p4.TableEntries([going])
+
+    def send(self, port, header, body=BODY):
+        outcome = self._interpreter.run(port, header.pack() + body)
+        return None if outcome.dropped else (outcome.port, LinkHeader.of(outcome.frame), outcome.frame[14:])
+
+    def order(self, order, word=RELAY, seen=0):
+        assert self.send(CPU_PORT, LinkHeader(tag=1, order=order, note=seen), word.pack()) is None
+
+    def admits(self, port=1, revision=0):
+        return self.send(port, LinkHeader(7, 1, revision))[0] == 2
 
 
 def test_the_link_header_is_an_ethernet_header():
-    header = LinkHeader(0x010203, 0x0405, slot=3, port=0x101, kind=Kind.MARKER)
-    assert header.pack().hex() == "020102030405" + "020007010100" + "88b5"
+    header = LinkHeader(0x010203, 0x0405, 0x06070809, Kind.MARKER)
+    assert header.pack().hex() == "020102030405" + "060607080900" + "88b5"
     assert LinkHeader.of(header.pack() + BODY) == header
-    with pytest.raises(InputError, match="port has 9 bits"):
-        LinkHeader(1, 1, port=512).pack()
     with pytest.raises(InputError, match="link header"):
-        LinkHeader.of(BODY)
+        LinkHeader.of(b"short")
 
 
-def test_slot_0_only_forwards_and_one_row_turns_it_to_the_backup():
-    sent = [(1, LinkHeader(7, 1).pack() + BODY)]
-    assert interpreted(relay(), sent) == [(2, LinkHeader(7, 20, 4).pack() + BODY)]
-    assert interpreted(relay(row((7,), "set_live", 1 << 3)), sent) == [
-        (3, LinkHeader(7, 30, 5).pack() + BODY)
-    ]
+def test_a_packet_that_is_not_admitted_comes_to_the_agent_untouched():
+    relay = Relay()
+    relay.order(Order.OPEN, RELAY._replace(slot=1))
+    assert relay.send(1, LinkHeader(7, 1)) == (2, LinkHeader(7, 20), BODY[:15])
+    for note, (port, generation) in enumerate([(1, 8), (3, 7)], 1):
+        unrun = LinkHeader(generation, 1, order=Order.UNRUN, port=port, note=note)
+        assert relay.send(port, LinkHeader(generation, 1)) == (CPU_PORT, unrun, BODY)
 
 
-def test_frames_of_no_route_are_counted_as_strays_and_run_no_tenants_tables():
-    headers = LinkHeader(8, 1), LinkHeader(7, 2), LinkHeader(7, 1, slot=1), LinkHeader(7, 1, port=1)
-    sent = [
-        *((1, each.pack() + BODY) for each in headers),
-        (2, LinkHeader(7, 1).pack()),
-        (1, BODY),
-        (1, b"x"),
-    ]
-    state = p4.State()
-    assert interpreted(relay(), sent, state) == []
-    assert state.packets == {("strays", 0): len(sent)}
+def test_an_entry_opens_only_once_the_agent_has_seen_all_its_packets():
+    relay = Relay()
+    assert not relay.admits() and not relay.admits()
+    relay.order(Order.OPEN, seen=1)
+    assert relay.admits(CPU_PORT) and not relay.admits()
+    relay.order(Order.SET, seen=3)
+    assert not relay.admits()
+    relay.order(Order.OPEN, seen=4)
+    assert relay.admits()
+    relay.order(Order.SET, RELAY._replace(sources=0))
+    assert not relay.admits()
 
 
-def test_a_marker_goes_from_the_cpu_onto_a_link_and_from_a_link_to_the_cpu():
-    def marker(port):
-        return LinkHeader(7, 1, slot=1, port=port, kind=Kind.MARKER).pack() + BODY
+def test_a_packet_gets_the_stamp_if_it_has_no_revision_and_is_not_admitted_below_the_floor():
+    relay = Relay()
+    relay.order(Order.OPEN, RELAY._replace(slot=1, stamp=9, floor=5))
+    assert [relay.send(1, LinkHeader(7, 1, revision))[1].revision for revision in (0, 5)] == [9, 5]
+    assert not relay.admits(revision=4)
 
-    sent = [(CPU_PORT, marker(4)), (9, marker(4))]
-    assert interpreted(relay(), sent) == [(4, marker(4)), (CPU_PORT, marker(9))]
+
+def test_a_link_can_give_no_order_and_foreign_frames_are_dropped():
+    relay = Relay()
+    for order in list(Order)[1:]:
+        assert relay.send(1, LinkHeader(tag=1, order=order, note=0), RELAY.pack()) is None
+    assert relay.send(1, LinkHeader(7, 1, note=0x0800)) is None
+    assert relay.send(1, LinkHeader(7, 0xFFFF)) is None
+    assert not relay.admits()
+
+
+def test_a_marker_goes_from_the_agent_onto_a_link_and_from_a_link_to_the_agent():
+    relay, marker = Relay(), LinkHeader(revision=77, kind=Kind.MARKER)
+    assert relay.send(CPU_PORT, marker._replace(order=Order.SEND, port=4), b"") == (4, marker, b"")
+    assert relay.send(9, marker, b"") == (CPU_PORT, marker._replace(order=Order.UNRUN, port=9), b"")

@@ -1,31 +1,25 @@
 """Packets that cross linked programs leave as they leave the unsplit program."""
 
 from dataclasses import replace
-from functools import partial
-from itertools import repeat
 from random import Random
 
 import pytest
 
 from tasuki import p4, stock
 from tasuki.errors import UnsupportedError
+from tasuki.stock_agent.segments import Image
 from tests.support.programs import samples
 from tests.support.programs.drawing import draw
 from tests.support.programs.ordinary import ordinary_program
 from tests.support.programs.reshaping import reshaping_program
 from tests.support.programs.strange import strange_tenant_program
-from tests.support.simple_switch import needs_simple_switch
-from tests.support.stock import Tenant, example, interpreted, line_of, on_simple_switch, split_tenant
+from tests.support.stock import LABS, Tenant, example, send, split_tenant
 
 EXAMPLES = ["balancer", "firewall", "telemetry"]
-both_switches = pytest.mark.parametrize(
-    "run", [interpreted, pytest.param(on_simple_switch, marks=needs_simple_switch)]
-)
 
 
-def assert_as_unsplit(tenants, length, run=interpreted):
-    left = line_of(tenants, length).send([tenant.packets for tenant in tenants], run)
-    assert left == [tenant.expected() for tenant in tenants]
+def assert_as_unsplit(switch, tenants):
+    assert send(switch, tenants) == [tenant.expected() for tenant in tenants]
 
 
 def generated(program, seed):
@@ -38,34 +32,25 @@ def whole(program, *frames):
 
 
 @pytest.mark.parametrize("name", EXAMPLES)
-def test_an_example_does_what_it_does_unsplit(name):
+def test_an_example_does_what_it_does_unsplit(switch, name):
     tenant = example(name, damaged=24)
     assert tenant.expected() and len(tenant.chain) > 1
-    assert_as_unsplit([tenant], length=2)
+    assert_as_unsplit(switch, [tenant])
 
 
-@both_switches
-def test_the_examples_share_their_switches(run):
-    assert_as_unsplit([example(name, vectors=12, damaged=8) for name in EXAMPLES], 2, run)
+def test_the_examples_share_a_switch(switch):
+    assert_as_unsplit(switch, [example(name, vectors=12, damaged=8) for name in EXAMPLES])
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_two_generated_tenants_share_one_switch(seed):
+def test_two_generated_tenants_share_one_switch(switch, seed):
     tenants = [generated(each(Random(seed)), seed) for each in (ordinary_program, reshaping_program)]
-    assert_as_unsplit(tenants, length=1)
+    assert_as_unsplit(switch, tenants)
 
 
-@needs_simple_switch
-def test_generated_tenants_share_a_real_switch():
-    # simple_switch runs egress on other threads, so even unsplit it races on a register that egress uses.
-    drawn = map(ordinary_program, repeat(Random(0)))
-    program = next(p for p in drawn if not any("cells" in p4.arrays(n) for n in p.egress.nodes.values()))
-    assert_as_unsplit(
-        [generated(program, 0), generated(reshaping_program(Random(0)), 0)], 1, on_simple_switch
-    )
-
-
-def test_programs_that_use_every_construct_are_linked_rightly_or_refused():
+# BMv2 itself aborts on some of these, as on a division by zero.
+@pytest.mark.parametrize("switch", LABS[:1], indirect=True)
+def test_programs_that_use_every_construct_are_linked_rightly_or_refused(switch):
     tenants = []
     for seed in range(16):
         try:
@@ -76,10 +61,10 @@ def test_programs_that_use_every_construct_are_linked_rightly_or_refused():
         entries, packets = draw(program, seed, count=12)
         tenants.append(Tenant(program, entries, packets, [(program, entries)]))
     assert len(tenants) >= 8
-    assert_as_unsplit(tenants, length=1)
+    assert_as_unsplit(switch, tenants)
 
 
-def test_one_program_twice_on_a_switch_has_two_sets_of_registers_and_counters():
+def test_one_program_twice_on_a_switch_has_two_sets_of_registers_and_counters(switch):
     index = p4.op("&", samples.A, 3)
     program = samples.running(
         p4.ReadRegister(samples.OUT, "cells", index),
@@ -87,14 +72,17 @@ def test_one_program_twice_on_a_switch_has_two_sets_of_registers_and_counters():
         p4.Count("seen", index),
     )
     tenants = [whole(program, *[samples.frame(a=1, b=b)] * count) for b, count in ((5, 3), (7, 2))]
-    state = p4.State()
-    assert_as_unsplit(tenants, 1, partial(interpreted, state=state))
-    assert state.registers == {"s1.cells": {1: 15}, "s2.cells": {1: 14}}
-    assert (state.packets["s1.seen", 1], state.packets["s2.seen", 1]) == (3, 2)
+    assert_as_unsplit(switch, tenants)
+
+    def held(array):
+        regions = (slot.arrays[array] for slot in switch.linked.segments.values())
+        return [{index: value for index, _, value in Image(switch).changes(each)} for each in regions]
+
+    assert held("cells") == [{1: 15}, {1: 14}]
+    assert held("seen") == [{1: count + (count * len(samples.frame()) << 64)} for count in (3, 2)]
 
 
-@both_switches
-def test_each_tenant_sees_its_own_numbers_for_parser_errors(run):
+def test_each_tenant_sees_its_own_numbers_for_parser_errors(switch):
     program = samples.running(p4.Assign(samples.OUT, samples.PARSER_ERROR))
     backwards = replace(program, errors={name: 8 - number for name, number in program.errors.items()})
     frames = (
@@ -103,11 +91,10 @@ def test_each_tenant_sees_its_own_numbers_for_parser_errors(run):
         samples.frame(kind=2, a=9),
         samples.frame(kind=2, a=5),
     )
-    assert_as_unsplit([whole(program, *frames), whole(backwards, *frames)], 1, run)
+    assert_as_unsplit(switch, [whole(program, *frames), whole(backwards, *frames)])
 
 
-@both_switches
-def test_lengths_ports_exits_drops_and_checksums_are_each_tenants_own(run):
+def test_lengths_ports_exits_drops_and_checksums_are_each_tenants_own(switch):
     def when(a, *body):
         return p4.If(p4.op("==", samples.A, a), body)
 
@@ -136,4 +123,4 @@ def test_lengths_ports_exits_drops_and_checksums_are_each_tenants_own(run):
     # Its target is metadata, which is valid in every tenant's packets.
     always_wrong = replace(checksum, target=samples.SCRATCH, update=False)
     checking = replace(plain, checksums=(checksum, always_wrong))
-    assert_as_unsplit([whole(plain, *frames), whole(checking, *frames)], 1, run)
+    assert_as_unsplit(switch, [whole(plain, *frames), whole(checking, *frames)])

@@ -5,10 +5,10 @@ import shutil
 
 from typer.testing import CliRunner
 
-from tasuki import p4
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.root import app
 from tasuki.p4runtime.p4info import read_p4info
+from tests.support.interpreted_switch import ResubmittingInterpreter
 from tests.support.stock import EXAMPLES
 
 
@@ -34,11 +34,11 @@ def test_each_switch_gets_its_segments_and_a_deployment_that_cannot_be_linked_is
     placed = {(host["switch"], f"firewall/{n}") for n, each in enumerate(segments) for host in each["hosts"]}
     assert {(switch, name) for switch, slots in index["slots"].items() for name in slots} == placed
     for switch, slots in index["slots"].items():
-        program = p4.load_segment((folder / f"{switch}.bmv2.json").read_bytes())
+        program = ResubmittingInterpreter((folder / f"{switch}.bmv2.json").read_bytes()).program
         described = {
             t.preamble.name for t in read_p4info((folder / f"{switch}.p4info.txtpb").read_text()).tables
         }
-        assert {"arrive", "links", "depart", "leave"} <= described <= program.tables().keys()
+        assert {"arrive", "depart"} <= described <= program.tables().keys()
         for name, slot in slots.items():
             rows = json.loads((tmp_path / "out" / f"{name}.entries.json").read_bytes())["table_entries"]
             assert {f"s{slot}.{row['table']}" for row in rows} <= described

@@ -6,6 +6,7 @@ import pytest
 
 from tasuki import p4, stock
 from tasuki.errors import UnsupportedError
+from tasuki.fabric import Service
 from tests.support.programs import replicating, samples
 
 ONE, PLAIN = p4.Const(1), samples.running()
@@ -35,10 +36,10 @@ REFUSED = {
     "multicast": requesting(p4.Assign(replicating.GROUP, ONE)),
     "clones": requesting(replicating.request(replicating.CLONE)),
     "further passes": requesting(replicating.request(replicating.RECIRCULATE)),
-    "digests": samples.running(p4.Learn("learned", (samples.A,))),
+    "digests of over": samples.running(p4.Learn("learned", (samples.A,) * 17)),
     "CRCs": hashing(p4.Calculation("crc16_custom", (samples.A,), crc=p4.CRCS["crc16"])),
     "truncation and a hash": hashing(p4.Calculation("crc16", (), with_payload=True), p4.Truncate(ONE)),
-    "parser that changes": parsing(p4.WriteRegister("cells", ONE, ONE)),
+    "parser that uses an array": parsing(p4.ReadRegister(samples.OUT, "cells", ONE)),
     "parser that exits": parsing(p4.Exit()),
     "parser loop": parsing(p4.Advance(samples.A), default="start"),
     "metadata in its deparser": replace(PLAIN, deparser=("m",)),
@@ -50,3 +51,12 @@ REFUSED = {
 def test_a_refusal_names_the_segment_and_the_feature(feature):
     with pytest.raises(UnsupportedError, match=f"^second cannot run on a stock switch.*{feature}"):
         stock.link({"first": PLAIN, "second": REFUSED[feature]})
+
+
+def test_registers_are_refused_only_on_stock_switches_and_with_a_standby():
+    def refusal(**keys):
+        return stock.refusal_of("counting", Service((), **keys), [PLAIN])
+
+    assert refusal(copies=2) is None and refusal(copies=1, stock=True) is None
+    (reason,) = refusal(copies=2, stock=True).reasons
+    assert "cells" in reason.subjects and "Set copies to 1" in reason.remedy

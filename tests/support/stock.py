@@ -1,98 +1,92 @@
-"""A line of stock switches, each with a linked program and the rows that take tenants' chains along it."""
+"""Labs of both kinds of stock switch, and tenants' chains on one such switch."""
 
 import json
-from collections import defaultdict
-from collections.abc import Callable, Sequence
+import tempfile
+from collections.abc import Sequence
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
+import pytest
+from finsy.proto import p4r
+
 from tasuki import p4, stock
+from tasuki.cluster.stock_lab import missing_programs, running_lab, with_stock_switches
+from tasuki.fabric import load_fabric
 from tasuki.split import ALL_PASSES
+from tasuki.stock import LinkHeader, Order
+from tasuki.stock.base import EntryWord
+from tasuki.stock.rows import Room, TableRows
+from tasuki.stock_agent.segments import Image
+from tasuki.stock_agent.switch import Switch
 from tests.support.chains import loaded, split_at_random
-from tests.support.simple_switch import Packets, interpret, run_program
+from tests.support.interpreted_switch import interpreted_lab
+from tests.support.simple_switch import Packets, interpret
 
 Chain = Sequence[tuple[p4.Program, p4.Entries]]
-PORT_MASK = 511
 EXAMPLES = Path(__file__).parents[2] / "examples"
+needs_a_lab = pytest.mark.skipif(bool(missing_programs()), reason=f"needs {missing_programs()} on PATH")
+LABS = [
+    pytest.param(interpreted_lab, id="interpreted"),
+    pytest.param(running_lab, id="bmv2", marks=needs_a_lab),
+]
 
 
-@dataclass(frozen=True)
-class Switch:
-    linked: stock.Linked
-    entries: p4.Entries
+@contextmanager
+def short_folder():
+    """A socket's path may have only about a hundred bytes."""
+    with tempfile.TemporaryDirectory(prefix="lab") as folder:
+        yield Path(folder)
 
 
-Run = Callable[[Switch, Packets], Packets]
+@contextmanager
+def one_switch(lab):
+    keys = {"name": "one", "metadata_budget_bytes": 48, "mtu_bytes": 1514, "links": [], "endpoints": []}
+    keys |= {"models": {"m": {"stages": 1}}, "switches": [{"name": "only", "model": "m"}]}
+    with short_folder() as folder:
+        fabric = with_stock_switches(load_fabric(keys), folder)
+        with (
+            lab(fabric, folder),
+            closing(Switch(fabric.switches["only"].stock, lambda: None, pytest.fail)) as switch,
+        ):
+            yield switch
 
 
-def interpreted(switch: Switch, packets: Packets, state: p4.State | None = None) -> Packets:
-    """Run the program as it is written out."""
-    program = p4.load_segment(p4.dump_program(switch.linked.program))
-    interpreter = p4.Interpreter(program, switch.entries, state=state)
-    outcomes = [interpreter.process(port, frame) for port, frame in packets]
-    return [(each.port, each.frame) for each in outcomes if not each.dropped]
+def write(switch, updates):
+    switch.write(p4r.Update.INSERT, updates.inserts)
+    switch.write(p4r.Update.DELETE, updates.deletes)
 
 
-def on_simple_switch(switch: Switch, packets: Packets) -> Packets:
-    return run_program(switch.linked.program, switch.entries, packets, {1}, clear_headers=False)
+def run(switch, slot, port, frame, *, replica=1, revision=0):
+    """Return the port and the frame that a segment makes of a packet, or None if it drops the packet."""
+    word = EntryWord(0, 1, slot.number, port, replica)
+    switch.order(LinkHeader(tag=1, order=Order.SET), word.pack())
+    switch.inject(LinkHeader(1, 1, revision), frame)
+    switch.settle()
+    header, body = switch.frames.popleft() if switch.frames else (None, None)
+    return header and (header.note, body)
 
 
-class Line:
-    """Segment n of every tenant is on switch n modulo `length`. A tenant's number is its generation.
-
-    Every frame enters and leaves by `wire`, and its tag says which segment it runs next.
-    """
-
-    def __init__(self, chains: Sequence[Chain], length: int, ports: Sequence[int], wire: int = 1) -> None:
-        self._chains, self._wire = chains, wire
-        held = [{} for _ in range(length)]
-        for tenant, chain in enumerate(chains):
-            for n, (segment, _) in enumerate(chain):
-                held[n % length][f"{tenant}/{n}"] = segment
-        self._linked = [stock.link(segments) for segments in held]
-        self.switches = [Switch(each, self._entries(each, ports)) for each in self._linked]
-
-    def send(self, packets: Sequence[Packets], run: Run = interpreted) -> list[Packets]:
-        """Take each tenant's packets to the end of its chain, and return what leaves there, by port."""
-        frames = [
-            (self._wire, stock.LinkHeader(tenant, 0, self._slot(tenant, 0), port).pack() + frame)
-            for _, tenant, port, frame in sorted(
-                (n, tenant, *packet) for tenant, own in enumerate(packets) for n, packet in enumerate(own)
-            )
-        ]
-        left = [[] for _ in packets]
-        for n in range(max(map(len, self._chains))):
-            sent, frames = run(self.switches[n % len(self.switches)], frames), []
-            for wire, frame in sent:
-                header = stock.LinkHeader.of(frame)
-                if header.slot:
-                    frames.append((wire, frame))
-                else:
-                    left[header.generation].append((header.port, frame[stock.HEADER_BYTES :]))
-        return [sorted(each, key=lambda sent: sent[0]) for each in left]
-
-    def _slot(self, tenant: int, n: int) -> int:
-        names = self._linked[n % len(self._linked)].segments.get(f"{tenant}/{n}")
-        return names.slot if names else 0
-
-    def _entries(self, linked: stock.Linked, ports: Sequence[int]) -> p4.Entries:
-        tables, presets, rows = {}, {}, defaultdict(list)
-        for name, names in linked.segments.items():
-            tenant, n = map(int, name.split("/"))
-            own = names.entries(self._chains[tenant][n][1])
-            tables |= own.tables
-            presets |= own.presets
-            route = p4.Masked(tenant, (1 << 24) - 1), p4.Masked(n, 0xFFFF)
-            for port in (0,) if n else ports:
-                named = p4.Masked(names.slot, 0x7FFF), p4.Masked(port, PORT_MASK)
-                match = p4.Masked(self._wire, PORT_MASK), *route, *named
-                rows["arrive"].append(p4.Entry(match, (p4.Call("accept"),)))
-            onward = self._slot(tenant, n + 1)
-            for port in (0,) if onward else ports:
-                match = *route, p4.Masked(port, PORT_MASK), p4.Masked(0, 0)
-                rows["depart"].append(p4.Entry(match, (p4.Call("go", (self._wire, n + 1, onward, port)),), 1))
-        return p4.Entries(tables | {name: p4.TableEntries(each) for name, each in rows.items()}, presets)
+def send(switch, tenants):
+    """Link all the segments, take their packets through in turns, and return what leaves, by port."""
+    parts = {f"{t}/{n}": part for t, tenant in enumerate(tenants) for n, part in enumerate(tenant.chain)}
+    switch.load(linked := stock.link({name: segment for name, (segment, _) in parts.items()}))
+    for name, (_, entries) in parts.items():
+        slot = linked.segments[name]
+        for table, held in slot.tables.items():
+            rows = TableRows(Room(held), 1)
+            write(switch, rows.apply(0, rows.first_rows(entries.of(table))))
+        for register, cells in entries.presets.items():
+            Image(switch).store(slot.arrays[register], cells)
+    left = [[] for _ in tenants]
+    for _, t, packet in sorted(
+        (n, t, p) for t, each in enumerate(tenants) for n, p in enumerate(each.packets)
+    ):
+        for n in range(len(tenants[t].chain)):
+            packet = packet and run(switch, linked.segments[f"{t}/{n}"], *((0, packet[1]) if n else packet))
+        left[t] += [packet] if packet else []
+    return [sorted(each, key=lambda sent: sent[0]) for each in left]
 
 
 @dataclass(frozen=True)
@@ -121,8 +115,3 @@ def example(name: str, *, vectors: int = 32, damaged: int = 0) -> Tenant:
         flipped = (int.from_bytes(frame) ^ 1 << random.randrange(8 * len(frame))).to_bytes(len(frame))
         packets.append((port, random.choice([flipped, frame[: random.randrange(14, len(frame))]])))
     return split_tenant(program, p4.load_entries(rows, program), packets, seed=0)
-
-
-def line_of(tenants: Sequence[Tenant], length: int, wire: int = 1) -> Line:
-    ports = {port for tenant in tenants for port, _ in (*tenant.packets, *tenant.expected())}
-    return Line([tenant.chain for tenant in tenants], length, sorted(ports), wire)

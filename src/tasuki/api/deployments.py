@@ -59,6 +59,8 @@ class DeploymentRequest(Input):
 
     The default is 2 for a program that resubmits, recirculates or clones in egress.
     """
+    stock: bool | None = None
+    """Accepts the weaker promises of stock switches. It must be true on a fabric of them, and only there."""
     cpu_port: int | None = Field(default=None, ge=0, lt=511)
     """The port number by which the program reaches its controller."""
     p4info: str | dict[str, Any] | None = None

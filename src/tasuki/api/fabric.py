@@ -20,12 +20,18 @@ class SwitchModel(Document):
     registers_per_stage: int
     route_entries: int
     reprogram_ms: int
+    target: Literal["emulator", "bmv2"] = Field(default="emulator", exclude_if=lambda it: it == "emulator")
 
 
 class FabricSwitch(Document):
     name: str
     model: str
     domain: str
+    p4runtime: str | None = Field(default=None, exclude_if=lambda it: it is None)
+    """Where a stock switch listens."""
+    device_id: int | None = Field(default=None, exclude_if=lambda it: it is None)
+    ports: dict[str, int] | None = Field(default=None, exclude_if=lambda it: it is None)
+    """A stock switch's port to each neighbouring switch."""
 
 
 class FabricEndpoint(Document):

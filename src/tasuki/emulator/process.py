@@ -6,7 +6,7 @@ import gc
 import os
 import signal
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import uvloop
@@ -39,6 +39,7 @@ def run_switch(
     boot: str | None = None,
     loader: Loader | None = None,
     disk: Path | None = None,
+    new_device: Callable[..., Device] = Device,
 ) -> None:
     """Runs a switch, which starts empty, until it is killed, hangs or is told to leave.
 
@@ -52,7 +53,9 @@ def run_switch(
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader, disk))
+    uvloop.run(
+        _serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader, disk, new_device)
+    )
 
 
 def run_endpoint(
@@ -83,10 +86,11 @@ async def serving(
     boot: str | None = None,
     loader: Loader | None = None,
     disk: Path | None = None,
+    new_device: Callable[..., Device] = Device,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
     with contextlib.ExitStack() as stack:
-        device = Device(
+        device = new_device(
             name,
             fabric,
             directory,
@@ -131,6 +135,7 @@ async def _serve_for_ever(
     boot: str | None,
     loader: Loader | None = None,
     disk: Path | None = None,
+    new_device: Callable[..., Device] = Device,
 ) -> None:
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     async with serving(
@@ -142,6 +147,7 @@ async def _serve_for_ever(
         boot=boot,
         loader=loader,
         disk=disk,
+        new_device=new_device,
     ) as device:
         with dying_if_hung(device.node.exclusive):
             told_to_leave = asyncio.Event()

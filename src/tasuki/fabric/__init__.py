@@ -12,19 +12,29 @@ from tasuki.fabric.documents import (
     parse_document,
     parse_value,
     read_service,
+    wrong_target,
 )
 from tasuki.fabric.needs import ArrayNeed, Layout, Needs, StageUse, TableNeed
 from tasuki.fabric.packing import free_room, pack
 from tasuki.fabric.refusal import Reason, Refusal
-from tasuki.fabric.service import Demand, Port, Service
-from tasuki.fabric.topology import Cabling, Endpoint, Fabric, Link, RiskGroup, Switch, SwitchModel
+from tasuki.fabric.service import STOCK_TAG_BYTES, TAG_BYTES, Demand, Port, Service
+from tasuki.fabric.topology import (
+    Cabling,
+    Endpoint,
+    Fabric,
+    Link,
+    RiskGroup,
+    StockSwitch,
+    Switch,
+    SwitchModel,
+)
 
-TAG_BYTES = 2
 CARRIED_HEADER_PREFIX = "tasuki_out"
 """A segment emits its carried values in headers with this prefix, so a switch can measure them."""
 
 __all__ = [
     "CARRIED_HEADER_PREFIX",
+    "STOCK_TAG_BYTES",
     "TAG_BYTES",
     "ArrayNeed",
     "Cabling",
@@ -40,6 +50,7 @@ __all__ = [
     "RiskGroup",
     "Service",
     "StageUse",
+    "StockSwitch",
     "Switch",
     "SwitchModel",
     "TableNeed",
@@ -61,4 +72,5 @@ __all__ = [
     "stage_use",
     "sum_stage_use",
     "table_blocks",
+    "wrong_target",
 ]

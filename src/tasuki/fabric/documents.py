@@ -4,18 +4,20 @@ import difflib
 from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import replace
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
 from tasuki.addresses import host_and_port
 from tasuki.errors import InputError
 from tasuki.fabric.service import MOST_PASSES, NO_VNI, Demand, Port, Service
-from tasuki.fabric.topology import Endpoint, Fabric, Link, Switch, SwitchModel
+from tasuki.fabric.topology import Endpoint, Fabric, Link, StockSwitch, Switch, SwitchModel
 from tasuki.fabric.yaml_text import parse_yaml
 from tasuki.json_text import as_utf8, parse_json
 
 _DROP_PORT = 511
+_MOST_STOCK_PORTS = 256
 _MOST = 1 << 31
 _PASSED_OVER = (
     "name",
@@ -48,12 +50,16 @@ class _Model(msgspec.Struct):
     registers_per_stage: _Count = 0
     route_entries: _Positive = 16384
     reprogram_ms: _Count = 1000
+    target: Literal["emulator", "bmv2"] | UnsetType = UNSET
 
 
 class _Switch(msgspec.Struct):
     name: _Name
     model: str
     domain: str | None = None
+    p4runtime: str | UnsetType = UNSET
+    device_id: Annotated[int, msgspec.Meta(ge=0)] | UnsetType = UNSET
+    ports: dict[str, Annotated[int, msgspec.Meta(ge=0, lt=_MOST_STOCK_PORTS)]] | UnsetType = UNSET
 
 
 class _Link(msgspec.Struct):
@@ -101,6 +107,7 @@ class _Service(msgspec.Struct):
     cpu_port: _PortNumber | None = None
     max_passes: Annotated[int, msgspec.Meta(ge=1, le=MOST_PASSES)] | None = None
     min_copies: _Positive | None = None
+    stock: bool | None = None
 
 
 _NESTED: Mapping[str, type[msgspec.Struct]] = {
@@ -142,12 +149,15 @@ def load_fabric(document: bytes | Mapping[str, Any]) -> Fabric:
             "The fabric is another tool's topology. Make a fabric of it with `tasuki fabric import FILE`."
         )
     read = _convert(keys, _Fabric, "fabric")
-    models = {name: SwitchModel(name, **msgspec.structs.asdict(model)) for name, model in read.models.items()}
+    models = {
+        name: SwitchModel(name, *msgspec.structs.astuple(model)[:-1]) for name, model in read.models.items()
+    }
     _reject_repeats([s.name for s in read.switches] + [e.name for e in read.endpoints], "fabric: the name")
     switches = {}
     for index, switch in enumerate(read.switches):
         _require_known(switch.model, models, f"fabric.switches[{index}]: there is no model")
-        switches[switch.name] = Switch(switch.name, models[switch.model], switch.domain or switch.name)
+        stock = _stock_switch(switch, read.models[switch.model], f"fabric.switches[{index}]")
+        switches[switch.name] = Switch(switch.name, models[switch.model], switch.domain or switch.name, stock)
     for index, link in enumerate(read.links):
         for end in (link.a, link.b):
             _require_known(end, switches, f"fabric.links[{index}]: there is no switch")
@@ -161,24 +171,60 @@ def load_fabric(document: bytes | Mapping[str, Any]) -> Fabric:
     links = tuple(Link(link.a, link.b, link.mbps) for link in read.links)
     endpoints = {e.name: Endpoint(e.name, tuple(e.switches)) for e in read.endpoints}
     fabric = Fabric(read.name, read.metadata_budget_bytes, read.mtu_bytes, switches, links, endpoints)
+    if fabric.is_stock:
+        _check_stock_switches(fabric)
     return replace(fabric, reserve_percent=read.reserve_percent)
+
+
+def _stock_switch(switch: _Switch, model: _Model, place: str) -> StockSwitch | None:
+    if model.target != "bmv2":
+        if (switch.p4runtime, switch.device_id, switch.ports) != (UNSET, UNSET, UNSET):
+            raise InputError(f"{place}: only with `target: bmv2` has a switch p4runtime, device_id or ports.")
+        return None
+    if switch.p4runtime is UNSET:
+        raise InputError(f"{place}: a stock switch needs the HOST:PORT of its `p4runtime` server.")
+    if not switch.p4runtime.startswith("unix:/"):
+        host_and_port(switch.p4runtime, f"{place}.p4runtime:")
+    ports = switch.ports or {}
+    _reject_repeats(ports.values(), f"{place}.ports: port")
+    return StockSwitch(switch.p4runtime, switch.device_id or 0, tuple(sorted(ports.items())))
+
+
+def _check_stock_switches(fabric: Fabric) -> None:
+    for index, switch in enumerate(fabric.switches.values()):
+        place = f"fabric.switches[{index}]"
+        if switch.stock is None:
+            raise InputError(f"{place}: is emulated, and a fabric cannot have stock switches as well.")
+        linked = sorted(fabric.switches.keys() & fabric.neighbours[switch.name])
+        if [name for name, _ in switch.stock.ports] != linked:
+            raise InputError(f"{place}.ports: must have the port to each of these, and no more: {linked}.")
+    addresses = (switch.stock.address for switch in fabric.switches.values() if switch.stock)
+    _reject_repeats(addresses, "fabric.switches: the address")
 
 
 def dump_fabric(fabric: Fabric) -> bytes:
     """The JSON that `load_fabric` reads back to an equal fabric."""
     models = {switch.model.name: switch.model for switch in fabric.switches.values()}
+    written = {name: msgspec.convert(model, _Model, from_attributes=True) for name, model in models.items()}
+    for model in written.values() if fabric.is_stock else ():
+        model.target = "bmv2"
     return msgspec.json.encode(
         _Fabric(
             fabric.name,
             fabric.metadata_budget_bytes,
             fabric.mtu_bytes,
-            {name: msgspec.convert(model, _Model, from_attributes=True) for name, model in models.items()},
-            [_Switch(s.name, s.model.name, s.domain) for s in fabric.switches.values()],
+            written,
+            list(map(_written_switch, fabric.switches.values())),
             [_Link(link.a, link.b, link.mbps) for link in fabric.links],
             [_Endpoint(e.name, list(e.switches)) for e in fabric.endpoints.values()],
             fabric.reserve_percent,
         )
     )
+
+
+def _written_switch(switch: Switch) -> _Switch:
+    common, stock = (switch.name, switch.model.name, switch.domain), switch.stock
+    return _Switch(*common, stock.address, stock.device_id, dict(stock.ports)) if stock else _Switch(*common)
 
 
 def load_service(document: Mapping[str, Any], fabric: Fabric) -> Service:
@@ -189,9 +235,20 @@ def load_service(document: Mapping[str, Any], fabric: Fabric) -> Service:
 
 
 def check_endpoints(service: Service, fabric: Fabric) -> None:
-    """Raises InputError if a port is at an endpoint that the fabric lacks."""
+    """Raises InputError if the fabric lacks a port's endpoint, or has the other kind of switch."""
+    if fault := wrong_target(service, fabric):
+        raise InputError(f"deployment.stock: {fault}")
     for index, port in enumerate(service.ports):
         _require_known(port.endpoint, fabric.endpoints, f"deployment.ports[{index}]: there is no endpoint")
+
+
+def wrong_target(service: Service, fabric: Fabric) -> str | None:
+    """Says why a deployment may not run on this fabric's kind of switch, if it may not."""
+    if service.stock == fabric.is_stock:
+        return None
+    if service.stock:
+        return "The deployment asks for stock switches, and the fabric has none."
+    return "The fabric has stock switches, where some promises are weaker. Accept that with `stock: true`."
 
 
 def read_service(document: Mapping[str, Any]) -> Service:
@@ -222,6 +279,7 @@ def read_service(document: Mapping[str, Any]) -> Service:
         read.copies,
         read.max_passes,
         min_copies=read.min_copies or 1,
+        stock=bool(read.stock),
     )
 
 
@@ -231,9 +289,8 @@ def dump_service(service: Service) -> dict[str, Any]:
     demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes, d.fan_out) for d in service.demand]
     cpu_port = service.cpu_port.port if service.cpu_port else None
     min_copies = service.min_copies if service.min_copies > 1 else None
-    keys = msgspec.to_builtins(
-        _Service(ports, demand, service.max_hops, service.copies, cpu_port, service.max_passes, min_copies)
-    )
+    optional = cpu_port, service.max_passes, min_copies, service.stock or None
+    keys = msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies, *optional))
     return {key: value for key, value in keys.items() if value is not None}
 
 

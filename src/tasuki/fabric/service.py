@@ -2,6 +2,9 @@
 
 from dataclasses import dataclass
 
+TAG_BYTES = 2
+STOCK_TAG_BYTES = 14
+"""Between stock switches the tag is a whole Ethernet header."""
 NO_VNI = -1
 MOST_PASSES = 16
 _USUAL_PASSES = 2
@@ -45,6 +48,12 @@ class Service:
     copies: int = 2
     max_passes: int | None = None
     min_copies: int = 1
+    stock: bool = False
+    """Whether it runs on stock switches, where some promises are weaker."""
+
+    @property
+    def tag_bytes(self) -> int:
+        return STOCK_TAG_BYTES if self.stock else TAG_BYTES
 
     @property
     def host_ports(self) -> tuple[Port, ...]:

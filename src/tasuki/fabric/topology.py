@@ -44,10 +44,22 @@ class SwitchModel:
 
 
 @dataclass(frozen=True, slots=True)
+class StockSwitch:
+    """Where a `simple_switch_grpc` listens, and which of its ports leads to each neighbouring switch."""
+
+    address: str
+    device_id: int
+    ports: tuple[tuple[str, int], ...]
+
+
+@dataclass(frozen=True, slots=True)
 class Switch:
+    """One that is not `stock` is emulated."""
+
     name: str
     model: SwitchModel
     domain: str
+    stock: StockSwitch | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -114,6 +126,11 @@ class Fabric:
     reserve_percent: float | None = None
     has_interim_models: bool = False
     """Some switches are given less than they have, during a change. A lack of room then proves nothing."""
+
+    @cached_property
+    def is_stock(self) -> bool:
+        """Whether its switches are stock ones. Either all are, or none is."""
+        return any(switch.stock for switch in self.switches.values())
 
     def on_machines(self, machines: Mapping[str, str]) -> "Fabric":
         """Return the same fabric, with its nodes on these machines."""

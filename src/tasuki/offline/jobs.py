@@ -7,11 +7,12 @@ from pathlib import Path
 
 import msgspec
 
+from tasuki import stock
 from tasuki.errors import TasukiError, UnsupportedError
 from tasuki.fabric import Reason, Refusal
 from tasuki.inputs import read_entries, read_program, read_tests
 from tasuki.offline.workload import Deployment, naming
-from tasuki.p4 import Entries, Omission, Program, find_omissions, load_entries, load_program
+from tasuki.p4 import Entries, Omission, Program, find_omissions, load_entries, load_program, load_segment
 from tasuki.p4.faults import Document
 from tasuki.place import Chain
 from tasuki.split import Limits, Solver, Split, segment_entries, split, split_with_what_fits, with_omissions
@@ -80,8 +81,10 @@ def run_job(job: Job) -> Done:
 
 
 def _compile(job: Job) -> Compiled | Refusal | None:
+    name, service = job.deployment.name, job.deployment.service
+
     def split_program(program: Program) -> Split | Refusal:
-        return split(
+        return stock.refusal_of(name, service, [program]) or split(
             program,
             job.limits,
             time_limit_s=max(0.0, min(job.slice_s, job.deadline_s - time.monotonic())),
@@ -99,6 +102,8 @@ def _compile(job: Job) -> Compiled | Refusal | None:
     if isinstance(outcome, Refusal):
         return outcome
     program, entries, found = outcome
+    if refusal := stock.refusal_of(name, service, (load_segment(each.program) for each in found.segments)):
+        return refusal
     if job.to_beat and job.to_beat <= _cost(found):
         return None
     warned = with_omissions(found, _omissions(job.deployment.program, job.deployment.entries))

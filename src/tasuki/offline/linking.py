@@ -36,10 +36,10 @@ def write_linked(plan: Plan, switches: Iterable[str], folder: Path) -> dict[str,
     slots = {}
     for switch, own in held.items():
         linked = stock.link(own)
-        (out / f"{switch}.bmv2.json").write_bytes(p4.dump_program(linked.program))
+        (out / f"{switch}.bmv2.json").write_bytes(linked.dump())
         (out / f"{switch}.p4info.txtpb").write_text(
             text_format.MessageToString(stock.p4info_of(linked.program))
         )
-        slots[switch] = {segment: names.slot for segment, names in linked.segments.items()}
+        slots[switch] = {segment: slot.number for segment, slot in linked.segments.items()}
     (out / "linked.json").write_bytes(msgspec.json.encode({"slots": slots, "refused": refusals}))
     return refusals

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from tasuki.fabric import TAG_BYTES, Refusal
+from tasuki.fabric import Refusal
 from tasuki.offline.jobs import Compiled
 from tasuki.place import Chain, Placement
 
@@ -74,7 +74,7 @@ def _write_deployment(deployment: PlannedDeployment, folder: Path) -> dict[str, 
         )
     return {
         "name": name,
-        "tag_bytes": TAG_BYTES,
+        "tag_bytes": deployment.chain.service.tag_bytes,
         "metadata_bytes": deployment.chain.metadata_bytes,
         "segments": segments,
         "routes": [

@@ -7,7 +7,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import maximum_flow
 
-from tasuki.fabric import TAG_BYTES, Reason, Service
+from tasuki.fabric import Reason, Service
 from tasuki.place.hosts import Room, Shortage, Site, totals
 from tasuki.place.model import Chain, ChainSegment, Load, Occupancy, Outage
 from tasuki.place.network import FAR, Network
@@ -23,7 +23,7 @@ _FLOW_UNITS = 1_000_000
 
 def of_any_program(network: Network, service: Service) -> tuple[Reason, ...]:
     """Lists what the fabric rules out for these ports, copies and `max_hops`, whatever the program is."""
-    return tuple(of_any_split(Site(network, Chain("", service, TAG_BYTES, ()), Occupancy())))
+    return tuple(of_any_split(Site(network, Chain("", service, service.tag_bytes, ()), Occupancy())))
 
 
 def of_any_split(site: Site) -> Iterator[Reason]:
@@ -86,7 +86,7 @@ def _of_demand(site: Site) -> Iterator[Reason]:
     network = site.network
     uplinks = {port.port: network.fabric.endpoints[port.endpoint].switches for port in chain.service.ports}
     for demand in chain.service.demand:
-        mbps = demand.mbps(TAG_BYTES)
+        mbps = demand.mbps(chain.service.tag_bytes)
         sources, sinks = uplinks[demand.from_port], uplinks[demand.to_port]
         # A demand that a typical link could carry is left to the search, which is cheaper than this.
         if mbps > network.typical_mbps and set(sources).isdisjoint(sinks):

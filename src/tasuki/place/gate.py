@@ -16,6 +16,7 @@ from tasuki.fabric import (
     layout_faults,
     overuse,
     sum_stage_use,
+    wrong_target,
 )
 from tasuki.place.model import (
     TOLERANCE_MBPS,
@@ -84,6 +85,8 @@ def _shape_faults(
     fabric: Fabric, chain: Chain, placement: Placement, serving: Placed | None
 ) -> Iterator[Reason]:
     """Checks that each segment has its copies, laid out as it needs, and that each route meets them."""
+    if fault := wrong_target(chain.service, fabric):
+        yield Reason("unsupported", fault, proven=True)
     if len(placement.copies) != len(chain.segments):
         message = "The placement is of another chain."
         yield Reason("copies", message, len(chain.segments), len(placement.copies))

@@ -8,7 +8,6 @@ from typing import TypeVar
 
 from tasuki.digests import digest
 from tasuki.fabric import (
-    TAG_BYTES,
     Fabric,
     Layout,
     Needs,
@@ -134,7 +133,7 @@ class Chain:
         passes = service.passes(
             can_ask_for_more=split.envelope_bytes > 0, parses_clones_again=split.parses_clones_again
         )
-        metadata_bytes = TAG_BYTES + split.carried_bytes + split.envelope_bytes
+        metadata_bytes = service.tag_bytes + split.carried_bytes + split.envelope_bytes
         chain = cls(name, service, metadata_bytes, segments, passes, split.warnings, split.growth_bytes)
         return replace(chain, frame_limit_bytes=split.frame_limit_bytes, forks=split.forks)
 

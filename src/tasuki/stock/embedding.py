@@ -14,7 +14,8 @@ from tasuki import p4
 from tasuki.p4.replication.editing import replaced
 from tasuki.stock import base
 from tasuki.stock.frame import HEADER_BYTES
-from tasuki.stock.renaming import Names
+from tasuki.stock.memory import COUNT_BITS, DIGEST_RECORDS, padded_bits
+from tasuki.stock.slots import Slot
 
 FIRST_OWN_ERROR = len(p4.CORE_ERRORS)
 """Programs number their errors differently, so a segment's `verify` raises its own number plus this."""
@@ -25,19 +26,20 @@ _LONGER_THAN_ANY_FRAME = 1 << 30
 
 
 class Embedding:
-    def __init__(self, names: Names) -> None:
-        self._names, self._segment = names, names.segment
-        self._egress_spec = names.renamed(p4.EGRESS_SPEC)
+    def __init__(self, slot: Slot) -> None:
+        self._slot, self._names, self._segment = slot, slot.names, slot.names.segment
+        self._egress_spec = slot.names.renamed(p4.EGRESS_SPEC)
+        counted_bytes = slot.names.renamed(self._segment.intrinsic(p4.COUNTED_BYTES)) or base.LENGTH
+        self._one_packet = p4.op("+", p4.op("<<", counted_bytes, COUNT_BITS), 1)
 
     def parser(self) -> p4.Parser:
         names, source = self._names, self._segment.parser
         arriving = self._giving(
-            (p4.INGRESS_PORT, base.NAMED_PORT),
+            (p4.INGRESS_PORT, base.IN_PORT),
             (p4.PACKET_LENGTH, _INNER_LENGTH),
             (self._segment.intrinsic(p4.ARRIVAL_TIME), base.ALIASES[p4.ARRIVAL_TIME]),
         )
-        steps = p4.Assign(base.SLOT, p4.Const(names.slot)), *arriving
-        states = [p4.ParserState(names.of_glue("start"), steps, default=names.of(source.start))]
+        states = [p4.ParserState(names.of_glue("start"), tuple(arriving), default=names.of(source.start))]
         for state in map(names.renamed, source.states.values()):
             states.append(replace(state, steps=tuple(s for each in state.steps for s in self._step(each))))
         return p4.Parser(states[0].name, {state.name: state for state in states})
@@ -52,7 +54,7 @@ class Embedding:
         for field in filter(None, map(segment.intrinsic, (p4.MCAST_GRP, p4.PRIORITY))):
             port = p4.op("?", self._names.renamed(field), p4.DROP_PORT, port)
         after = p4.Assign(base.OUT_PORT, p4.op("&", port, p4.DROP_PORT))
-        return self._pipeline("ingress", segment.ingress, before, after, base.DEPART)
+        return self._pipeline("ingress", segment.ingress, before, after, base.AFTER_INGRESS)
 
     def egress(self) -> p4.Pipeline:
         segment = self._segment
@@ -69,11 +71,11 @@ class Embedding:
             base.DROPPED, p4.op("==", p4.op("&", self._egress_spec, p4.DROP_PORT), p4.DROP_PORT)
         )
         before.append(p4.Assign(base.EXITED, _ZERO))
-        return self._pipeline("egress", segment.egress, before, after, base.LEAVE)
+        return self._pipeline("egress", segment.egress, before, after, base.AFTER_EGRESS)
 
     def checksums(self) -> list[p4.Checksum]:
         """BMv2 tries every checksum of a program on every packet, so each is guarded by its slot."""
-        is_own = p4.op("==", base.SLOT, self._names.slot)
+        is_own = base.runs(self._slot.number)
         renamed = self._names.renamed(self._segment.checksums)
         return [replace(each, condition=p4.op("and", is_own, each.condition)) for each in renamed]
 
@@ -109,7 +111,32 @@ class Embedding:
                 cuts = p4.op("<", word, _LONGER_THAN_ANY_FRAME)
                 return [p4.Truncate(p4.op("?", cuts, p4.op("+", word, HEADER_BYTES), _LONGER_THAN_ANY_FRAME))]
             case _:
+                return self._in_memory(statement)
+
+    def _in_memory(self, statement: p4.Statement) -> list[p4.Statement]:
+        match statement:
+            case p4.ReadRegister(target, array, index):
+                return self._slot.arrays[array].read(target, index)
+            case p4.WriteRegister(array, index, value):
+                return self._slot.arrays[array].write(index, value)
+            case p4.Count(array, index):
+                return self._slot.arrays[array].add(index, self._one_packet)
+            case p4.Learn(digest, fields):
+                made, records = self._slot.digests[digest]
+                place = p4.op("&", base.NUMBER, DIGEST_RECORDS - 1)
+                writing = records.write(place, self._record(fields))
+                return [*made.read(base.NUMBER, _ZERO), *writing, *made.add(_ZERO)]
+            case _:
                 return [statement]
+
+    def _record(self, fields: Iterable[p4.Field]) -> p4.Expression:
+        record: p4.Expression = _ZERO
+        position = 0
+        for field in fields:
+            bits = self._names.bits(field)
+            record = p4.op("|", record, p4.op("<<", p4.op("&", field, (1 << bits) - 1), position))
+            position += padded_bits(bits)
+        return record
 
     def _pipeline(
         self, gress: str, source: p4.Pipeline, before: list[p4.Statement], after: p4.Statement, then: str
@@ -128,7 +155,7 @@ class Embedding:
         return p4.Pipeline(nodes[0].name, {node.name: node for node in (*nodes, end)})
 
     def _table(self, table: p4.Table, places: Mapping[str | None, str]) -> list[p4.Node]:
-        """Return the table, and if it may exit, a test of that on the way to each of its successors."""
+        """Return the table or the two that stand for it, and if it may exit, a test before each successor."""
         names, name = self._names, table.name
         onward, tests = {each: places[each] for each in (None, *table.successors)}, []
         if any(isinstance(each, p4.Exit) for each in p4.statements_in(table)):
@@ -139,20 +166,26 @@ class Embedding:
             p4.Action(names.of_action(name, a.name), a.parameters, replaced(a.body, self._statement))
             for a in names.renamed(table.actions)
         )
+        following = self._next(table, onward)
         embedded = structs.replace(
             table,
             name=places[name],
             keys=names.renamed(table.keys),
             actions=tuple(actions),
             default=table.default and names.call(name, table.default),
-            next=self._next(table, onward),
+            next=following,
             const_entries=tuple(names.row(name, row) for row in table.const_entries),
-            initial_entries=tuple(names.row(name, row) for row in table.initial_entries),
             selector=names.renamed(table.selector),
-            direct_counter=None if table.direct_counter is None else names.of(table.direct_counter),
             direct_meter=names.renamed(table.direct_meter),
         )
-        return [embedded, *tests]
+        if (linked := self._slot.tables.get(name)) is None:
+            return [embedded, *tests]
+        if isinstance(following, p4.ByHit):
+            tests.insert(
+                0, p4.Conditional(names.of_glue(f"{name}$hit"), base.HIT, following.hit, following.miss)
+            )
+            following = tests[0].name
+        return [linked.finding(embedded, self._one_packet), linked.calling(embedded, following), *tests]
 
     def _next(self, table: p4.Table, onward: Mapping[str | None, str]) -> str | p4.ByHit | p4.ByAction:
         match table.next:

@@ -3,54 +3,74 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+import msgspec
+
 from tasuki import p4
 from tasuki.stock import base
 from tasuki.stock.embedding import FIRST_OWN_ERROR, Embedding
+from tasuki.stock.memory import Memory
 from tasuki.stock.refusals import require_linkable
 from tasuki.stock.renaming import Names
+from tasuki.stock.slots import Slot
 
 
 @dataclass(frozen=True, slots=True)
 class Linked:
-    """A switch's program, and by each segment's name its slot and what its parts are called."""
+    """A switch's program, and where each segment is in it, by the segment's name."""
 
     program: p4.Program
-    segments: Mapping[str, Names]
+    segments: Mapping[str, Slot]
+
+    def dump(self) -> bytes:
+        """Return the JSON that BMv2 loads."""
+        document = msgspec.json.decode(p4.dump_program(self.program))
+        fields = [{"type": "field", "value": field} for field in base.RESUBMITTED_FIELDS]
+        document["field_lists"] = [{"id": 1, "name": base.RESUBMIT, "elements": fields}]
+        (action,) = (each for each in document["actions"] if each["name"] == base.RESUBMIT)
+        action["primitives"].append({"op": "resubmit", "parameters": [{"type": "hexstr", "value": "0x1"}]})
+        return msgspec.json.encode(document)
 
 
 def link(segments: Mapping[str, p4.Program]) -> Linked:
     """Give the segments the slots from 1, in order. Raises `UnsupportedError` if one cannot be linked.
 
-    A packet that `arrive` accepts for a slot leaves, behind its link header, with the bytes that the slot's
-    segment alone would give it. Registers and counts of packets change alike. Counts of bytes do not.
+    A packet that is admitted for a slot leaves, behind its link header, with the bytes that the slot's
+    segment alone would give it. Registers and counters change alike.
     """
     for name, segment in segments.items():
         require_linkable(name, segment)
-    named = {name: Names(slot, segment) for slot, (name, segment) in enumerate(segments.items(), 1)}
-    parts = named.values()
-    embedded = {names.slot: Embedding(names) for names in parts}
-    parsers = {slot: each.parser() for slot, each in embedded.items()}
-    start = base.start_state({slot: parser.start for slot, parser in parsers.items()})
-    states = [start, *(state for parser in parsers.values() for state in parser.states.values())]
+    memory = Memory(base.FIRST_FREE_WORD)
+    slots = {
+        name: Slot.of(Names(number, each), memory) for number, (name, each) in enumerate(segments.items(), 1)
+    }
+    parts = [slot.names for slot in slots.values()]
+    embedded = {slot.number: Embedding(slot) for slot in slots.values()}
+    parsers = {number: each.parser() for number, each in embedded.items()}
+    states = base.parser_states({number: parser.start for number, parser in parsers.items()})
+    states += (state for parser in parsers.values() for state in parser.states.values())
     headers = [names.renamed(header) for names in parts for header in names.segment.headers.values()]
-    arrays = [names.renamed(array) for names in parts for array in names.segment.arrays.values()]
+    meters = [names.renamed(a) for names in parts for a in names.segment.arrays.values() if a.kind == "meter"]
     program = p4.Program(
         headers=base.HEADERS | {header.name: header for header in headers},
-        parser=p4.Parser(start.name, {state.name: state for state in states}),
-        ingress=base.ingress({slot: each.ingress() for slot, each in embedded.items()}),
-        egress=base.egress({slot: each.egress() for slot, each in embedded.items()}),
-        deparser=(base.LINK, *(names.of(header) for names in parts for header in names.segment.deparser)),
+        parser=p4.Parser(states[0].name, {state.name: state for state in states}),
+        ingress=base.ingress({number: each.ingress() for number, each in embedded.items()}),
+        egress=base.egress({number: each.egress() for number, each in embedded.items()}),
+        deparser=(
+            base.LINK,
+            base.BODY,
+            *(names.of(each) for names in parts for each in names.segment.deparser),
+        ),
         stacks={
             names.of(stack): tuple(map(names.of, elements))
             for names in parts
             for stack, elements in names.segment.stacks.items()
         },
-        arrays={array.name: array for array in (base.STRAYS, *arrays)},
+        arrays=base.arrays(memory.end) | {array.name: array for array in meters},
         checksums=tuple(checksum for each in embedded.values() for checksum in each.checksums()),
         errors=_errors(segments),
         aliases=base.ALIASES,
     )
-    return Linked(program, named)
+    return Linked(program, slots)
 
 
 def _errors(segments: Mapping[str, p4.Program]) -> dict[str, int]:

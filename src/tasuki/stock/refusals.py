@@ -1,18 +1,39 @@
 """Names what a segment does that a stock switch would do otherwise, or not at all."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from graphlib import CycleError, TopologicalSorter
 
 from tasuki import p4
 from tasuki.errors import UnsupportedError
+from tasuki.fabric import Reason, Refusal, Service
 from tasuki.stock.base import PORT_BITS
+from tasuki.stock.memory import MOST_DIGEST_BITS, WORD_BITS
+from tasuki.stock.slots import record_bits
+from tasuki.stock.tables import is_fixed
 
 _FAN_OUTS = {p4.MULTICAST_GROUPS: "multicast", p4.INGRESS_SESSIONS: "clones", p4.EGRESS_SESSIONS: "clones"}
 
 
+def refusal_of(name: str, service: Service, programs: Iterable[p4.Program]) -> Refusal | None:
+    """Say why a deployment for stock switches cannot run a program, or its segments. Others can."""
+    if not service.stock:
+        return None
+    programs = list(programs)
+    try:
+        require_linkable(name, *programs)
+    except UnsupportedError as error:
+        return Refusal((Reason("unsupported", str(error)),))
+    registers = sorted(a.name for each in programs for a in each.arrays.values() if a.kind == "register")
+    if registers and service.copies > 1:
+        message = f"{name} has registers, and on a stock switch they can have no standby."
+        remedy = "Set copies to 1. A crash of their switch then loses them."
+        return Refusal((Reason("unsupported", message, subjects=tuple(registers), remedy=remedy),))
+    return None
+
+
 def require_linkable(name: str, *segments: p4.Program) -> None:
     """Raise `UnsupportedError`, which names every feature of the segments that cannot be linked."""
-    finders = _in_headers, _in_tables, _in_code, _in_parser
+    finders = _in_headers, _in_tables, _in_arrays, _in_code, _in_parser
     if features := sorted({each for segment in segments for find in finders for each in find(segment)}):
         raise UnsupportedError(f"{name} cannot run on a stock switch, since it has: {'; '.join(features)}.")
 
@@ -32,8 +53,18 @@ def _in_tables(segment: p4.Program) -> Iterator[str]:
             yield _FAN_OUTS[table.name]
         if table.direct_meter and table.direct_meter.gives_row_id:
             yield "meters with rates"
+        constant = (call for entry in table.const_entries for call in entry.calls)
+        if not is_fixed(table) and any(each < 0 for call in constant for each in call.arguments):
+            yield "const entries with negative arguments, beside a counter or a default that can be written"
+
+
+def _in_arrays(segment: p4.Program) -> Iterator[str]:
     if any(name.startswith(p4.BUCKETS_PREFIX) for name in segment.arrays):
         yield "meters with rates"
+    if any(array.bits > WORD_BITS for array in segment.arrays.values()):
+        yield f"registers of over {WORD_BITS} bits"
+    if any(bits > MOST_DIGEST_BITS for bits in record_bits(segment).values()):
+        yield f"digests of over {MOST_DIGEST_BITS} bits"
 
 
 def _in_code(segment: p4.Program) -> Iterator[str]:
@@ -44,8 +75,6 @@ def _in_code(segment: p4.Program) -> Iterator[str]:
         *(checksum.calculation for checksum in segment.checksums),
         *(table.selector for table in tables if table.selector),
     ]
-    if any(isinstance(each, p4.Learn) for each in code):
-        yield "digests that are turned on"
     if any(each.crc for each in calculations):
         yield "CRCs with parameters of their own"  # P4Runtime cannot set them.
     if any(isinstance(each, p4.Truncate) for each in code) and any(c.with_payload for c in calculations):
@@ -54,8 +83,8 @@ def _in_code(segment: p4.Program) -> Iterator[str]:
 
 def _in_parser(segment: p4.Program) -> Iterator[str]:
     for step in _parser_steps(segment):
-        if isinstance(step, p4.WriteRegister | p4.Count):
-            yield "a parser that changes a register or a counter"  # It also runs on frames of no route.
+        if isinstance(step, p4.ReadRegister | p4.WriteRegister | p4.Count | p4.Meter | p4.Hash):
+            yield "a parser that uses an array or a hash"  # BMv2 loads parsers before either.
         if isinstance(step, p4.Exit):
             yield "a parser that exits"
     # BMv2 has no ParserTimeout, so such a loop would hang the switch for all its tenants.

@@ -11,6 +11,7 @@ from msgspec import structs
 
 from tasuki import p4
 from tasuki.stock.base import hidden
+from tasuki.stock.tables import is_fixed
 
 _Part = TypeVar("_Part")
 
@@ -18,12 +19,12 @@ _NAMING_ATTRIBUTES: Mapping[type, tuple[str, ...]] = {
     **dict.fromkeys((p4.SetValid, p4.SetInvalid, p4.Extract), ("header",)),
     **dict.fromkeys((p4.CopyHeader, p4.CopyStack), ("target", "source")),
     **dict.fromkeys((p4.ShiftStack, p4.ExtractNext, p4.LastField, p4.NextIndex), ("stack",)),
-    **dict.fromkeys((p4.ReadRegister, p4.WriteRegister, p4.Count, p4.Meter), ("array",)),
+    p4.Meter: ("array",),
     **dict.fromkeys((p4.DirectMeter, p4.Header, p4.Array), ("name",)),
     p4.ParserState: ("name", "default"),
     p4.Case: ("next",),
 }
-"""The attributes that name a header, a stack, an array or a parser state."""
+"""The attributes that name a header, a stack, a meter or a parser state. Other arrays go into memory."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,14 +42,14 @@ class Names:
         return hidden(f"s{self.slot}${name}")
 
     def of_node(self, node: p4.Node) -> str:
-        """A table in which a controller could neither write nor count anything is hidden."""
-        is_fixed = isinstance(node, p4.Table) and node.const_default and (node.const_entries or not node.keys)
-        is_counted = isinstance(node, p4.Table) and node.direct_counter is not None
-        return hidden(self.of(node.name)) if is_fixed and not is_counted else self.of(node.name)
+        is_hidden = isinstance(node, p4.Table) and is_fixed(node)
+        return hidden(self.of(node.name)) if is_hidden else self.of(node.name)
 
     def of_action(self, table: str, action: str) -> str:
-        """A segment's actions are unique only in their table, and a P4Info's must be so in the program."""
-        return self.of(f"{table}/{action}")
+        return action_name(self.of(table), action)
+
+    def bits(self, renamed: p4.Field) -> int:
+        return self.segment.bits(p4.Field(renamed.header.removeprefix(self.of("")), renamed.name))
 
     def renamed(self, part: _Part) -> _Part:
         """Rename what any code, declaration or tuple of them mentions. Nodes and actions keep their names."""
@@ -72,14 +73,7 @@ class Names:
     def row(self, table: str, row: p4.Entry) -> p4.Entry:
         return structs.replace(row, calls=tuple(self.call(table, call) for call in row.calls))
 
-    def entries(self, entries: p4.Entries) -> p4.Entries:
-        nodes = self.segment.tables()
-        tables = {
-            self.of_node(nodes[name]): replace(
-                held,
-                rows=tuple(self.row(name, row) for row in held.rows),
-                default=held.default and self.call(name, held.default),
-            )
-            for name, held in entries.tables.items()
-        }
-        return p4.Entries(tables, {self.of(name): cells for name, cells in entries.presets.items()})
+
+def action_name(table: str, action: str) -> str:
+    """A segment's actions are unique only in their table, and a P4Info's must be so in the program."""
+    return f"{table}/{action}"

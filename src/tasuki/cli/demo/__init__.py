@@ -22,6 +22,9 @@ def demo(
     stay: Annotated[
         bool, typer.Option("--stay", help="Keep the fabric and its traffic up afterwards.")
     ] = False,
+    stock: Annotated[
+        bool, typer.Option("--stock", help="Run it on a lab of the simple_switch_grpc on PATH.")
+    ] = False,
     pause: Annotated[float, typer.Option(min=0, metavar="SECONDS", help="Between the steps.")] = 2.0,
     examples: Annotated[
         Path, typer.Option(help="The examples folder.", show_default="those that Tasuki comes with")
@@ -34,6 +37,7 @@ def demo(
     Examples:
       tasuki demo
       tasuki demo --stay
+      tasuki demo --stock
     """
     from tasuki.cli.demo.tour import give_tour
 
@@ -44,5 +48,5 @@ def demo(
     # So that being terminated also stops the cluster and removes its folder.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="tasuki-demo-") as state:
-        if not give_tour(examples, Path(state), pause_s=pause, stay=stay):
+        if not give_tour(examples, Path(state), pause_s=pause, stay=stay, stock=stock):
             raise typer.Exit(ExitCode.ERROR)

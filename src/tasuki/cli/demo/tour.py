@@ -11,8 +11,10 @@ from rich.console import Console
 
 from tasuki import api, frames
 from tasuki.cli.demo import controller, scenes
+from tasuki.cli.demo.stock import for_a_lab
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
+from tasuki.cluster.stock_lab import running_lab
 from tasuki.emulator.traffic import Traffic, Version
 from tasuki.errors import TasukiError
 from tasuki.fabric import load_fabric
@@ -24,12 +26,15 @@ _MAINTENANCE = "demo"
 Result = TypeVar("Result")
 
 
-def give_tour(examples: Path, state: Path, *, pause_s: float, stay: bool) -> bool:
+def give_tour(examples: Path, state: Path, *, pause_s: float, stay: bool, stock: bool = False) -> bool:
     """Whether every packet was accounted for, and right."""
     console, fabric = Console(highlight=False), load_fabric((examples / "fabric.json").read_bytes())
     with ExitStack() as stack:
         console.print(scenes.heading("Starting a fabric"), scenes.fabric(fabric), sep="\n")
         with console.status("A process for each switch"):
+            if stock:
+                examples, fabric = for_a_lab(examples, state / "lab")
+                stack.enter_context(running_lab(fabric, state / "lab"))
             cluster = stack.enter_context(running_cluster(fabric, state))
         exercise = stack.enter_context(Exercise(examples, state))
         console.print(scenes.page(exercise.client.page_link()), soft_wrap=True)

@@ -42,8 +42,11 @@ class NodeRunner:
         nodes_by_machine = Counter(node.machine for node in directory.nodes.values())
         limits = Limits(most_workers=workers_that_fit(max(nodes_by_machine.values(), default=0)))
         service = self.loader_service = self.loader_service or LoaderService(limits)
+        switch: Callable[..., None] = run_switch
+        if fabric.is_stock:
+            from tasuki.stock_agent import run_agent as switch
         for name in directory.nodes:
-            run = partial(run_switch if name in fabric.switches else run_endpoint, loader=service.loader)
+            run = partial(switch if name in fabric.switches else run_endpoint, loader=service.loader)
             self._runs[name] = partial(run, name, fabric, directory, exact_timing=blueprint.exact_timing)
         self._read_at_ns = written_at_ns
 

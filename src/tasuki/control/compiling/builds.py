@@ -8,6 +8,7 @@ from typing import Any, Protocol
 
 import msgspec
 
+from tasuki import stock
 from tasuki.control.compiling.inheritance import Arrays, inherit_arrays, refuse_data_loss, registers_as_cut
 from tasuki.control.compiling.presets import encode_given
 from tasuki.control.compiling.request import Request, read_request
@@ -129,6 +130,7 @@ def compile_version(
     if previous and not job.split_to_carve and job.earlier[-1].is_outdated:
         previous = previous.as_a_hint()
     targets = _Targets(job, target_compiler)
+    refusal_on_stock = partial(stock.refusal_of, request.name, request.service)
     loader = _Loader(request, kept, meter_rates, rows_can_wait=on_draft is not None)
 
     def split_program(program: Program) -> Split | Refusal:
@@ -139,10 +141,12 @@ def compile_version(
                 on_draft(draft)
                 on_draft = None  # The program may be split again, without its clones.
 
-        if refusal := refuse_data_loss(job, program):
+        if refusal := refuse_data_loss(job, program) or refusal_on_stock([program]):
             return refusal
         registers, copies = registers_as_cut(job.heritage), request.service.copies
-        drafting = send_draft if on_draft and _has_few_rows(request, kept) else None
+        drafting = (
+            send_draft if on_draft and _has_few_rows(request, kept) and not request.service.stock else None
+        )
         return _split(job, program, source, previous, targets, registers, copies, drafting)
 
     try:
@@ -160,6 +164,8 @@ def compile_version(
     if isinstance(found, Refusal):
         return found
     program, _, fitting = found
+    if refusal := refusal_on_stock(load_segment(each.program) for each in fitting.segments):
+        return refusal
     is_deployed = job.own_build is not None or any(build.source == source for build in job.earlier)
     result = with_omissions(
         fitting, find_omissions(request.program, request.entries), is_deployed=is_deployed

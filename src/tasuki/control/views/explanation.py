@@ -12,14 +12,15 @@ _MOST_NAMED_TABLES = 2
 
 
 def explanation(situation: Situation, release: Release, split: Split) -> api.Explanation:
+    tag_bytes = release.chain.service.tag_bytes
     return api.Explanation(
         name=release.chain.name,
         version=release.version,
         budget_bytes=situation.fabric.metadata_budget_bytes,
-        tag_bytes=TAG_BYTES,
+        tag_bytes=tag_bytes,
         metadata_bytes=release.chain.metadata_bytes,
         segments=tuple(_segment(situation, release, i, each) for i, each in enumerate(split.segments)),
-        savings=tuple(savings(split.segments)),
+        savings=tuple(savings(split.segments, tag_bytes)),
     )
 
 
@@ -41,7 +42,7 @@ def _segment(situation: Situation, release: Release, index: int, segment: Segmen
     )
 
 
-def savings(segments: Sequence[Segment]) -> Iterator[api.Saving]:
+def savings(segments: Sequence[Segment], tag_bytes: int = TAG_BYTES) -> Iterator[api.Saving]:
     """Find greedily which values to remove to save bytes.
 
     Only the widest cut counts, so where two cuts tie, the first step may save nothing by itself.
@@ -65,7 +66,7 @@ def savings(segments: Sequence[Segment]) -> Iterator[api.Saving]:
         yield api.Saving(
             value=api.CarriedValue.model_validate(value),
             cuts=tuple(best),
-            metadata_bytes_after=TAG_BYTES - (-max(cut_bits) // 8),
+            metadata_bytes_after=tag_bytes - (-max(cut_bits) // 8),
             advice=_advice(value),
         )
 

@@ -72,7 +72,7 @@ class BatchBudget(NamedTuple):
     surge_interval_s: float
 
 
-class Datapath(Protocol):
+class SwitchDatapath(Protocol):
     """All but the first three methods need the lock, and so does the loop. Python owns the sockets."""
 
     def doorbell(self) -> int:
@@ -135,7 +135,9 @@ class Datapath(Protocol):
 
     def probe(self, link: int, /) -> None: ...
 
-    # Hosts
+
+class Datapath(SwitchDatapath, Protocol):
+    """What an endpoint needs besides, for its hosts."""
 
     def set_intake(self, socket: int, interval_s: float, phase_s: float, elder: int, /) -> None:
         """Reads VXLAN from a socket, once in each interval, or with 0 as soon as it comes.

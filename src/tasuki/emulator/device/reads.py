@@ -99,7 +99,7 @@ async def _counters(device: Device, query: externs.AboutCounters) -> bytes:
     """
     async with device.counters_turn:
         await asyncio.sleep(0)
-        running = device.tables.segment(query.segment).engine
+        running = device.counting(query.segment)
         match query:
             case externs.CountersQuery(_, only):
                 return msgspec.json.encode(

@@ -69,6 +69,7 @@ class Device:
         loader: Loader,
         boot: str | None = None,
         disk: Path | None = None,
+        new_node: Callable[..., Node] = Node,
     ) -> None:
         self.name = name
         self.reporter = Reporter(lambda: self.node.count_drops(), self._is_a_source)
@@ -79,7 +80,7 @@ class Device:
         machine = directory.nodes[name].process_probe
         self._left_queues = LeftFile(disk, "queues")
         self.counts = LastingCounts(name, self._boot, machine, disk)
-        self.node = Node(
+        self.node = new_node(
             name,
             fabric,
             directory,
@@ -344,11 +345,15 @@ class Device:
         for segment in committed:
             self.tables.segments[segment].engine.drop_counts_before(min(epochs[segment]))
 
+    def counting(self, segment: str) -> engine.RunningSegment:
+        """Return a segment whose counters are up to date. Raises `NotFoundError` if it is not held."""
+        return self.tables.segment(segment).engine
+
     def newest_counters(self, segment: str) -> Counters:
         """The counts of the latest epoch that runs the segment."""
         bindings = (binding for routes in self.routes.values() for binding in routes.bindings.values())
         epoch = max((each.counter_epoch for each in bindings if each.segment == segment), default=0)
-        return of_epoch(self.tables.segments[segment].engine.counters(), epoch)
+        return of_epoch(self.counting(segment).counters(), epoch)
 
     async def reprogram(self, config: DeviceConfig, authorise: Callable[[], None]) -> None:
         """Does nothing if the switch has this pipeline. Like hardware, it never insists on being drained.

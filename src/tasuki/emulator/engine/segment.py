@@ -277,6 +277,12 @@ class RunningSegment:
         for name in cells.keys() & self._direct.keys():
             self._direct[name].forget(sweep, cells[name])
 
+    def counter_words(self, counter: Array, epoch: int) -> memoryview:
+        """Returns the packets and the bytes of each of a counter's cells."""
+        if (name := in_epoch(counter.whole_name, epoch)) not in self._counters:
+            self._counters[name] = Counters(self._memory_of(counter.whole_name, epoch))
+        return self._counters[name].values(counter.cells)
+
     def _buffer(
         self, region: Region, replica: Replica, cells: Mapping[str, tuple[Cells, Shape]], epoch: int
     ) -> mmap | memoryview:
@@ -286,10 +292,7 @@ class RunningSegment:
                 values, marks = held.buffers_for(shape)
                 return values if region.kind == "values" else marks
             case "counter":
-                counter = self.image.arrays[region.name]
-                if (name := in_epoch(counter.whole_name, epoch)) not in self._counters:
-                    self._counters[name] = Counters(self._memory_of(counter.whole_name, epoch))
-                return self._counters[name].values(counter.cells)
+                return self.counter_words(self.image.arrays[region.name], epoch)
             case "forks":
                 return zeroed(self.image.compiled.fork_words)
             case "digests":

@@ -81,7 +81,7 @@ def _ways_without(
 def _can_do_without(situation: Situation, generation: Generation, switch: str) -> bool:
     """Say whether a switch has no part in a generation but packets' ways, and leaves for a fitting reason."""
     state, policy = situation.state, situation.policy
-    if switch in _with_more_than_ways(generation.routing):
+    if situation.fabric.is_stock or switch in _with_more_than_ways(generation.routing):
         return False
     if switch in state.requested():
         return policy.rides_out_drains and _is_a_plain_drain(state, switch)

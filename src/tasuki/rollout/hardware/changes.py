@@ -126,6 +126,8 @@ def begin(
     kept = present.neighbours.keys() & wanted.neighbours.keys()
     if turned := sorted(name for name in kept if (name in present.switches) != (name in wanted.switches)):
         raise InputError(f"{turned[0]} cannot turn from a switch into a rack, or back. Give it another name.")
+    if (present.is_stock or wanted.is_stock) and _wiring(present) != _wiring(wanted):
+        raise InputError("In a fabric of stock switches, the switches and their ports cannot be changed.")
     reasons: list[Reason] = []
     for release in _in_use(given.state):
         reasons += conflicts(release.chain, topology.wanted, wanted)
@@ -143,6 +145,10 @@ def begin(
         message = "The change of the fabric is to be undone."
     situation.record("fabric_requested", message, author=author)
     return situation.state
+
+
+def _wiring(fabric: Fabric) -> object:
+    return {name: switch.stock for name, switch in fabric.switches.items()}
 
 
 def _abandon(situation: Situation, topology: Topology) -> Topology:

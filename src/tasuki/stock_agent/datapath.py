@@ -1,0 +1,347 @@
+"""The sessions of a stock switch's agent. It has no thread: all its work is done in the node's turns.
+
+A rack's session carries packets and messages, as it does to an emulated switch. Between two stock switches
+only the messages use the session, and packets use the cable. Two rules put them in order again.
+
+- A message waits for the packets before it. Its sender puts a numbered *marker* on the cable, and a probe
+  with that number in the session. The receiver reads no further until that marker, or a later one, has come.
+  So an answered probe also shows that the cable works.
+- A packet that no rule expects waits for the messages before it, which have all been handled once the
+  session waits for a later marker.
+"""
+
+import asyncio
+import contextlib
+import math
+import os
+import secrets
+import time
+from dataclasses import dataclass, field
+
+from tasuki.emulator.datapath import Upcall, frames
+from tasuki.emulator.datapath.interface import SwitchDatapath
+from tasuki.errors import InputError
+from tasuki.forwarding import TICK_S, Batch, Message
+from tasuki.forwarding.machine.outboxes import PlainOutboxes
+from tasuki.forwarding.messages import Bind, InBand, Ping, Pong, Rebind
+from tasuki.forwarding.packets import split_records
+from tasuki.stock import HEADER_BYTES, Kind, LinkHeader, Order
+from tasuki.stock_agent.loop import StockLoop
+from tasuki.stock_agent.switch import Switch
+
+_COUNT_EVERY_S, _COUNTERS_EVERY_S = 0.25, 5.0
+_MARKERS, _NUMBER_BYTES = 1 << 32, 4
+_NEAR = 1 << 20
+"""An agent's markers start at a random number, so those of an earlier process are not this near."""
+_MOST_UNSENT_BYTES = _MOST_READ_BYTES = 1 << 20
+_BYTES_IN_A_TURN = 2048
+"""Of a backlog, for each link to a switch. Each packet takes a call, and probes cannot wait for all."""
+_BEHIND_A_MARKER = InBand | Bind | Rebind | Ping | Pong
+"""The messages that follow packets, and those that show a link to be alive."""
+
+
+@dataclass(slots=True)
+class _Session:
+    socket: int
+    unread: bytearray = field(default_factory=bytearray)
+    unsent: bytearray = field(default_factory=bytearray)
+    read_bytes: int = 0
+    sent_bytes: int = 0
+    emptied_s: float = 0
+    last_marker: int | None = None
+    last_probe: int = 0
+    probed_s: float | None = None
+    is_silent: bool = False
+    is_stopped: bool = False
+    has_ended: bool = False
+
+    @property
+    def is_full(self) -> bool:
+        return len(self.unsent) >= _MOST_UNSENT_BYTES
+
+    def has_seen(self, marker: int) -> bool:
+        return self.last_marker is not None and (self.last_marker - marker) % _MARKERS < _NEAR
+
+
+class _SmallPieces(PlainOutboxes):
+    def put_packets(self, link: int, batch: Batch, /) -> None:
+        for piece in batch.pieces(self._loop, _BYTES_IN_A_TURN):
+            super().put_packets(link, piece)
+
+
+class StockDatapath(SwitchDatapath):
+    """A link's speed is whatever the lab gives it."""
+
+    def __init__(self, switch: Switch, loop: StockLoop, bell: int, fence_s: float) -> None:
+        self._switch, self._loop, self._bell, self._silent_after_s = switch, loop, bell, fence_s / 6
+        self.outboxes = _SmallPieces(loop)
+        loop.backlogged_links = self.outboxes.waiting
+        self._events = asyncio.get_running_loop()
+        self._sessions: dict[int, _Session] = {}
+        self._watched: set[int] = set()
+        self._upcalls: list[tuple[int, int, bytes]] = []
+        self._marker = secrets.randbelow(_MARKERS)
+        self._counted_s = self._counters_fetched_s = 0.0
+        self._next_tick = self._events.call_later(TICK_S, self._tick)
+        self._events.add_reader(switch.fileno(), switch.exchange)
+
+    def doorbell(self) -> int:
+        return self._bell
+
+    def stop(self) -> None:
+        self._next_tick.cancel()
+        self._events.remove_reader(self._switch.fileno())
+
+    def lock(self) -> None:
+        self._loop.begin_turn()
+        self._loop.collect()
+
+    def unlock(self, _wake_on: int, /) -> None:
+        self._loop.end_turn()
+        self._switch.send()
+        if self._loop.outlets or self._loop.has_moved:
+            self._ring()
+
+    def take_upcalls(self) -> list[tuple[int, int, bytes]]:
+        for link in self._loop.arrivals.keys() - self._sessions.keys():
+            self._discard_arrivals(link)
+        for link, session in self._sessions.items():
+            try:
+                is_held_up = self._serve(link, session)
+            except InputError:
+                session.has_ended, is_held_up = True, False
+            if session.has_ended and not is_held_up:
+                session.unread.clear()
+                self._upcalls.append((Upcall.ENDED, link, b""))
+        if self._loop.has_moved:
+            self._loop.has_moved = False
+            self._upcalls.append((Upcall.MOVED, self._loop.has_dropped, b""))
+        upcalls, self._upcalls = self._upcalls, []
+        return upcalls
+
+    def poll(self) -> None:
+        for session in self._sessions.values():
+            self._read(session)
+
+    def is_behind(self) -> bool:
+        return False
+
+    # Links
+
+    def add_link(
+        self, _link: int, _bytes_per_s: float, _depth_bytes: float, _reserve_bytes: float, /
+    ) -> None:
+        """No link is paced."""
+
+    def set_session(self, link: int, socket: int, /) -> None:
+        if ended := self._sessions.pop(link, None):
+            self._events.remove_reader(ended.socket)
+            self._events.remove_writer(ended.socket)
+            self._loop.set_usable(link, False)
+            self._loop.settle()
+        self._discard_arrivals(link)
+        if socket >= 0:
+            self._sessions[link] = session = _Session(socket)
+            self._events.add_reader(socket, self._read, session)
+            self._loop.set_usable(link, True)
+
+    def set_attention(self, link: int, watched: bool, _tapped: bool, /) -> None:
+        self._watched = self._watched | {link} if watched else self._watched - {link}
+
+    def stop_sending(self, link: int, /) -> None:
+        self._sessions[link].is_stopped = True
+        self._loop.set_usable(link, False)
+
+    def spare_bytes(self, _link: int, /) -> float:
+        return math.inf
+
+    def link_state(self, link: int, /) -> tuple[int, float, bool, float]:
+        session = self._sessions.get(link)
+        return (session.sent_bytes, 0, session.is_full, session.emptied_s) if session else (0, 0, False, 0)
+
+    def backlog(self, link: int, /) -> tuple[int, int]:
+        session = self._sessions.get(link)
+        return (len(session.unread), session.read_bytes - len(session.unread)) if session else (0, 0)
+
+    def share_rings(self) -> None:
+        """It offers no ring, so its racks send their packets in the session."""
+
+    def write(self, link: int, data: bytes, _charged_bytes: float, /) -> None:
+        session = self._sessions[link]
+        if link in self._loop.ports and data != frames.FENCED:
+            self._probe(link, session)
+        session.unsent += data
+        self._send(session)
+
+    def flush(self) -> bool:
+        """Packets wait while their neighbour is silent."""
+        has_sent = False
+        for link in self.outboxes.waiting.keys() & self._sessions.keys():
+            session, is_cabled = self._sessions[link], link in self._loop.ports
+            if session.is_stopped or (session.is_full and not is_cabled):
+                continue
+            credit_bytes = 0 if session.is_silent else _BYTES_IN_A_TURN if is_cabled else math.inf
+            items = self.outboxes.take(link, credit_bytes, math.inf)
+            if is_cabled:
+                self._write_to_a_switch(link, session, items)
+            else:
+                session.unsent += frames.encode(items)[0]
+            self._send(session)
+            if link not in self.outboxes.waiting:
+                session.emptied_s = time.monotonic()
+            elif credit_bytes:
+                self._ring()
+            if any(isinstance(item, Batch) for item in items):
+                self._loop.busy_links.add(link)
+                has_sent = True
+        return has_sent
+
+    def _write_to_a_switch(self, link: int, session: _Session, items: list[Batch | Message]) -> None:
+        is_marked = False
+        for item in items:
+            if isinstance(item, Batch):
+                for _, frame in split_records(item.records):
+                    self._switch.inject(LinkHeader.of(frame), frame[HEADER_BYTES:])
+                is_marked = False
+                continue
+            if isinstance(item, _BEHIND_A_MARKER) and not is_marked:
+                self._probe(link, session)
+                is_marked = True
+            session.unsent += frames.encode([item])[0]
+
+    def probe(self, link: int, /) -> None:
+        if session := self._sessions.get(link):
+            self._probe(link, session)
+            self._send(session)
+
+    def _probe(self, link: int, session: _Session) -> None:
+        session.probed_s = session.probed_s or time.monotonic()
+        if (port := self._loop.ports.get(link)) is None:
+            session.unsent += frames.PROBE_FRAME
+            return
+        self._marker = session.last_probe = (self._marker + 1) % _MARKERS
+        self._switch.order(LinkHeader(revision=self._marker, kind=Kind.MARKER, order=Order.SEND, port=port))
+        session.unsent += frames.HEADER.pack(frames.PROBE, _NUMBER_BYTES) + self._marker.to_bytes(
+            _NUMBER_BYTES
+        )
+
+    # Sockets
+
+    def _ring(self) -> None:
+        os.eventfd_write(self._bell, 1)
+
+    def _read(self, session: _Session) -> None:
+        try:
+            data = os.read(session.socket, _MOST_READ_BYTES)
+        except BlockingIOError:
+            return
+        except OSError:
+            data = b""
+        session.unread += data
+        session.read_bytes += len(data)
+        session.has_ended |= not data
+        self._ring()
+
+    def _send(self, session: _Session) -> None:
+        """A session that has died is found so when it is read."""
+        with contextlib.suppress(OSError):
+            size_bytes = os.write(session.socket, session.unsent)
+            session.sent_bytes += size_bytes
+            del session.unsent[:size_bytes]
+        if session.unsent:
+            self._events.add_writer(session.socket, self._send_more, session)
+
+    def _send_more(self, session: _Session) -> None:
+        self._events.remove_writer(session.socket)
+        self._send(session)
+        self._ring()
+
+    # What neighbours send
+
+    def _serve(self, link: int, session: _Session) -> bool:
+        """Go as far as the session can. Say whether it waits for the machine to handle a message."""
+        has_message, is_cabled = False, link in self._loop.ports
+        self._take_arrivals(link, session)
+        while len(session.unread) >= frames.HEADER.size:
+            kind, body = frames.split_frame(session.unread)
+            if body is None or (has_message and kind not in (frames.MESSAGE, frames.STREAM)):
+                break
+            if kind == frames.PROBE and is_cabled and not self._await(link, session, int.from_bytes(body)):
+                break
+            del session.unread[: frames.HEADER.size + len(body)]
+            if kind == frames.ALIVE or not is_cabled:
+                self._hear(
+                    link, session, is_answer=not is_cabled or int.from_bytes(body) == session.last_probe
+                )
+            if kind == frames.PROBE:
+                session.unsent += frames.HEADER.pack(frames.ALIVE, len(body)) + body
+                self._send(session)
+            elif kind == frames.PACKETS:
+                self._loop.process(link, body)
+            elif kind != frames.ALIVE:
+                self._loop.settle()
+                self._upcalls.append(
+                    (Upcall.MESSAGE if kind == frames.MESSAGE else Upcall.STREAM, link, body)
+                )
+                has_message = True
+        return has_message
+
+    def _take_arrivals(self, link: int, session: _Session) -> None:
+        arrivals = self._loop.arrivals[link]
+        while arrivals and (arrivals[0][0].kind != Kind.DATA or self._loop.expects(link, arrivals[0][0])):
+            if arrivals[0][0].kind == Kind.MARKER:
+                session.last_marker = arrivals[0][0].revision
+            self._loop.take_arrival(link)
+
+    def _await(self, link: int, session: _Session, marker: int) -> bool:
+        """Say whether a marker has come. A packet ahead of it that no rule expects by now is dropped."""
+        while not session.has_seen(marker) and self._loop.arrivals[link]:
+            if self._loop.arrivals[link][0][0].kind == Kind.DATA:
+                self._loop.take_arrival(link)
+            self._take_arrivals(link, session)
+        return session.has_seen(marker)
+
+    def _discard_arrivals(self, link: int) -> None:
+        while self._loop.arrivals[link]:
+            self._loop.take_arrival(link, is_discarded=True)
+
+    def _hear(self, link: int, session: _Session, *, is_answer: bool) -> None:
+        """Until the last probe `is_answer`ed, its marker may be lost, and the messages behind it held up."""
+        session.probed_s = None if is_answer else time.monotonic()
+        if session.is_silent:
+            session.is_silent = False
+            self._loop.set_silent(link, False)
+            self._upcalls.append((Upcall.HEARD, link, b""))
+
+    # Time
+
+    def _tick(self) -> None:
+        self._next_tick = self._events.call_later(TICK_S, self._tick)
+        now_s = time.monotonic()
+        for link, session in self._sessions.items():
+            if session.probed_s is not None and now_s > session.probed_s + TICK_S:
+                if link in self._loop.ports:
+                    self.probe(link)
+                if now_s > session.probed_s + self._silent_after_s and not session.is_silent:
+                    session.is_silent = True
+                    self._loop.set_silent(link, True)
+                    self._upcalls.append((Upcall.SILENT, link, b""))
+        self._fetch(now_s)
+        self._switch.send()
+        if self._upcalls or self._loop.has_moved:
+            self._ring()
+
+    def _fetch(self, now_s: float) -> None:
+        """A link that has carried packets is probed. An idle one is not, unless it is watched."""
+        if now_s > self._counted_s + _COUNT_EVERY_S:
+            self._counted_s = now_s
+            self._loop.fetch_counts()
+            for link in self._watched | self._loop.busy_links:
+                self.probe(link)
+            self._loop.busy_links.clear()
+        if are_counters_due := now_s > self._counters_fetched_s + _COUNTERS_EVERY_S:
+            self._counters_fetched_s = now_s
+        for segment in self._loop.running_segments:
+            segment.fetch_digests()
+            if are_counters_due:
+                segment.fetch_counts()

@@ -1,0 +1,207 @@
+"""One stock switch, driven by standard P4Runtime: a pipeline, rows, and frames on its CPU port."""
+
+import itertools
+import time
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import Any, NoReturn
+
+import grpc
+import structlog
+from finsy.proto import p4i, p4r, p4r_grpc
+
+from tasuki import p4, stock
+from tasuki.errors import InputError
+from tasuki.fabric import StockSwitch
+from tasuki.stock import HEADER_BYTES, LinkHeader, Order
+from tasuki.stock.base import FLUSHED
+from tasuki.stock.memory import WORD_BYTES
+from tasuki.stock_agent.stream import Stream
+from tasuki.wire.p4runtime import service
+
+# BMv2 drops what comes to a queue of 64 packets. So bursts stay well below that, here and on later switches.
+_WINDOW, _MOST_PPS = 16, 3000
+_FIRST_RETRY_S, _LAST_RETRY_S = 0.1, 2.0
+_CHANNEL = (
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+)
+
+TableRow = tuple[str, p4.Entry]
+
+log = structlog.get_logger()
+
+
+class Switch:
+    """`frames` has what the switch has given the agent, in order. `ring` is called whenever it grows.
+
+    Making one waits for the switch, and empties it. `give_up` ends the process. Nothing here has a deadline,
+    since a switch that is only paused still has its registers.
+    """
+
+    def __init__(
+        self, where: StockSwitch, ring: Callable[[], None], give_up: Callable[[str], NoReturn]
+    ) -> None:
+        self.frames: deque[tuple[LinkHeader, bytes]] = deque()
+        self._ring, self._give_up = ring, give_up
+        self._who: dict[str, Any] = {"device_id": where.device_id, "election_id": p4r.Uint128(low=1)}
+        self._serials = itertools.count(1)
+        self._serial, self._answers = 0, dict[int, int]()
+        self._is_primary = False
+        self._unsettled, self._next_window_s = 0, 0.0
+        self._channel = grpc.insecure_channel(where.address, _CHANNEL)
+        self._stub = p4r_grpc.P4RuntimeStub(self._channel)
+        log.info("waiting for the stock switch", address=where.address)
+        grpc.channel_ready_future(self._channel).result()
+        self._stream = Stream(where.address, service.STREAM.path, self._hear)
+        self.fileno = self._stream.fileno
+        bid = p4r.StreamMessageRequest(arbitration=p4r.MasterArbitrationUpdate(**self._who))
+        self._stream.put(bid.SerializeToString())
+        while not self._is_primary:
+            self.exchange(None)
+        self.load(stock.link({}))
+
+    def close(self) -> None:
+        self._stream.close()
+        self._channel.close()
+
+    def exchange(self, timeout_s: float | None = 0) -> bool:
+        """Send the frames that wait, and take those that have come. Say whether anything came in time."""
+        self.send()
+        try:
+            return self._stream.receive(timeout_s)
+        except OSError as error:
+            self._give_up(str(error))
+
+    def send(self) -> None:
+        try:
+            self._stream.flush()
+        except OSError as error:
+            self._give_up(str(error))
+
+    def _hear(self, encoded: bytes) -> None:
+        message = p4r.StreamMessageResponse.FromString(encoded)
+        if message.HasField("packet"):
+            frame = message.packet.payload
+            header, body = LinkHeader.of(frame), frame[HEADER_BYTES:]
+            if header.order != Order.READ:
+                self.frames.append((header, body))
+                self._ring()
+            elif header.note == self._serial:
+                self._answers[header.revision] = int.from_bytes(body)
+        elif message.HasField("arbitration") and not message.arbitration.status.code:
+            self._is_primary = True
+        else:
+            self._give_up(f"the switch said: {message}")
+
+    # The pipeline and its rows
+
+    def load(self, linked: stock.Linked) -> None:
+        """Reprogram the switch, which empties it. Raises `InputError` if it rejects the program."""
+        info = stock.p4info_of(linked.program)
+        config = p4r.ForwardingPipelineConfig(p4info=info, p4_device_config=linked.dump())
+        action = p4r.SetForwardingPipelineConfigRequest.VERIFY_AND_COMMIT
+        try:
+            self._stub.SetForwardingPipelineConfig(
+                p4r.SetForwardingPipelineConfigRequest(action=action, config=config, **self._who)
+            )
+        except grpc.RpcError as error:
+            if not linked.segments:
+                self._give_up(error.details())
+            self.load(stock.link({}))
+            raise InputError(f"The stock switch rejected the program: {error.details()}") from error
+        self.linked = linked
+        self._tables = {table.preamble.name: table for table in info.tables}
+        self._actions = {action.preamble.name: action.preamble.id for action in info.actions}
+
+    def write(self, kind: p4r.Update.Type.ValueType, rows: Sequence[TableRow]) -> None:
+        """Insert, modify or delete rows, once the frames that were sent before have passed ingress."""
+        if not rows:
+            return
+        self.settle()
+        self.send()
+        request = p4r.WriteRequest(**self._who)
+        for name, row in rows:
+            entry, table = request.updates.add(type=kind).entity.table_entry, self._tables[name]
+            entry.table_id, entry.priority = table.preamble.id, row.priority
+            for key, match in zip(table.match_fields, row.match, strict=True):
+                _add_match(entry, key, match)
+            if kind != p4r.Update.DELETE:
+                entry.action.action.action_id = self._actions[row.calls[0].action]
+                for number, argument in enumerate(row.calls[0].arguments, 1):
+                    entry.action.action.params.add(param_id=number, value=_octets(argument))
+        try:
+            self._stub.Write(request)
+        except grpc.RpcError as error:
+            self._give_up(
+                f"a write failed, so its rows are unknown: {error.details()} {error.trailing_metadata()}"
+            )
+
+    # Frames
+
+    def order(self, header: LinkHeader, body: bytes = b"") -> None:
+        """Queue a frame until the next `send`, or the next wait."""
+        request = p4r.StreamMessageRequest()
+        request.packet.payload = header.pack() + body
+        self._stream.put(request.SerializeToString())
+
+    def inject(self, header: LinkHeader, packet: bytes) -> None:
+        """Send a tenant's packet. This waits if many have just been sent."""
+        if self._unsettled >= _WINDOW:
+            self.settle()
+            time.sleep(max(self._next_window_s - time.monotonic(), 0))
+            self._next_window_s = time.monotonic() + _WINDOW / _MOST_PPS
+        self._unsettled += 1
+        self.order(header, packet)
+
+    def settle(self) -> None:
+        """Return once all injected packets have passed ingress, and those for the agent are in `frames`."""
+        if self._unsettled:
+            self.read([FLUSHED.first_word])
+
+    def flush(self, ports: Collection[int]) -> None:
+        """Return once all packets that have passed ingress have passed egress too, or have been dropped."""
+        note, waiting, wait_s = next(self._serials) % (1 << FLUSHED.bits), list(ports), 0.001
+        while True:
+            for port in waiting:
+                self.order(LinkHeader(order=Order.FLUSH, port=port, note=note))
+            (word,) = self.read([FLUSHED.first_word]).values()
+            if not (waiting := [port for port in waiting if FLUSHED.cell(word, port) != note]):
+                return
+            time.sleep(wait_s := min(2 * wait_s, _LAST_RETRY_S))
+
+    def read(self, words: Iterable[int]) -> dict[int, int]:
+        """Return the contents of some words of memory. This also settles."""
+        wanted, self._serial, self._answers = list(words), next(self._serials) % (1 << FLUSHED.bits), {}
+        for start in range(0, len(wanted), _WINDOW):
+            window, wait_s = set(wanted[start : start + _WINDOW]), _FIRST_RETRY_S
+            while missing := window.difference(self._answers):  # A full queue loses answers.
+                for at in sorted(missing):
+                    self.order(LinkHeader(order=Order.READ, revision=at, note=self._serial))
+                again_s, wait_s = time.monotonic() + wait_s, min(2 * wait_s, _LAST_RETRY_S)
+                while missing.difference(self._answers) and (left_s := again_s - time.monotonic()) > 0:
+                    self.exchange(left_s)
+            self._unsettled = 0
+        return self._answers
+
+    def store(self, at: int, word: int) -> None:
+        self.order(LinkHeader(order=Order.WRITE, revision=at), word.to_bytes(WORD_BYTES))
+
+
+def _add_match(entry: p4r.TableEntry, key: p4i.MatchField, match: p4.Match) -> None:
+    """P4Runtime wants a key left out if it matches everything."""
+    if isinstance(match, p4.Range):
+        if match.low or match.high < (1 << key.bitwidth) - 1:
+            bounds = entry.match.add(field_id=key.id).range
+            bounds.low, bounds.high = _octets(match.low), _octets(match.high)
+    elif key.match_type == key.EXACT:
+        entry.match.add(field_id=key.id).exact.value = _octets(match.value)
+    elif match.mask:
+        ternary = entry.match.add(field_id=key.id).ternary
+        ternary.value, ternary.mask = _octets(match.value), _octets(match.mask)
+
+
+def _octets(value: int) -> bytes:
+    return value.to_bytes(max(1, -(-value.bit_length() // 8)))

@@ -1,0 +1,92 @@
+"""A failure of a stock switch, its agent or its cable may cost packets and cells, but never in silence."""
+
+import signal
+import time
+from functools import partial
+
+import pytest
+
+from tests.stock_agent.numbering import NAME, Numbering
+from tests.support.stock import LABS
+from tests.support.waiting import eventually
+
+PAUSE_S = 5
+
+
+def restart_the_switch(rig, name, meanwhile):
+    rig.lab.stop(name)
+    meanwhile()
+    rig.lab.start(name)
+
+
+def kill_the_agent(rig, name, meanwhile):
+    rig.cluster.stop(name)
+    meanwhile()
+    rig.cluster.start(name)
+
+
+def pause_the_agent(rig, name, meanwhile):
+    rig.cluster.signal(signal.SIGSTOP, name)
+    meanwhile()
+    rig.cluster.signal(signal.SIGCONT, name)
+
+
+def pause_the_switch(rig, name, meanwhile):
+    rig.lab.switches[name].send_signal(signal.SIGSTOP)
+    meanwhile()
+    rig.lab.switches[name].send_signal(signal.SIGCONT)
+
+
+def cut_the_cables(rig, name, meanwhile):
+    for state, then in (("down", meanwhile), ("up", lambda: None)):
+        for _, port in rig.fabric.switches[name].stock.ports:
+            rig.lab.run_beside(name, "ip", "link", "set", f"p{port}", state)
+        then()
+
+
+def outlast(rig, fault, victim):
+    """Return the register's numbers that have come out, and how often its loss was reported.
+
+    Packets must go round a relay while it is away.
+    """
+    tenant = Numbering(rig)
+    with tenant.sending():
+        fault(
+            rig,
+            getattr(tenant, victim),
+            tenant.await_more if victim == "relay" else partial(time.sleep, PAUSE_S),
+        )
+        tenant.await_more()
+        tenant.edit()
+    tenant.await_that_all_is_accounted_for()
+    assert len({serial for serial, _ in tenant.arrivals}) == len(tenant.arrivals)
+    return [number for _, number in tenant.arrivals], rig.client.deployment(NAME).register_losses
+
+
+@pytest.mark.parametrize(
+    ("fault", "victim"),
+    [
+        (restart_the_switch, "relay"),
+        (kill_the_agent, "relay"),
+        (pause_the_agent, "relay"),
+        (pause_the_agent, "owner"),
+    ],
+)
+def test_a_register_outlasts_all_but_a_crash_of_its_owner(rig, fault, victim):
+    numbers, losses = outlast(rig, fault, victim)
+    assert len(set(numbers)) == len(numbers) and not losses
+
+
+@pytest.mark.parametrize("new_lab", LABS[1:], indirect=True)
+@pytest.mark.parametrize(
+    ("fault", "victim"), [(pause_the_switch, "relay"), (pause_the_switch, "owner"), (cut_the_cables, "relay")]
+)
+def test_a_switch_that_stalls_or_loses_its_cables_is_found_although_its_agent_runs(rig, fault, victim):
+    numbers, losses = outlast(rig, fault, victim)
+    assert len(set(numbers)) == len(numbers) and not losses
+
+
+@pytest.mark.parametrize("fault", [restart_the_switch, kill_the_agent])
+def test_the_loss_of_a_register_is_reported_and_its_tenant_comes_back(rig, fault):
+    assert outlast(rig, fault, "owner")[1]
+    eventually(lambda: rig.client.deployment(NAME).state == "live")

@@ -1,0 +1,116 @@
+"""On stock switches, edits, drains and writes lose, mix and reorder nothing, and keep all state."""
+
+import json
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from finsy.proto import p4r
+
+from benchmarks.writes import faults
+from tasuki import api
+from tasuki.cluster import running_cluster
+from tasuki.cluster.stock_lab import with_stock_switches
+from tasuki.errors import InputError
+from tasuki.fabric import dump_fabric
+from tests.stock_agent.numbering import CELL, FRAME, NAME, P4INFO, Numbering, host
+from tests.support import externs
+from tests.support.cluster import FABRIC
+from tests.support.p4runtime import MODIFY, Controller, connected, number
+from tests.support.stock import short_folder
+from tests.support.waiting import eventually
+
+
+def test_a_register_and_counters_are_kept_exactly_through_edits_drains_and_reads(rig):
+    tenant, owners = Numbering(rig), set()
+    with tenant.sending():
+        for step in (tenant.edit, lambda: tenant.drain(tenant.owner), lambda: tenant.drain(tenant.relay)) * 2:
+            step()
+            owners.add(tenant.owner)
+            tenant.await_more()
+    tenant.await_that_all_is_accounted_for()
+    assert tenant.arrivals == [(n, n) for n in range(tenant.sent)] and len(owners) > 1
+    counted = [(tenant.sent, tenant.sent * FRAME.size)]
+    assert tenant.counts() == {"ingress.by_port": counted, "ingress.hits": counted}
+    assert rig.client.registers(NAME)[0].cells == {CELL: tenant.sent}
+    deployment = rig.client.deployment(NAME)
+    assert deployment.metadata_bytes >= 14 and not (deployment.register_losses or deployment.drops)
+
+
+def test_a_controller_gets_packet_ins_and_digests_and_writes_rows_and_cells(rig, tmp_path):
+    tenant = Numbering(rig)
+    controller = rig.stack.enter_context(Controller(rig.stack.enter_context(connected(tmp_path, NAME))))
+    controller.bid(1)
+    tenant.send(address=9)
+    heard = {
+        message.WhichOneof("update"): message for message in (controller.receive(), controller.receive())
+    }
+    assert heard["packet"].packet.payload == FRAME.pack(9, 0, 0)
+    assert [each.bitstring for each in heard["digest"].digest.data[0].struct.members] == [b"\x09", b"\x01"]
+
+    rig.client.write(NAME, insert=[host(9)])
+    cell = p4r.RegisterEntry(
+        register_id=P4INFO.registers[0].preamble.id, index={"index": CELL}, data={"bitstring": number(500)}
+    )
+    assert controller.write((MODIFY, cell)) == ["OK"]
+    tenant.send(address=9)
+    controller.send(packet={"payload": FRAME.pack(9, 0, 77)})
+    eventually(lambda: len(tenant.arrivals) == 2)
+    assert [sorted(each) for each in zip(*tenant.arrivals, strict=True)] == [[1, 77], [500, 501]]
+    assert tenant.counts()["ingress.hits"] == [(2, 2 * FRAME.size)]
+
+
+def test_no_packet_meets_half_a_write_through_edits_drains_and_crashes(new_lab, tmp_path):
+    with short_folder() as folder, ThreadPoolExecutor(3) as pool:
+        fabric = with_stock_switches(faults.FABRIC, folder)
+        with new_lab(fabric, folder), running_cluster(fabric, tmp_path, restart=False) as cluster:
+            tenant, sent_all, heard_all = faults.Tenant(cluster, 0), threading.Event(), threading.Event()
+            steps = faults.Faults(cluster, [tenant], seed=0)
+            work = [pool.submit(tenant.send, sent_all, 50), pool.submit(tenant.write, sent_all)]
+            work.append(pool.submit(tenant.receive, heard_all))
+            try:
+                for step in (steps.edit, steps.drain, steps.kill_a_switch, steps.pause_a_switch, steps.edit):
+                    step()
+                    seen = tenant.writes[-1].value
+                    eventually(lambda: tenant.arrivals and tenant.arrivals[-1][1] > seen + 3)  # noqa: B023
+                sent_all.set()
+                eventually(lambda: tenant.arrivals[-1][0] == len(tenant.packets) - 1)
+            finally:
+                sent_all.set()
+                heard_all.set()
+            for each in work:
+                each.result()
+            assert not tenant.broken_promises()
+
+
+def test_a_planned_stop_keeps_registers_and_counters(rig, tmp_path):
+    tenant = Numbering(rig)
+    with tenant.sending():
+        tenant.await_more()
+    tenant.await_that_all_is_accounted_for()
+    rig.client.stop_cluster()
+    rig.cluster.signal(signal.SIGKILL, *rig.fabric.switches)
+    rig.client.start_cluster()
+    eventually(lambda: rig.client.deployment(NAME).state == "live")
+    with tenant.sending():
+        tenant.await_more()
+    tenant.await_that_all_is_accounted_for()
+    assert sorted(number for _, number in tenant.arrivals) == list(range(len(tenant.arrivals)))
+    assert tenant.counts()["ingress.hits"] == [(len(tenant.arrivals), len(tenant.arrivals) * FRAME.size)]
+
+
+def test_what_stock_switches_cannot_do_is_refused_by_name(rig):
+    tenant = Numbering(rig)
+    with pytest.raises(InputError, match="stock: true"):
+        rig.client.apply(NAME, tenant.body(stock=None))
+    with pytest.raises(api.RefusedError, match="no standby"):
+        rig.client.apply(NAME, tenant.body(copies=2))
+    metered = {"table_entries": [externs.host(1, meter_config=externs.bursts(1, 1))]}
+    other = json.loads(tenant.body(entries=metered, **externs.KEYS))
+    for port in other["ports"]:
+        port["vni"] += 10
+    with pytest.raises(api.RefusedError, match="meters with rates"):
+        rig.client.apply("other", json.dumps(other).encode())
+    with pytest.raises(InputError, match="cannot be changed"):
+        rig.client.apply_fabric(dump_fabric(FABRIC))
