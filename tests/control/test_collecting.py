@@ -6,7 +6,13 @@ import weakref
 
 import pytest
 
-from tasuki.control.collecting import FULL_EVERY_S, Heap, collect_garbage, is_full_collection_due
+from tasuki.control.collecting import (
+    FULL_EVERY_S,
+    Heap,
+    YoungObjects,
+    collect_garbage,
+    is_full_collection_due,
+)
 from tests.support.waiting import until
 
 
@@ -27,6 +33,32 @@ async def test_a_new_cycle_is_freed_with_no_look_at_old_objects():
     finally:
         collecting.cancel()
         gc.enable()
+
+
+def test_scans_are_only_samples_until_cycles_keep_coming():
+    young, scans = YoungObjects(), []
+
+    def count(phase, _info):
+        scans.extend([phase] * (phase == "start"))
+
+    gc.collect()
+    gc.disable()
+    gc.callbacks.append(count)
+    try:
+        for _ in range(1000):
+            young.take_a_turn()
+        quiet_scans, cycles = len(scans), []
+        for _ in range(1000):
+            cycles.append(weakref.ref(Cycle()))
+            young.take_a_turn()
+        left = sum(each() is not None for each in cycles)
+    finally:
+        gc.callbacks.remove(count)
+        gc.enable()
+    assert quiet_scans < 200
+    assert left < 10
+    gc.collect()
+    assert not any(each() for each in cycles)
 
 
 @pytest.mark.parametrize(

@@ -206,10 +206,13 @@ class Blobs:
             base = self._base_of.get(later, later)
             if self._base_of.get(name, name) not in wanted and base in wanted:
                 yield name, base
+        bases = set(self._base_of.values())
         for earlier, name in successions:
             base = self._base_of.get(earlier, earlier)
-            if name not in self._base_of and name not in self._base_of.values() and base in wanted:
+            if name not in self._base_of and name not in bases and base in wanted:
                 yield name, base
+                if name in self._base_of:
+                    bases.add(base)
 
     def _deletable(self) -> set[str]:
         return (self._whole | self._partial).difference(self._base_of.values())

@@ -8,6 +8,7 @@ from prometheus_client import CollectorRegistry, Counter
 from prometheus_client.core import Metric
 
 from tasuki.rollout import Generation, Release, Stage, State
+from tasuki.rollout.model.indexed import differences
 
 
 class _Detour(NamedTuple):
@@ -41,12 +42,11 @@ class Churn:
         for name, node in after.nodes.out_of_service.items():
             if node.pipeline.number > before.node(name).pipeline.number:
                 self._reprogrammings.inc()
-        if before.generations.stamp is after.generations.stamp:
-            return
-        for number in before.generations.keys() - after.generations.keys():
-            if before.generations[number].stage is Stage.PENDING:
-                self._generations.labels("abandoned").inc()
-        for number, generation in after.generations.items() - before.generations.items():
+        for number, generation in differences(before.generations, after.generations).items():
+            if generation is None:
+                if before.generations[number].stage is Stage.PENDING:
+                    self._generations.labels("abandoned").inc()
+                continue
             earlier = before.current(generation.deployment)
             if generation.stage is Stage.COMMITTED and (earlier is None or earlier.number < number):
                 self._count_commit(before.release(earlier.release) if earlier else None, generation, after)

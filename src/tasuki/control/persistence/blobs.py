@@ -3,12 +3,13 @@
 import contextlib
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Set
+from operator import attrgetter
 
 from cachetools import LRUCache
 
 from tasuki.entries.large_files import Stored, texts_named_in
-from tasuki.rollout import AdminState, Release, State, version_key
-from tasuki.rollout.model.indexed import differences
+from tasuki.rollout import AdminState, Release, State, Version, version_key
+from tasuki.rollout.model.indexed import differences, inverted
 from tasuki.rollout.wishes import tenancy
 from tasuki.store import Term
 
@@ -104,30 +105,36 @@ class Blobs:
 
 
 def _successive_requests(state: State) -> Iterator[tuple[str, str]]:
-    for version in sorted(state.versions.values(), key=lambda version: version.number):
+    for version in sorted(state.versions.values(), key=attrgetter("number")):
         if earlier := state.versions.get(version_key(version.deployment, version.number - 1)):
             yield earlier.document, version.document
 
 
 def _named_by(state: State) -> set[str]:
-    named = _named_by_releases(state)
-    for version in state.versions.values():
-        named.update(version.blobs)
-    return named
+    return _named_by_releases(state).union(_versions_by_blob(state.versions))
+
+
+@inverted
+def _versions_by_blob(version: Version) -> Mapping[str, bool]:
+    return dict.fromkeys(version.blobs, True)
+
+
+@inverted
+def _releases_by_blob(release: Release) -> Mapping[str, bool]:
+    return dict.fromkeys(_named_by_builds([release]), True)
 
 
 def named_by_tenant(state: State, tenant: str) -> set[str]:
     """Return the blobs of a tenant's kept versions and releases. Its deleted deployments do not count."""
     own = {deployment.id: deployment for deployment in tenancy.deployments_of(state, tenant)}
     documents: set[str] = set()
-    for version in state.versions.values():
-        if version.deployment in own:
-            documents.update(version.blobs)
+    for deployment in own:
+        documents.update(*(state.versions[key].blobs for key in state.versions.of(deployment)))
     return documents.union(*(_named_by_builds(state.releases_of(each)) for each in own.values()))
 
 
 def _named_by_releases(state: State) -> set[str]:
-    return _named_by_builds(state.releases.values())
+    return set(_releases_by_blob(state.releases))
 
 
 def _named_by_builds(releases: Iterable[Release]) -> set[str]:
