@@ -2,9 +2,11 @@
 
 Three machines run the control plane, and three the nodes. In each round two edits are submitted, and a moment
 later the leader's machine loses its cable, to the clients too. The figures are seconds from then until live.
+With --kill, only the leading orchestrator's process ends.
 """
 
 import argparse
+import os
 import signal
 import subprocess
 import tempfile
@@ -28,15 +30,20 @@ def live_at_s(client: Client, version: Version) -> float:
     return time.monotonic()
 
 
-def cut_round(machines: Machines, edits: list[Version]) -> list[float]:
+def cut_round(machines: Machines, edits: list[Version], *, kills: bool) -> list[float]:
     with Client.from_state(machines.state) as client, ThreadPoolExecutor() as pool:
-        cable = ["ip", "link", "set", f"to-{machines.machine_of(client.cluster().leader)}"]
+        leader = client.cluster().leader
+        pid = next(each["pid"] for each in machines.listed() if each["name"] == leader)
+        cable = ["ip", "link", "set", f"to-{machines.machine_of(leader)}"]
         under_way = [pool.submit(live_at_s, client, edit) for edit in edits]
         time.sleep(UNDER_WAY_S)
-        subprocess.check_call([*cable, "nomaster"])
+        os.kill(pid, signal.SIGKILL) if kills else subprocess.check_call([*cable, "nomaster"])
         cut_s = time.monotonic()
         waits_s = [each.result() - cut_s for each in under_way]
-    subprocess.check_call([*cable, "master", "hub"])
+    if kills:
+        machines.start([leader], wipe=False)
+    else:
+        subprocess.check_call([*cable, "master", "hub"])
     return waits_s
 
 
@@ -46,6 +53,7 @@ def main() -> None:
     parser.add_argument("workload", nargs="?", default="medium", help="a folder, or the name of a preset")
     parser.add_argument("--seed", type=int, default=0, help="of a preset")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--kill", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         workload, fabric = prepare(
@@ -62,7 +70,7 @@ def main() -> None:
                 list(pool.map(lambda version: live_at_s(client, version), firsts))
             for number in range(options.rounds):
                 time.sleep(REST_S)
-                waits_s = cut_round(machines, edits[2 * number : 2 * number + 2])
+                waits_s = cut_round(machines, edits[2 * number : 2 * number + 2], kills=options.kill)
                 print("live after", " and ".join(f"{each:.1f}" for each in waits_s), "s", flush=True)
 
 

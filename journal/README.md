@@ -197,6 +197,7 @@ One that is *superseded in part* says at its top by what.
 - [A pulse for a starved leader](decisions/a-pulse-for-a-starved-leader.md)
 - [The cost of a generation](decisions/the-cost-of-a-generation.md)
 - [Replace a leader sooner if its whole machine is silent](decisions/a-leader-whose-machine-is-silent.md)
+- [A quick takeover](decisions/a-quick-takeover.md)
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 - [Link a switch's segments into one program for a stock switch](decisions/linking-for-stock-switches.md)
 

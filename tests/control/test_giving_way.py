@@ -15,7 +15,6 @@ from tasuki.store import Timing, campaign, election, open_store
 from tasuki.store.fence import HEAD_KEY, Head
 from tasuki.wire.directory import Address
 from tests.control.domain.rig import Leader, Rig
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.waiting import PATIENCE_S, until
 
 QUICK = Timing(heartbeat_s=0.02, silence_s=0.1, give_up_s=3600)
@@ -166,18 +165,31 @@ async def seconds_until_a_successor(store, term, monkeypatch, *, is_killed: bool
     return round(sum(slept_s), 3)
 
 
-@pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.5), (False, 3.7)])
-async def test_a_successor_bids_within_two_polls_of_the_silence(
-    store, term, monkeypatch, is_killed, promised_s
-):
-    assert await seconds_until_a_successor(store, term, monkeypatch, is_killed=is_killed) <= promised_s
-
-
-@known_issue("It bids only after the whole silence, which it counts from its next poll.")
 @pytest.mark.parametrize(("is_killed", "promised_s"), [(True, 0.3), (False, 3.5)])
 async def test_a_successor_leads_as_soon_as_is_promised(store, term, monkeypatch, is_killed, promised_s):
     waited_s = await seconds_until_a_successor(store, term, monkeypatch, is_killed=is_killed)
-    expect_once_mended(waited_s <= promised_s)
+    assert waited_s <= promised_s
+
+
+async def test_a_silent_leader_is_probed_while_the_store_keeps_its_successor_waiting(store, term):
+    probes, patient = [], Timing(silence_s=3600, silence_when_gone_s=0.5)
+
+    async def is_gone(_address):
+        probes.append(store.is_connected.is_set())
+        return True
+
+    async def get_once(key):
+        del store.get
+        store.is_connected.clear()
+        return await store.store.get(key)
+
+    term.abandon("its machine is lost")
+    store.get = get_once
+    successor = asyncio.create_task(campaign(store, "b", "", timing=patient, is_gone=is_gone))
+    await until(lambda: probes)
+    store.is_connected.set()
+    await (await successor).resign()
+    assert probes[0] is False
 
 
 async def test_a_leader_that_can_start_no_solver_asks_for_relief(store, term, monkeypatch):

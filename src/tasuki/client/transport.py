@@ -15,7 +15,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
-from concurrent.futures import Future, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -32,7 +32,7 @@ Outcome = TypeVar("Outcome")
 
 CONNECT_TIMEOUT_S = 2.0
 RETRY_AFTER_S = 0.2
-LOOK_AROUND_EVERY_S = 1.0
+LOOK_AROUND_EVERY_S = 0.5
 _PIECE_BYTES = 1 << 20
 _IDLE_CONNECTIONS = 20
 _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 1, "TCP_KEEPCNT": 4}
@@ -202,18 +202,23 @@ class Transport:
         Each is asked in its own thread, so a silent machine delays no question.
         """
         asked = {awaited: _in_a_thread(partial(self._leads, awaited))}
-        while not wait([answer], RETRY_AFTER_S).done:
+        wait([answer, asked[awaited]], RETRY_AFTER_S, FIRST_COMPLETED)
+        while not answer.done():
             for origin in (awaited, *others):
-                if origin in asked and not asked[origin].done():
-                    continue
-                if origin not in asked or not asked[origin].result():
+                if origin not in asked:
                     asked[origin] = _in_a_thread(partial(self._leads, origin))
+                elif not asked[origin].done():
+                    continue
+                elif not asked[origin].result():
+                    asked[origin] = _in_a_thread(partial(self._leads, origin, after_s=RETRY_AFTER_S))
                 elif origin == awaited or answer.done():
                     return
                 else:
                     raise _SupersededError(origin)
+            wait([answer, *asked.values()], return_when=FIRST_COMPLETED)
 
-    def _leads(self, origin: httpx.URL) -> bool:
+    def _leads(self, origin: httpx.URL, *, after_s: float = 0.0) -> bool:
+        time.sleep(after_s)
         try:
             return self._http.get(f"{origin}/v1/caller", timeout=CONNECT_TIMEOUT_S).is_success
         except httpx.TransportError:

@@ -38,7 +38,9 @@ from tasuki.store.pulse import start_pulse
 from tasuki.wire.directory import Address, NodeAddresses
 
 REPORTS_DUE_S = 5.0
-LOST_MACHINE_AFTER_S = 1.2  # A lost SYN is sent again after 1 s.
+LOST_MACHINE_AFTER_S = 0.45
+_SHARES_OF_EACH_TRY = (1 / 9, 2 / 9, 6 / 9)
+"""The kernel would resend a lost SYN only after 1 s. So each try is a new connection, with more patience."""
 CUT_OFF_AFTER_S = 0.3
 LOOK_FOR_CONTROLLERS_S = 1.0
 
@@ -123,6 +125,7 @@ async def _run(settings: OrchestratorSettings) -> None:
 async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
     log.info("leading", epoch=term.epoch)
     start_pulse(term, server.settings.store_url)
+    server.takeover.begin()
     try:
         await _lead(server, term, solvers, absent)
     except* FabricChangedError:
@@ -137,12 +140,16 @@ async def _serve_term(server: ServerContext, term: Term, solvers: _Solvers, abse
         await asyncio.sleep(1)
     finally:
         server.leader = None
+        server.takeover.end()
         await term.resign()
 
 
 async def is_dead_or_cut_off(address: str) -> bool:
     """Say whether no connection can be made. A kernel takes one even for a paused or busy process."""
-    error = await _failure_to_connect(address, LOST_MACHINE_AFTER_S)
+    for share in _SHARES_OF_EACH_TRY:
+        error = await _failure_to_connect(address, share * LOST_MACHINE_AFTER_S)
+        if not isinstance(error, TimeoutError):
+            break
     is_unreachable = error is not None and error.errno in (errno.EHOSTUNREACH, errno.ENETUNREACH)
     return is_unreachable or isinstance(error, ConnectionRefusedError | TimeoutError)
 
@@ -164,6 +171,7 @@ async def _failure_to_connect(address: str, timeout_s: float) -> OSError | None:
 
 
 async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Collection[str]) -> None:
+    began_s = time.monotonic()
     stored = await term.load()
     migration = await opening.changes_to_open(term, stored, now_s=time.time())
     migration |= ledger.first_clock_origin(stored, server.settings.clock_origin_us)
@@ -183,6 +191,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         state,
         stored,
         absent_controllers=absent,
+        reports_due_s=REPORTS_DUE_S,
     )
     del stored  # This reference would keep records in memory after they are compacted.
     async with asyncio.TaskGroup() as tasks:
@@ -191,10 +200,14 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         tasks.create_task(
             _give_way_when_cut_off(term, server.settings, lambda: leader.fleet.ahead is not None)
         )
-        # The API answers once the nodes have reported, unless no controller is left.
+        server.takeover.note_loaded(leader)
+        log.info("has loaded the store", took_s=round(time.monotonic() - began_s, 3), absent=sorted(absent))
+        # The rest of the API answers once the nodes have reported, unless no controller is left.
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(leader.informed.wait(), REPORTS_DUE_S)
         server.leader, server.health = leader, Health(leader, server.store, server.settings)
+        server.takeover.end()
+        log.info("has taken over", took_s=round(time.monotonic() - began_s, 3))
         tasks.create_task(server.health.run())
         tasks.create_task(record_silent_machines(leader, server.settings, server.machines_heard_s))
         tasks.create_task(forget_counts(leader))

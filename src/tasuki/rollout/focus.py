@@ -28,6 +28,15 @@ def changing(situation: Situation) -> frozenset[str]:
     )
 
 
+def nodes_at_rest(situation: Situation) -> set[str]:
+    """Return the nodes for which no rollout, repair or operation is known to wait. Errors cost only time."""
+    state, observed = situation.state, situation.observed
+    if state.stop or state.move or observed.troubled:
+        return set()
+    nodes = {name for name, each in observed.reports.items() if each.revision and state.node(name).is_usual}
+    return nodes.difference(*(each.routing.entries for plan in unsettled(state) for each in plan.generations))
+
+
 def _woken(before: Situation, plans_before: Mapping[str, Plan], now: Situation) -> set[str]:
     """Return the deployments for which something has changed that they could be waiting for."""
     state, memory = now.state, now.memory

@@ -11,6 +11,7 @@ other orchestrator could do better.
 """
 
 import asyncio
+import contextlib
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -21,6 +22,7 @@ import structlog
 from tasuki.errors import IncompatibleError, UnavailableError
 from tasuki.store.backends.interface import Store, Write
 from tasuki.store.fence import HEAD_KEY, Fence, Head
+from tasuki.store.suspicion import IsGone, Suspicion
 from tasuki.store.term import Term
 
 PULSE_KEY = "pulse"
@@ -32,11 +34,14 @@ log = structlog.get_logger()
 class Timing:
     """The timers that decide how soon a failure is noticed. Safety does not depend on their values."""
 
-    heartbeat_s: float = 0.25
-    poll_s: float = 0.1
-    silence_s: float = 3.5
-    """A leader that writes nothing for this long, while the store answers others, is replaced."""
-    silence_when_gone_s: float = 0.3
+    heartbeat_s: float = 0.1
+    poll_s: float = 0.05
+    silence_s: float = 3.4
+    """A leader that writes nothing for this long, while the store answers others, is replaced.
+
+    The bid comes up to two polls later: one to see the last write, and one to see that the silence is over.
+    """
+    silence_when_gone_s: float = 0.2
     """The shorter time-out for a leader that seems dead or cut off.
 
     It is not 0, since that diagnosis may be wrong.
@@ -54,8 +59,6 @@ class Timing:
 
 DEFAULT_TIMING = Timing()
 
-IsGone = Callable[[str], Awaitable[bool]]
-"""Says whether the process at an address has died, or its machine is out of reach."""
 CanRelieve = Callable[[], Awaitable[bool]]
 """Says whether this process could do the work of a leader that asks for relief."""
 
@@ -88,7 +91,8 @@ async def campaign(
     last_error = ""
     while True:
         try:
-            vacant = await _wait_for_vacancy(store, address, cluster, timing, is_gone, can_relieve)
+            with contextlib.closing(Suspicion(is_gone, after_s=timing.silence_when_gone_s)) as suspicion:
+                vacant = await _wait_for_vacancy(store, address, cluster, timing, suspicion, can_relieve)
             if term := await bid(store, vacant, name, address, cluster=cluster, timing=timing):
                 return term
         except UnavailableError as error:
@@ -123,7 +127,7 @@ async def _wait_for_vacancy(
     address: str,
     cluster: str,
     timing: Timing,
-    is_gone: IsGone | None,
+    suspicion: Suspicion,
     can_relieve: CanRelieve | None,
 ) -> bytes | None:
     seen, silent_s = None, 0.0
@@ -144,6 +148,7 @@ async def _wait_for_vacancy(
             return value
         if value != seen:
             seen, pulse, silent_s = value, None, 0.0
+            suspicion.note_write(head.address or "")
             if head.needs_relief and can_relieve and await can_relieve():
                 await asyncio.sleep(timing.relief_after_s)
                 latest = await store.get(HEAD_KEY)
@@ -154,9 +159,7 @@ async def _wait_for_vacancy(
             silent_s = silent_s if earlier in (None, pulse) else 0.0
         if silent_s >= timing.silence_s:
             return value
-        # A restore leads too, and has no address to probe.
-        may_probe = head.address and silent_s >= timing.silence_when_gone_s
-        if is_gone and may_probe and await is_gone(head.address):
+        if await suspicion.is_confirmed(silent_s=silent_s):
             return value
         await asyncio.sleep(timing.poll_s)
         # Time in which the store or this process was stalled is not the leader's silence.

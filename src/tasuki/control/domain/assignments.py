@@ -10,10 +10,11 @@ controller in turn, and goes to the first that reaches it. It is then offered to
 home controller reaches it again.
 """
 
+import itertools
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
 from tasuki.control.domain import messages
@@ -25,6 +26,7 @@ from tasuki.forwarding.patches import patch_between
 _OFFER_EVERY_S = 0.5
 # For a node that is dead, or that works and is only away from home.
 _OFFER_RARELY_S = 5.0
+_REMINDERS_AT_ONCE, _ROUNDS_OF_REMINDERS = 64, 12
 _NO_CONFIG = NodeConfig(boot="", revision=0)
 
 
@@ -73,6 +75,7 @@ class Assignments:
         self._absent = frozenset(absent)
         self._heard_s: dict[str, float] = {}
         self._configs: dict[str, NodeConfig] = {}
+        self._to_remind: dict[str, None] = {}
         self._assigned: dict[str, _Assignment] = {}
         self._offers: dict[str, _Offers] = {}
         self._unreported_since_s = dict.fromkeys(self._homes, -math.inf)
@@ -115,12 +118,26 @@ class Assignments:
 
     # Nodes
 
-    def configure(self, configs: Mapping[str, NodeConfig], *, is_urgent: bool = True) -> None:
-        """Unless it `is_urgent`, a controller may put off a config that `_is_routine`."""
+    def configure(
+        self, configs: Mapping[str, NodeConfig], *, is_urgent: bool = True, at_rest: Container[str] = ()
+    ) -> None:
+        """Unless it `is_urgent`, a controller may put off a config that `_is_routine`.
+
+        A node that is `at_rest` probably has its config from an earlier leader. It is only *reminded* of
+        that, by and by, since a write to every node would keep the controllers from all else for a second.
+        """
         for node, config in configs.items():
-            if config != self._configs.get(node):
-                self._configs[node] = config
+            earlier, self._configs[node] = self._configs.get(node), config
+            if earlier is None and node in at_rest:
+                self._to_remind[node] = None
+            elif config != earlier or node in self._to_remind:
                 self._send_config(node, is_urgent=is_urgent)
+
+    def send_reminders(self) -> None:
+        """Send some of the configs that were put off. Call this a few times a second."""
+        count = max(_REMINDERS_AT_ONCE, math.ceil(len(self._homes) / _ROUNDS_OF_REMINDERS))
+        for node in list(itertools.islice(self._to_remind, count)):
+            self._send_config(node, is_urgent=False)
 
     def heeds(self, report: messages.Report) -> bool:
         """Say whether a report is from the node's present controller. An earlier one's may be older news."""
@@ -199,6 +216,7 @@ class Assignments:
             self._send_config(node)
 
     def _send_config(self, node: str, *, is_urgent: bool = True) -> None:
+        self._to_remind.pop(node, None)
         config, assignment = self._configs.get(node), self._assigned.get(node)
         if config is None or assignment is None:
             return

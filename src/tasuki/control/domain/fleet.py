@@ -10,7 +10,7 @@ import itertools
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Collection, Mapping, Set
+from collections.abc import Awaitable, Callable, Collection, Container, Mapping, Set
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -40,6 +40,7 @@ from tasuki.wire.watchdog import TICK_S, Watchdog
 
 _REDIAL_S = 0.2
 _START_GRACE_S = 1.0
+_ROLL_CALL_S, _ROLL_CALL_HOLDS_S = 0.4, 2.0
 _ANSWER_TIMEOUT_S = 10.0
 _STORM_S = 15.0
 _HANDSHAKE_TIMEOUT_S = 1.5
@@ -85,9 +86,9 @@ async def reaches_a_controller(directory: Directory) -> bool:
     return any(await asyncio.gather(*(_reaches(each, directory) for each in directory.controllers)))
 
 
-async def _reaches(controller: str, directory: Directory) -> bool:
+async def _reaches(controller: str, directory: Directory, within_s: float = _HANDSHAKE_TIMEOUT_S) -> bool:
     try:
-        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+        async with asyncio.timeout(within_s):
             channel = await dial(controller, directory.controllers[controller], directory, FromController)
     except OSError:
         return False
@@ -101,7 +102,7 @@ class RollCall:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self._calling: asyncio.Task[None] | None = None
-        self._absent, self._called_s = frozenset[str](), -math.inf
+        self._absent, self._called_s = set[str](), -math.inf
 
     def begin(self) -> asyncio.Task[None]:
         """Start to check which controllers answer, unless a check is under way."""
@@ -110,23 +111,20 @@ class RollCall:
         return self._calling
 
     def absent(self) -> frozenset[str]:
-        """Return the controllers that did not answer during a recent grace period."""
-        return self._absent if time.monotonic() < self._called_s + 2 * _START_GRACE_S else frozenset()
+        """Return the controllers that a recent check could not reach. It need not have ended."""
+        is_recent = time.monotonic() < self._called_s + _ROLL_CALL_HOLDS_S
+        return frozenset(self._absent if is_recent else ())
 
     async def _call(self) -> None:
-        absent = set(self._directory.controllers)
-
         async def ask(controller: str) -> None:
-            while not await _reaches(controller, self._directory):  # noqa: ASYNC110
-                await asyncio.sleep(_REDIAL_S)
-            absent.remove(controller)
+            is_there = await _reaches(controller, self._directory, within_s=_ROLL_CALL_S)
+            (self._absent.discard if is_there else self._absent.add)(controller)
 
-        async with asyncio.TaskGroup() as tasks:
-            asking = [tasks.create_task(ask(controller)) for controller in absent]
-            await asyncio.sleep(_START_GRACE_S)
-            for task in asking:
-                task.cancel()
-        self._absent, self._called_s = frozenset(absent), time.monotonic()
+        if not self.absent():
+            self._absent.clear()
+        self._called_s = time.monotonic()
+        # The pause keeps the checks few while a leader is only busy.
+        await asyncio.gather(*map(ask, self._directory.controllers), asyncio.sleep(_ROLL_CALL_S))
 
 
 async def highest_epoch(directory: Directory) -> int:
@@ -211,9 +209,11 @@ class Fleet:
                 connection.give_up()
             self._connections.clear()
 
-    def configure(self, configs: Mapping[str, NodeConfig], *, is_urgent: bool = True) -> None:
+    def configure(
+        self, configs: Mapping[str, NodeConfig], *, is_urgent: bool = True, at_rest: Container[str] = ()
+    ) -> None:
         """Never waits. A node's latest config replaces its earlier ones, sent or not."""
-        self._assignments.configure(configs, is_urgent=is_urgent)
+        self._assignments.configure(configs, is_urgent=is_urgent, at_rest=at_rest)
         for connection in self._connections.values():
             connection.channel.flush()
 
@@ -342,6 +342,7 @@ class Fleet:
         while True:
             await asyncio.sleep(TICK_S)
             self._assignments.make_offers(time.monotonic())
+            self._assignments.send_reminders()
 
     async def _keep_up(self, controller: str) -> None:
         while True:

@@ -55,6 +55,7 @@ Most bodies have arrived by the time they are read, and need no timer.
 """
 
 _TENANT_TOKEN_PREFIX = "tenant-"
+_NEEDS_NO_REPORTS = re.compile(r"GET /v1/caller|PUT /v1/deployments/[^/]+")
 _TAKES_NO_KEY = re.compile(r"/(plans?|explanation|trace|captures|drop-samples|packets|machines/\{name\})$")
 """The routes that have a body, and are answered afresh each time: dry runs, probes and machines' reports."""
 
@@ -254,8 +255,8 @@ def _unknown_token(detail: str = "Send a known token, as `Authorization: Bearer 
 async def confirmed_leader(request: Request) -> Leader:
     """Return this orchestrator's leader, or redirect. It may be deposed, so ask the store first."""
     server: ServerContext = request.app.state.server
-    if server.leader:
-        own = server.leader
+    needs_reports = not _NEEDS_NO_REPORTS.fullmatch(f"{request.method} {request.scope['path']}")
+    if own := server.leader or await server.takeover.wait(needs_reports=needs_reports) or server.leader:
         await own.term.confirm()
         return own
     try:

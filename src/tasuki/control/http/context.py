@@ -10,6 +10,7 @@ from tasuki.control.http.metrics import RequestMetrics
 from tasuki.control.http.page_sessions import SignInCodes
 from tasuki.control.http.polls import Polls
 from tasuki.control.http.queues import TenantQueues
+from tasuki.control.http.takeover import Takeover
 from tasuki.control.leading.leader import Leader
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.rollout import State
@@ -25,6 +26,7 @@ class ServerContext:
         self.settings = settings
         self.store = store
         self.leader: Leader | None = None
+        self.takeover = Takeover()
         self.health: Health | None = None
         self.packet_counts = views.PacketCounts()
         self.metrics = RequestMetrics()

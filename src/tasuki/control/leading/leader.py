@@ -66,7 +66,7 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.counts import packet_outs
-from tasuki.rollout.focus import changing
+from tasuki.rollout.focus import changing, nodes_at_rest
 from tasuki.rollout.view.route_jobs import Routings
 from tasuki.store import Term
 from tasuki.writes import Kept
@@ -138,7 +138,9 @@ class Leader:
         stored: Mapping[str, bytes],
         *,
         absent_controllers: Collection[str] = (),
+        reports_due_s: float = 0.0,
     ) -> None:
+        """Nothing is placed until every node has been heard of, or `reports_due_s` have passed."""
         self.term = term
         self.idle_watches = weakref.WeakKeyDictionary[IdleWatch, str]()
         """Each watch's deployment, of whose every generation it is told, however briefly that lasts."""
@@ -165,6 +167,7 @@ class Leader:
         self.checkpoints = Checkpoints(self.fleet, self.situation, self.change, self._cell_room)
         self.stored_queues = StoredQueues(self.fleet, self.situation, self.change)
         self.informed = asyncio.Event()
+        self._may_place, self._reports_due_s = asyncio.Event(), self.began_s + reports_due_s
         self.timings = EditTimings()
         self.churn = Churn()
         self.watches = Watches()
@@ -422,6 +425,8 @@ class Leader:
             self.watches.review()
             await asyncio.sleep(0)  # The event loop writes the configs out only between two tasks.
         self.entries.frozen = machine.frozen
+        if self._observed.is_complete or time.monotonic() >= self._reports_due_s:
+            self._may_place.set()
         if machine.frozen and not was_frozen:
             await self.term.confirm()  # A deposed leader sees the same, and ends here.
             log.error("frozen: the store is behind the nodes", why=machine.frozen)
@@ -444,7 +449,8 @@ class Leader:
                 case reconciler.Save(before, after):
                     self._tasks.create_task(self._save(before, after))
                 case reconciler.Send(configs, is_urgent):
-                    self.fleet.configure(configs, is_urgent=is_urgent)
+                    at_rest = () if self.informed.is_set() else nodes_at_rest(self.situation())
+                    self.fleet.configure(configs, is_urgent=is_urgent, at_rest=at_rest)
                 case reconciler.SaveBlobs(number, blobs):
                     self._tasks.create_task(
                         self._save_blobs(number, self._tickets.setdefault(number, _Ticket()), blobs)
@@ -532,7 +538,9 @@ class Leader:
                 raise RuntimeError("A merge is for its request's own task. See `admit`.")
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
-                return await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
+                compiled = await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
+                await self._may_place.wait()
+                return compiled
 
     async def _route_here(self, ticket: int, batch: RouteBatch) -> Routings:
         """Route in a thread. Stop if the step is dropped, since the repair that drops it needs the GIL.

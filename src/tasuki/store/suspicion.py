@@ -1,0 +1,44 @@
+"""Asks whether a silent leader is gone, even while the store keeps a candidate waiting.
+
+A lost machine often takes a member of the store with it. The two time-outs then run side by side.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+IsGone = Callable[[str], Awaitable[bool]]
+"""Says whether the process at an address has died, or its machine is out of reach."""
+
+
+class Suspicion:
+    def __init__(self, is_gone: IsGone | None, *, after_s: float) -> None:
+        self._is_gone, self._after_s = is_gone, after_s
+        self._address = ""
+        self._timer: asyncio.TimerHandle | None = None
+        self._probe: asyncio.Future[bool] | None = None
+
+    def note_write(self, address: str) -> None:
+        """Forget what is known, and probe the leader if no later write is seen for `after_s`."""
+        self.close()
+        self._address = address
+        self._timer = asyncio.get_running_loop().call_later(self._after_s, self._begin_probe)
+
+    async def is_confirmed(self, *, silent_s: float) -> bool:
+        """Return the answer of a probe that has begun or is due. Each answer is used once."""
+        if silent_s >= self._after_s:
+            self._begin_probe()
+        if self._probe is None:
+            return False
+        is_gone, self._probe = await self._probe, None
+        return is_gone
+
+    def close(self) -> None:
+        for pending in (self._timer, self._probe):
+            if pending:
+                pending.cancel()
+        self._timer = self._probe = None
+
+    def _begin_probe(self) -> None:
+        # A restore leads too, and has no address to probe.
+        if self._is_gone and self._address and self._probe is None:
+            self._probe = asyncio.ensure_future(self._is_gone(self._address))
