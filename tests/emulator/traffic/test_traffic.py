@@ -97,6 +97,12 @@ def test_flows_are_uneven_and_sizes_come_to_the_demands_mean(bench):
     assert port.sources["sent_bytes"].sum() / sent.sum() - 8 == pytest.approx(MEAN_BYTES, rel=0.1)
 
 
+def test_a_late_sender_keeps_within_a_second_of_its_demands_bytes(bench):
+    for _ in range(40):
+        bench.sender.send(0.5, 1)
+        assert sum(map(len, bench.fabric.run(30))) < 1000 * MEAN_BYTES
+
+
 def test_no_train_holds_the_packets_of_two_ports():
     ports = (Port(1, "west", 81, "127.0.0.1:9"), Port(2, "east", 82, "127.0.0.1:9"))
     other = Tenant("u", Service(ports, (Demand(1, 2, 1000, MEAN_BYTES),)), vectors(1))

@@ -1,5 +1,6 @@
 """Sends each port's packets as they fall due, a tick's worth at a time."""
 
+import math
 import random
 import time
 from collections import Counter, defaultdict
@@ -17,6 +18,8 @@ from tasuki.forwarding.packets import VXLAN_HEADER_BYTES, vxlan_header
 # A sender that is later than this gives up on the rest, which shows as offered and not sent.
 _MOST_BACKLOG_S = 0.5
 _MOST_AT_ONCE = 1024
+# Half a second of large frames has the bytes of two seconds, which is beyond any port's demand.
+_LONGEST_OF_ONE_SIZE_S = 0.05
 # Steps of this spread evenly from 0 to 1. With random sizes a port's bytes would wander beyond its demand.
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
@@ -47,11 +50,12 @@ class PortSender:
         self.sources["start"] = np.cumsum(self.sources["length"]) - self.sources["length"]
         self.sources["padding_bytes"] = [flow.padding_bytes for flow in flows]
 
-    def send(self, seconds: float) -> int:
-        """Sends the packets due in `seconds` at the demand's rate, and returns how many could not be sent."""
-        self._credit += self._pps * seconds
+    def send(self, seconds: float, scale: float) -> int:
+        """Sends the packets due in `seconds` at a multiple of the demand. Returns how many could not go."""
+        self._credit += self._pps * scale * seconds
+        most = min(math.ceil(self._pps * scale * _LONGEST_OF_ONE_SIZE_S), _MOST_AT_ONCE)
         failed = 0
-        while count := min(int(self._credit), _MOST_AT_ONCE):
+        while count := min(int(self._credit), most):
             self._credit -= count
             offset, size_draw = self._rng.random(), (self._size_draw + _GOLDEN_RATIO) % 1
             self._size_draw = size_draw
@@ -81,7 +85,7 @@ class Sender:
 
     def send(self, elapsed_s: float, scale: float) -> None:
         for port in self.ports:
-            self.failed += port.send(scale * min(elapsed_s, _MOST_BACKLOG_S))
+            self.failed += port.send(min(elapsed_s, _MOST_BACKLOG_S), scale)
 
     def counts(self, tenant: str, droppable: Rows) -> Counter[str]:
         """Returns a tenant's part of a `Tally`. `droppable` says of each sample whether it may be dropped."""
