@@ -14,7 +14,6 @@ from tasuki.forwarding.messages import Bind, Close, Unbind, Update, Writes
 from tasuki.forwarding.packets import EXCESS, origin, record, split_records
 from tasuki.forwarding.terms import Stamp
 from tests.support.graphs import VNI, Graph, square, stateless
-from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import DictCells, datagram, frame
 
 SMALL, LARGE = 1, 2
@@ -75,12 +74,11 @@ def test_register_writes_wait_for_credit_and_other_deployments_packets_pass_them
     assert outbox.take(0, 1) == [writes]
 
 
-@known_issue("A deployment's packets and register writes share one queue for each link.")
 def test_register_writes_do_not_wait_behind_their_deployments_packets():
     outbox, writes = Outbox(), Writes(1, 1, False, (Update("register", None, Stamp(1, 0, 1), bytes(8)),))
     for item in (*[piece(LARGE)] * 100, writes):
         outbox.put("holder", item)
-    expect_once_mended(writes in outbox.take(2000))
+    assert writes in outbox.take(2000)
 
 
 def test_only_the_longest_queue_is_shed_once_memory_has_run_out():

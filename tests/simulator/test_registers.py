@@ -2,6 +2,7 @@
 
 import pytest
 
+from tasuki.forwarding.machine import outbox
 from tasuki.rollout import reconciler
 from tasuki.rollout.operations import stopping
 from tests.simulator.world import Weather, World
@@ -58,3 +59,10 @@ def test_no_pause_cut_or_stop_costs_a_write(first):
         except Exception as error:
             error.add_note(f"The seed was {seed}.")
             raise
+
+
+@pytest.mark.parametrize("seed", range(200, 206))
+def test_no_write_is_lost_though_messages_pass_every_packet_that_waits(seed, monkeypatch):
+    """The simulator's queues are otherwise too short to be passed."""
+    monkeypatch.setattr(outbox, "PASSED_FROM_BYTES", 0)
+    PausingWorld(seed).run()

@@ -93,8 +93,8 @@ class Bench:
         """One list of them, less those that only tell of traffic."""
         return [upcall for upcall in self.datapath.take_upcalls() if upcall[0] > Upcall.SEGMENT_RAN]
 
-    def frames_on(self, link):
-        stream, found = bytearray(), []
+    def frames_on(self, link, read=b""):
+        stream, found = bytearray(read), []
         with contextlib.suppress(BlockingIOError):
             while True:
                 stream += self.far_ends[link].recv(1 << 20)

@@ -32,10 +32,10 @@ def writes(generation, size_bytes=8, tag=TAG):
     return Writes(tag, generation, False, (Update("register", None, Stamp(1, 0, 1), bytes(size_bytes)),))
 
 
-def items_on(bench):
-    """Each packet and message that has come out of link `OUT`."""
+def items_on(bench, read=b""):
+    """Each packet and message that has come out of link `OUT`, beginning with what has been `read`."""
     found = []
-    for kind, body in bench.frames_on(OUT):
+    for kind, body in bench.frames_on(OUT, read):
         if kind == frames.PACKETS:
             found += [packet for _, packet in split_records(body)]
         elif kind in (frames.MESSAGE, frames.STREAM):
@@ -57,6 +57,24 @@ def test_a_backlog_stays_out_of_python_and_keeps_its_place_among_messages(new_be
     assert items_on(bench) == [b"before", Close(GENERATION, 1), b"after"]
     assert (bench.datapath.flush(), bench.datapath.flush()) == (True, False)
     assert not bench.outboxes.waiting
+
+
+def test_a_flips_messages_pass_a_long_backlog_and_a_close_stays_behind_it(new_bench):  # noqa: F811
+    bench, body = new_bench(fence_s=2), bytes(1000)
+    bench.outboxes.add_sender(Sender(GENERATION, "tenant", range(TAG, TAG + 1), {}))
+    time.sleep(0.4)
+    for _ in range(11):
+        bench.feed(packets(*[body] * 100))
+    passing, staying = [Bind(8), writes(8)], [Unbind(6), Bind(9)]
+    for message in (Close(GENERATION, 1), *passing, *staying):
+        bench.outboxes.put_message(OUT, "tenant", message.generation, message)
+    bench.feed(frame(frames.ALIVE), OUT)
+    stream = bytearray()
+    while bench.outboxes.waiting or bench.datapath.link_state(OUT)[2]:
+        with contextlib.suppress(BlockingIOError):
+            stream += bench.far_ends[OUT].recv(4 << 20)
+        bench.feed(frame(frames.ALIVE), OUT)
+    assert items_on(bench, stream) == [*passing, *[body] * 1100, Close(GENERATION, 1), *staying]
 
 
 def test_the_thread_works_off_a_backlog_as_its_neighbour_reads(new_bench):  # noqa: F811
@@ -106,12 +124,20 @@ def history(new_datapath, seed):
             number, draw = random.randint(1, 3), random.random()
             if draw < 0.6:
                 tags = [
-                    random.choice([10 * number, 10 * number + 1, 99]) for _ in range(random.randint(1, 30))
+                    random.choice([10 * number, 10 * number + 1, 99])
+                    for _ in range(random.randint(1, 30))
                 ]
                 records = b"".join(record(1, step.to_bytes(2) * random.randint(300, 700)) for _ in tags)
                 outboxes.put_packets(OUT, Batch(records, b"".join(origin(0, tag, 0) for tag in tags)))
             elif draw < 0.7:
-                message = random.choice([Bind(number), writes(number, random.randrange(600, 5000))])
+                message = random.choice(
+                    [
+                        Bind(number),
+                        Close(number, 1),
+                        Unbind(number),
+                        writes(number, random.randrange(600, 5000)),
+                    ]
+                )
                 outboxes.put_message(OUT, f"tenant-{number}", number, message)
             elif draw < 0.73:
                 outboxes.put_message(OUT, NO_DEPLOYMENT, 4, Unbind(4))

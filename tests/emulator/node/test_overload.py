@@ -17,7 +17,7 @@ from tasuki.emulator.node.policing import LONG_OVERLOAD_S, STEP_S, Limit, Police
 from tasuki.forwarding import NodeMachine, Phase
 from tasuki.forwarding.loop import PacketLoop
 from tasuki.forwarding.machine.traffic.holds import MOST_HELD_BYTES
-from tasuki.forwarding.messages import Bind
+from tasuki.forwarding.messages import Bind, Close
 from tasuki.forwarding.packets import EXCESS, MOST_EXCESS_S, Event, Exit, Rule, record, split_records
 from tasuki.priorities import cores_for_nodes
 from tasuki.wire.overload import OverloadRelay, Severity, notice_socket, take_notices
@@ -259,6 +259,26 @@ def test_a_slow_segment_spends_only_so_long_on_excess_while_others_wait():
 @pytest.mark.parametrize(("cores", "left"), [(1, 1), (4, 4), (8, 7), (32, 29), (256, 252)])
 def test_nodes_leave_a_few_cores_to_the_control_plane(cores, left):
     assert cores_for_nodes(set(range(cores))) == set(range(cores - left, cores))
+
+
+def test_a_hold_that_is_being_released_shrinks_though_more_than_a_turns_worth_comes_between_turns():
+    machine = NodeMachine("east", square(), segments=None, new_cells=Cells, new_loop=NativeLoop)
+    for generation in (1, 2):
+        machine.install(stateless(generation)["east"])
+        for switch in "bd":
+            machine.receive(switch, Bind(generation))
+        machine.commit("tenant", (1, 2)[:generation])
+    batch = record(200, bytes(60_000)) * 50
+    machine.receive_packets("b", batch * 4)
+    machine.advance()
+    for switch in "bd":
+        machine.receive(switch, Close(1, 0))
+    for _ in range(10):
+        machine.advance()
+        machine.receive_packets("b", batch)
+        machine.next_turn()
+    machine.advance()
+    assert (machine.waiting_packets(), machine.counts()["tenant"]) == ({}, {"delivered": 14 * 50})
 
 
 async def test_packets_are_shed_where_they_enter_before_a_slow_flip_overflows_a_hold():

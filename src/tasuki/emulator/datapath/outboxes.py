@@ -3,7 +3,7 @@
 from tasuki.emulator.datapath import frames
 from tasuki.emulator.engine import NativeDatapath
 from tasuki.forwarding import NO_DEPLOYMENT, Batch, Message
-from tasuki.forwarding.machine.outbox import charged_bytes
+from tasuki.forwarding.machine.outbox import charged_bytes, lane_of
 from tasuki.forwarding.machine.outboxes import Sender
 
 
@@ -38,7 +38,9 @@ class NativeOutboxes:
 
     def put_message(self, link: int, deployment: str, generation: int, message: Message, /) -> None:
         frame, _ = frames.encode([message])
-        self._datapath.put_message(link, _number(deployment), generation, frame, charged_bytes(message))
+        self._datapath.put_message(
+            link, _number(deployment), generation, frame, charged_bytes(message), lane_of(message)
+        )
 
     def packet_bytes(self, link: int, /) -> int:
         return sum(packet_bytes for _, _, packet_bytes in self._datapath.outbox_sizes(link))

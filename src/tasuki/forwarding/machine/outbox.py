@@ -5,16 +5,23 @@ always behind the packets that it ends, and a `Commit` ahead of the packets that
 protocol orders two deployments: a tag changes hands only once its edges have closed, or their session has
 ended.
 
+A message that says nothing of the packets ahead of it passes a long queue of them, or each step of a flip
+would wait for the whole backlog again. It passes no message but those that only follow packets on their edge.
+That is safe, since it could as well have had a link that those packets do not cross.
+
 When the link is congested, the queues take turns. First come the queues that have had less than the share of
 the link that is reserved for their demand, then the queues within what is reserved for their backups. The
 rest is divided equally. So a deployment that sends more over a link than was planned delays only itself.
 """
 
+import enum
 import math
 from collections import Counter, deque
 from collections.abc import Iterator
+from itertools import takewhile
 from typing import NamedTuple
 
+from tasuki.forwarding import messages
 from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Writes
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
@@ -29,6 +36,8 @@ from tasuki.forwarding.packets import (
 NO_DEPLOYMENT = ""
 # About what Python needs to keep an item, besides its contents.
 _ITEM_BYTES = 256
+PASSED_FROM_BYTES = PIECE_BYTES
+"""Fewer packets than these are gone too soon to be worth passing."""
 
 
 class Batch(NamedTuple):
@@ -80,6 +89,25 @@ def charged_bytes(item: Batch | Message) -> int:
     if isinstance(item, Batch):
         return len(item.records)
     return sum(len(update.cells) for update in item.updates) if isinstance(item, Writes) else 0
+
+
+class Lane(enum.IntEnum):
+    """An `EXPRESS` message passes a long queue as far as all in it are `PASSABLE`."""
+
+    PASSABLE = 0
+    ORDINARY = 1
+    EXPRESS = 2
+
+
+_PASSABLE = Batch | messages.Close | messages.Flush | messages.Waited | messages.Barrier | messages.Passed
+_ANSWER = messages.Confirm | messages.BarrierReply | messages.Refuse | messages.Doubt
+_EXPRESS = messages.StreamMessage | messages.Bind | Commit | messages.LastDelivery | _ANSWER
+
+
+def lane_of(item: Batch | Message) -> Lane:
+    if isinstance(item, _PASSABLE):
+        return Lane.PASSABLE
+    return Lane.EXPRESS if isinstance(item, _EXPRESS) else Lane.ORDINARY
 
 
 class _Queue:
@@ -145,7 +173,12 @@ class Outbox:
         if share != queue.share:
             queue.share = Share(*map(max, queue.share, share))
         queue.turn = max(queue.turn, self._turn)
-        queue.items.append(item)
+        place = len(queue.items)
+        if queue.packet_bytes >= PASSED_FROM_BYTES and lane_of(item) is Lane.EXPRESS:
+            place -= sum(
+                1 for _ in takewhile(lambda each: lane_of(each) is Lane.PASSABLE, reversed(queue.items))
+            )
+        queue.items.insert(place, item)
         self._count_in(queue, item, 1)
 
     def take(self, packet_credit_bytes: float, link_credit_bytes: float = math.inf) -> list[Batch | Message]:
@@ -168,10 +201,10 @@ class Outbox:
             queue = max(self._queues.values(), key=lambda each: each.size_bytes)
             if not queue.packet_bytes:
                 break
-            messages = []
+            behind = []
             while not isinstance(item := queue.items.pop(), Batch):
-                messages.append(item)
-            queue.items.extend(reversed(messages))
+                behind.append(item)
+            queue.items.extend(reversed(behind))
             self._count_in(queue, item, -1)
             shed.append(item)
         return shed

@@ -169,7 +169,7 @@ Sender *find_sender(Datapath *, u64 generation);
 Unsent *unsent_of(Datapath *, u16 tag);
 void queue_packets(Datapath *, Link *, Frame records, Frame origins);
 bool queue_outlet(void *datapath, Outlet *);
-void queue_message(Datapath *, Link *, i64 deployment, u64 generation, Frame frame, size_t charged_bytes);
+void queue_message(Datapath *, Link *, i64 deployment, u64 generation, Frame frame, size_t charged_bytes, Lane);
 bool queue_behind_messages(Datapath *, Link *, u64 generation, Frame head, Frame rest);
 Item *take_next(Datapath *, Outbox *, bool has_credit, bool may_send_packets);
 Item *take_oldest(Datapath *, Outbox *);

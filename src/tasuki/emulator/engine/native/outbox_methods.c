@@ -40,8 +40,9 @@ PyObject *put_message(Datapath *self, PyObject *arguments) {
     i64 deployment;
     u64 generation, charged_bytes;
     Frame frame;
-    PARSE_LINK("LKy#K", &deployment, &generation, &frame.bytes, &frame.length, &charged_bytes);
-    queue_message(self, link, deployment, generation, frame, charged_bytes);
+    int lane;
+    PARSE_LINK("LKy#Ki", &deployment, &generation, &frame.bytes, &frame.length, &charged_bytes, &lane);
+    queue_message(self, link, deployment, generation, frame, charged_bytes, lane);
     Py_RETURN_NONE;
 }
 

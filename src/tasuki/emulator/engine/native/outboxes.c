@@ -2,7 +2,7 @@
 #include "datapath.h"
 
 /* As in tasuki.forwarding.packets and .machine.outbox. */
-enum { PIECE_BYTES = 16 << 10, LARGEST_PIECE_BYTES = 256 << 10, ITEM_BYTES = 256 };
+enum { PIECE_BYTES = 16 << 10, LARGEST_PIECE_BYTES = 256 << 10, ITEM_BYTES = 256, PASSED_FROM_BYTES = PIECE_BYTES };
 static const double PIECE_S = 0.001;
 
 Sender *find_sender(Datapath *self, u64 generation) {
@@ -84,8 +84,8 @@ static void insert(Datapath *self, Outbox *outbox, DeploymentQueue *queue, Item 
     item->next = previous ? previous->next : queue->first;
     *(previous ? &previous->next : &queue->first) = item;
     *(item->next ? &item->next->previous : &queue->last) = item;
-    if (!is_piece(item))
-        queue->last_message = item;
+    if (item->lane != PASSABLE)
+        queue->last_not_passable = item;
     count_in(self, outbox, queue, item, 1);
 }
 
@@ -114,10 +114,11 @@ bool queue_outlet(void *datapath, Outlet *outlet) {
     return link;
 }
 
-static Item *new_message(u64 generation, Frame head, Frame rest, size_t charged_bytes) {
+static Item *new_message(u64 generation, Frame head, Frame rest, size_t charged_bytes, Lane lane) {
     Item *item = new_item(0, head.length + rest.length);
     item->generation = generation;
     item->charged_bytes = charged_bytes;
+    item->lane = lane;
     memcpy((u8 *)item->body.bytes, head.bytes, head.length);
     if (rest.length)
         memcpy((u8 *)item->body.bytes + head.length, rest.bytes, rest.length);
@@ -127,20 +128,22 @@ static Item *new_message(u64 generation, Frame head, Frame rest, size_t charged_
 /* Returns the deployment in whose queue a generation has messages, or 0. */
 static i64 deployment_with_messages(Outbox *outbox, u64 generation) {
     FOR_EACH(DeploymentQueue, queue, outbox->queues)
-        for (Item *item = queue->deployment ? queue->last_message : NULL; item; item = item->previous)
+        for (Item *item = queue->deployment ? queue->last : NULL; item; item = item->previous)
             if (item->generation == generation)
                 return queue->deployment;
     return 0;
 }
 
-void queue_message(Datapath *self, Link *link, i64 deployment, u64 generation, Frame frame, size_t charged_bytes) {
+void queue_message(Datapath *self, Link *link, i64 deployment, u64 generation, Frame frame, size_t charged_bytes,
+                   Lane lane) {
     if (!deployment && generation)
         deployment = deployment_with_messages(&link->outbox, generation);
     DeploymentQueue *queue = open_queue(self, link, deployment, find_sender(self, generation));
-    insert(self, &link->outbox, queue, queue->last, new_message(generation, frame, (Frame){0}, charged_bytes));
+    Item *previous = lane == EXPRESS && queue->packet_bytes >= PASSED_FROM_BYTES ? queue->last_not_passable : queue->last;
+    insert(self, &link->outbox, queue, previous, new_message(generation, frame, (Frame){0}, charged_bytes, lane));
 }
 
-/* Writes and receipts pass packets, which are on other edges, but no message of their deployment or of none.
+/* Steady writes and receipts pass even a short queue, but no ordinary message of their deployment or of none.
  * Returns false, and queues nothing, if no message is in the way. */
 bool queue_behind_messages(Datapath *self, Link *link, u64 generation, Frame head, Frame rest) {
     Outbox *outbox = &link->outbox;
@@ -149,10 +152,10 @@ bool queue_behind_messages(Datapath *self, Link *link, u64 generation, Frame hea
     Sender *sender = find_sender(self, generation);
     i64 deployment = sender ? sender->deployment : 0;
     DeploymentQueue *queue = find_queue(outbox, deployment);
-    if (!(queue && queue->last_message) && !find_queue(outbox, 0)->last_message)
+    if (!(queue && queue->last_not_passable) && !find_queue(outbox, 0)->last_not_passable)
         return false;
     queue = open_queue(self, link, deployment, sender);
-    insert(self, outbox, queue, queue->last_message, new_message(generation, head, rest, 0));
+    insert(self, outbox, queue, queue->last_not_passable, new_message(generation, head, rest, 0, EXPRESS));
     return true;
 }
 
@@ -161,8 +164,8 @@ bool queue_behind_messages(Datapath *self, Link *link, u64 generation, Frame hea
 static Item *take_out(Datapath *self, Outbox *outbox, DeploymentQueue *queue, Item *item) {
     *(item->previous ? &item->previous->next : &queue->first) = item->next;
     *(item->next ? &item->next->previous : &queue->last) = item->previous;
-    if (item == queue->last_message) /* A message leaves only from the front. */
-        queue->last_message = NULL;
+    if (item == queue->last_not_passable) /* A message leaves only from the front. */
+        queue->last_not_passable = NULL;
     count_in(self, outbox, queue, item, -1);
     return item;
 }

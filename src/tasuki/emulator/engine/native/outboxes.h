@@ -7,12 +7,15 @@ enum { SHARE_PARTS = 2 };
 /* A little longer than tasuki.emulator.node.capacity leaves between two looks. */
 static const double LOOK_EVERY_S = 0.085;
 
+typedef enum { PASSABLE, ORDINARY, EXPRESS } Lane;
+
 /* A piece, or else a message as its whole frame, which has no origins. Its bytes follow it in memory. */
 typedef struct Item {
     struct Item *next, *previous;
     Frame origins, body;
     u64 generation;       /* a message's, or 0 */
     size_t charged_bytes; /* the credit that it waits for */
+    Lane lane;
 } Item;
 
 static inline bool is_piece(Item *item) {
@@ -22,7 +25,7 @@ static inline bool is_piece(Item *item) {
 /* One deployment's. A deployment is known by a number, which is 0 for none. */
 typedef struct {
     i64 deployment;
-    Item *first, *last, *last_message;
+    Item *first, *last, *last_not_passable;
     size_t size_bytes, packet_bytes;
     double share[SHARE_PARTS], owed_bytes[SHARE_PARTS];
     u64 turn;

@@ -14,6 +14,7 @@ from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, Loop
 
 MOST_HELD_BYTES = 256 << 20
 """For one deployment. See `has_room`."""
+_LONGEST_TURN_BYTES = 8 * TURN_BYTES
 MOST_DEFERRED_S = 30.0
 """An entry drops its deferred packets if it has not caught up in this much of all segments' run time.
 
@@ -36,6 +37,7 @@ class Holds:
         """Set when some deployment's packets come to a hold that is nearly full."""
         self.deferring: dict[Vertex, float] = {}
         self._ahead: dict[Vertex, int] = {}  # See `has_caught_up`.
+        self._added_bytes: dict[Vertex, int] = {}  # To a hold that is being released, since its last turn.
         self._loop, self._books, self._rules, self._buffer = loop, books, rules, buffer
         self._sort_output = sort_output
 
@@ -44,6 +46,8 @@ class Holds:
         if has_room(size_bytes, deployment, self.size_bytes, MOST_HELD_BYTES):
             self.note(vertex, size_bytes)
             vertex.held += batch.pieces(self._loop, LARGEST_PIECE_BYTES)
+            if vertex in self._added_bytes:
+                self._added_bytes[vertex] += size_bytes
             self.is_filling |= deployment in self.nearly_full()
         else:
             self._books.count_out(vertex.tag, "hold_overflow", batch.packets)
@@ -65,15 +69,21 @@ class Holds:
     def retire(self, vertex: Vertex) -> None:
         self.deferring.pop(vertex, None)
         self._ahead.pop(vertex, None)
+        self._added_bytes.pop(vertex, None)
 
     def release(self, vertex: Vertex) -> None:
-        """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken."""
+        """Lets one turn's worth of held packets go. The hold ends with the last, so none is overtaken.
+
+        A turn also makes up for what has come since the last. To hold a packet is cheaper than to run it, so
+        the backlogs of all the links ahead would otherwise pour into this one hold.
+        """
         held, turn_bytes = vertex.held, 0
+        enough_bytes = min(TURN_BYTES + self._added_bytes.pop(vertex, 0), _LONGEST_TURN_BYTES)
         if vertex.is_unsorted and vertex.duty is not Duty.BUFFER:
             self._sort(vertex)
         vertex.holding = False
         self._rules.open(vertex)
-        while held and turn_bytes < TURN_BYTES and not self._loop.has_deferred():
+        while held and turn_bytes < enough_bytes and not self._loop.has_deferred():
             turn_bytes += len(held[0].records)
             self._count_ahead(vertex, -held[0].packets)
             held.popleft().put_back(self._loop)
@@ -83,6 +93,8 @@ class Holds:
         while held and self._books.run_s - self.deferring.get(vertex, math.inf) > MOST_DEFERRED_S:
             self.note(vertex, -len(held[-1].records))
             self._books.count_out(vertex.tag, "hold_overflow", held.pop().packets)
+        if held:
+            self._added_bytes[vertex] = 0
         if held or vertex in self.deferring:
             self._set_holding(vertex)
 
