@@ -17,6 +17,8 @@ from pathlib import Path
 
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
+# A busy node goes up to 8 ahead of an idle one: see emulator/engine/native/weight.c.
+_HOSTS_AHEAD_BY = 11
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 # One core in this many is kept from the nodes, up to the most that a control plane can use.
 _CORES_FOR_EACH_KEPT, _MOST_KEPT_CORES = 12, 4
@@ -46,7 +48,7 @@ def become_host() -> None:
     It goes a little ahead of them, since the fabric cannot count what a host has no time to read.
     """
     with contextlib.suppress(PermissionError):
-        os.nice(-_NODES_BEHIND_BY)
+        os.nice(-_HOSTS_AHEAD_BY)
     os.sched_setaffinity(0, cores_for_nodes(os.sched_getaffinity(0)))
 
 

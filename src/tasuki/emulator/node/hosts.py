@@ -37,7 +37,8 @@ from tasuki.wire.keyring import edition_of
 from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
 from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
-_LULL_S, _FIRST_LOOK_S = 1.0, 0.21
+# Until the first look a port takes no trains, and its datagrams cost ten times as much.
+_LULL_S, _FIRST_LOOK_S = 1.0, 1.1 * STEP_S
 # Notices come when cores are short. An endpoint with nothing to limit must not spend more of them on that.
 _UNINVOLVED_REST_S = 0.4
 # Counts are collected a little more often than this while packets flow.

@@ -6,6 +6,7 @@
  *   sending.c    what goes over a link, and when
  *   outboxes.h   what waits for a link
  *   shared_rings.h  memory that carries a link's packets within a machine
+ *   weight.c     the node's share of a machine that is short of cores
  *   hosts.c      datagrams from and to hosts: batching and policing
  *   streams.h    register writes, receipts and gates, while they are steady
  *
@@ -201,6 +202,14 @@ PyObject *add_relay(Datapath *, PyObject *arguments);
 PyObject *remove_relays(Datapath *, PyObject *arguments);
 PyObject *offload_holder(Datapath *, PyObject *arguments);
 PyObject *reclaim_holder(Datapath *, PyObject *arguments);
+
+/* weight.c. Only the datapath's thread calls these. */
+typedef struct {
+    int usual_niceness, steps; /* It is `steps` ahead of its usual niceness. */
+    double measured_at, cpu_s;
+} Weight;
+Weight usual_weight(void);
+void follow_cpu_use(Weight *, double now);
 
 /* hosts.c */
 size_t read_hosts(Datapath *, int socket, size_t enough);
