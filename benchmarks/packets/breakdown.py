@@ -8,6 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from prometheus_client.parser import text_string_to_metric_families
+
 from benchmarks.main_job.summary import quantile
 from tasuki.client import Client
 
@@ -87,6 +89,18 @@ def describe_phases(client: Client, deployments: Iterable[str]) -> Iterator[str]
     if edits:
         spreads = (f"{phase} {_spread([1000 * edit[phase] for edit in edits], 0)}" for phase in edits[0])
         yield f"{len(edits)} edits of tables, ms p50/p90/last: {', '.join(spreads)}"
+
+
+def describe_slow_path(client: Client) -> str:
+    """What has gone through the nodes' Python since they started, and the generations that were laid."""
+    counts = (
+        f"{''.join(sample.labels.values()) or sample.name.removeprefix('tasuki_')} {sample.value:,.0f}"
+        for family in text_string_to_metric_families(client.metrics())
+        if family.name.startswith(("tasuki_slow_path", "tasuki_generations"))
+        for sample in family.samples
+        if sample.value and not sample.name.endswith("_created")
+    )
+    return f"through Python, and generations: {', '.join(counts)}"
 
 
 def describe_departures(left_s: Sequence[float]) -> str:

@@ -210,7 +210,7 @@ def hold(
         future.result()
     outcomes = [outcome for future in editing for outcome in future.result()]
     return [
-        *(watching.result() if watching else ()),
+        *((*watching.result(), breakdown.describe_slow_path(exercise.client)) if watching else ()),
         *breakdown.describe_phases(exercise.client, by_deployment),
         *describe_edits(exercise, outcomes),
         *([f"drain: {draining.result()}"] if draining else ()),
