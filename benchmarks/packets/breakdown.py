@@ -16,6 +16,7 @@ from tasuki.client import Client
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 _LEAST_SHOWN_CORES = 0.05
 _NODES = ("switch", "endpoint")
+_NODES_THREADS = ("switch datapath", "endpoint datapath", "nodes' Python")
 
 
 class Spent(NamedTuple):
@@ -72,17 +73,23 @@ def _threads(pid: int, role: str, known: Mapping[int, str]) -> Iterator[tuple[st
 def describe_threads(title: str, before: Sample, after: Sample) -> str:
     """For each kind of thread: the cores that computed, those in the kernel, and the threads awaiting one."""
     window_s, sums = after.at_s - before.at_s, defaultdict[str, Counter[int]](Counter)
+    busiest: list[tuple[float, float, str]] = []
     for thread, (kind, *now_s) in after.threads.items():
         _, *then_s = before.threads.get(thread, (kind, 0, 0, 0))
         for column, (now, then) in enumerate(zip(now_s, then_s, strict=True)):
             sums[kind][column] += (now - then) / window_s
+        busiest.append(
+            ((sum(now_s[:2]) - sum(then_s[:2])) / window_s, (now_s[2] - then_s[2]) / window_s, kind)
+        )
     shown = [
         f"{kind} {cores[0]:.1f}/{cores[1]:.1f}/{cores[2]:.1f}"
         for kind, cores in sorted(sums.items())
         if cores.total() >= _LEAST_SHOWN_CORES
     ]
+    hottest = sorted((each for each in busiest if each[2] in _NODES_THREADS), reverse=True)[:3]
+    top = "busiest " + " ".join(f"{ran:.2f}+{queued:.2f}" for ran, queued, _ in hottest)
     disk, stolen = (after.disk_s - before.disk_s) / window_s, (after.stolen_s - before.stolen_s) / window_s
-    return f"{title}, user/kernel/queued: {', '.join(shown)}; disk {disk:.0%}, stolen {stolen:.1f}"
+    return f"{title}, user/kernel/queued: {', '.join(shown)}; disk {disk:.0%}, stolen {stolen:.1f}; {top}"
 
 
 def describe_phases(client: Client, deployments: Iterable[str]) -> Iterator[str]:

@@ -232,8 +232,11 @@ def describe_edits(exercise: Exercise, outcomes: list[EditOutcome]) -> list[str]
 
 def describe(account: Account) -> list[str]:
     report, total = account.report, account.report.total
+    lost = Counter({name: tally.lost(account.drops.get(name, {})) for name, tally in report.tallies.items()})
+    losers = [f"{name} {n:,} of {report.tallies[name].sent:,}" for name, n in lost.most_common(4) if n]
     return [
         *report.examples[:4],
+        *([f"most lost: {', '.join(losers)}"] if losers else ()),
         f"offered {report.offered_pps:,.0f} pps, sent {report.achieved_pps:,.0f} pps,"
         f" {report.seconds:.0f} s, mean {total.sent_bytes / total.sent:.0f} bytes,"
         f" delay p50 {report.latency_ms(0.5):.1f} ms"
