@@ -1,7 +1,7 @@
 """Chooses the switches that begin to drain, to be reprogrammed or for maintenance.
 
-A switch is claimed only together with new routes for every deployment that crosses it, and only if the new
-routes do no harm.
+A switch is claimed only if every deployment that crosses it can ride its outage out, or gets new routes that
+do no harm.
 """
 
 import enum
@@ -12,7 +12,7 @@ from functools import partial
 
 from tasuki.fabric import Reason
 from tasuki.forwarding import LoadedSegment, NodeReport
-from tasuki.rollout.draining import patience, rehearsal
+from tasuki.rollout.draining import boarding, patience, rehearsal
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
 from tasuki.rollout.draining.necessities import needs_by_switch
@@ -92,7 +92,7 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         # that moment is.
         needing_drops = state.may_drop().intersection(situation.memory.drains)
         to_drain = [switch for switch in to_drain if switch not in needing_drops]
-    to_drain = _first_portion(situation, _least_decided(situation, to_drain))
+    to_drain = yield from _first_portion(situation, _least_decided(situation, to_drain))
     if to_drain and lent_releases(situation):
         # Detours for maintenance last long, so they must not start from borrowed room. The room is soon given
         # back.
@@ -132,20 +132,21 @@ def claim(situation: Situation, claims: Claims = Claims.ALL) -> Procedure[Situat
         if not (to_restart := restarts.to_claim(situation)):
             return (yield from _collect(situation, claims))
         to_load = _due(situation, to_restart)
-    return (yield from _claim_harmless(situation, _first_portion(situation, to_load), claims))
+    to_load = yield from _first_portion(situation, to_load)
+    return (yield from _claim_harmless(situation, to_load, claims))
 
 
-def _first_portion(situation: Situation, switches: list[str]) -> list[str]:
+def _first_portion(situation: Situation, switches: list[str]) -> Procedure[list[str]]:
     """Keep as many switches as one step may claim. The first goes however many deployments cross it.
 
     The detours round a switch that no tenant waits for are paced. If they are too many to go together, they
     are left to the drain's plan, while that lays them ahead of the claim.
     """
     state, turns = situation.state, pace.free_turns(situation) if switches else 0
-    plan = situation.memory.drain_plan
+    plan, riders = situation.memory.drain_plan, (yield from boarding.riders(situation, switches))
     portion, detouring = [], set[str]()
     for switch in switches:
-        added = {each.id for each in deployments_crossing(state, [switch])} - detouring
+        added = {each.id for each in deployments_crossing(state, [switch], riders)} - detouring
         fits, is_first = len(detouring) + len(added) <= MOST_DETOURS_IN_A_CLAIM, not detouring
         if turns < len(detouring) + len(added) and not _is_awaited_by_a_tenant(state, switch):
             fits, is_first = False, is_first and turns > 0 and added.isdisjoint(plan.to_detour)
@@ -279,13 +280,13 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     maintained = situation.state.under_maintenance()
     for switch in switches:
         yield ForSlice()
-        unmet = [need for need in needs.get(switch, ()) if need.one_of - away == {switch}]
+        unmet = [need for need in needs.get(switch, ()) if need.is_unmet_without(switch, away)]
         if not unmet:
             chosen.append(switch)
             away.add(switch)
             if situation.up(switch) and switch not in maintained:
                 returning.add(switch)
-        elif any(returning.isdisjoint(need.one_of) for need in unmet):
+        elif any(returning.isdisjoint(need.switches) for need in unmet):
             mark_blocked(situation, switch, tuple(need.reason for need in unmet))
     if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
         chosen = yield from _with_detours_at_hand(situation, chosen)
@@ -309,11 +310,12 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
     """
     state, orders = situation.state, situation.memory.orders
     waves = [kept for wave in orders.waves if (kept := [switch for switch in wave if switch in switches])]
-    detouring = {each.id for wave in waves for each in deployments_crossing(state, wave)}
+    riders = yield from boarding.riders(situation, switches)
+    detouring = {each.id for wave in waves for each in deployments_crossing(state, wave, riders)}
     waiting, new_wave = set(), []
     for switch in sorted(set(switches).difference(*waves)):
         yield ForSlice()
-        crossing = {each.id for each in deployments_crossing(state, [switch])}
+        crossing = {each.id for each in deployments_crossing(state, [switch], riders)}
         if not crossing.isdisjoint(detouring):
             waiting.add(switch)
         elif crossing:
@@ -323,7 +325,7 @@ def _with_detours_at_hand(situation: Situation, switches: list[str]) -> Procedur
         trial = situation.draft()
         for switch in wave:
             trial.transition(switch, Cause.CLAIMED)
-        if (yield from Router.order(trial, deployments_crossing(trial.state, wave))):
+        if (yield from Router.order(trial, deployments_crossing(trial.state, wave, riders))):
             orders.waves.append(wave)
             waiting.update(wave)
     return [switch for switch in switches if switch not in waiting]
