@@ -94,12 +94,10 @@ def describe_threads(title: str, before: Sample, after: Sample) -> str:
 
 def describe_phases(client: Client, deployments: Iterable[str]) -> Iterator[str]:
     """The phases of the edits that reprogrammed a switch, as the leader recorded them."""
-    edits = [
-        version.phases_s
-        for name in deployments
-        for version in client.versions(name)
-        if version.number > 1 and "flip" in version.phases_s and version.phases_s["reprogram"]
-    ]
+    edits = []
+    for name in deployments:
+        loaded = {each.version for each in client.rollouts(name) if each.version > 1 and each.waves}
+        edits += (each.phases_s for each in client.versions(name) if each.number in loaded and each.live_s)
     if edits:
         spreads = (f"{phase} {_spread([1000 * edit[phase] for edit in edits], 0)}" for phase in edits[0])
         yield f"{len(edits)} edits of tables, ms p50/p90/last: {', '.join(spreads)}"

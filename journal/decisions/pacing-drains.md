@@ -39,3 +39,5 @@ While the fabric is busy they get a quarter of both: one searcher, and 0.75 gene
 | No optional work under load | A fabric that is always busy would never get back the bytes and hops that edits cost. |
 | Searches that sleep while the machine is busy | Not built. Other programs on the machine would slow them too, and it does nothing for their rollouts, which cost more. |
 | **A quarter, by the same measured rate** | Chosen. |
+
+That was not enough in overload. A better split still flipped in the middle of it, which held a whole backlog and overflowed the hold. So no optional rollout begins within 10 s of a packet being shed.

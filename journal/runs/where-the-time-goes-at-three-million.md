@@ -2,3 +2,70 @@
 
 The question: with `kestrel` at the brief's 3 Mpps, through edits and a drain, what do the 32 cores do, and what does an edit wait for?
 Scaled runs have misled us twice, so each table needs all 32 cores of a machine that does nothing else.
+
+Each table is from `python -m benchmarks.packets.line_rate WORKLOAD --store etcd --pps 3000000 --seconds 45 --edits 15 --drain random --breakdown`, on 32 virtual EPYC cores with AVX2.
+The drain begins after 15 s. A *machine* here is a node's process, since all 1,620 share one computer.
+
+## The limits, and how they are counted
+
+| | limit | how |
+|---|---|---|
+| an edit of tables | 1.0 s | A switch takes that long to reprogram. Everything else could overlap it, or take milliseconds. |
+| the drain of 80 | 1.0 s | The copies on those switches need one reprogramming elsewhere, side by side. |
+| cores | 13 | Segments take 1.78 µs a packet alone on a core, or 5.3 cores. A bare C relay takes 47 ns a hop and 17.6 µs a wake-up, or 1.8 cores for 11.4 hops in batches of 40 ms. Endpoints, the generator, nodes' Python and the control plane add 5.8, as measured. |
+| a packet's delay | 20 ms | Half of the batch interval. |
+
+## Before the packet work
+
+Commit 9e182ba7, the best of three runs, in which the host stole under half a core. The other two lost 31% and 48%, with up to 2 and 17 cores stolen.
+
+| | measured | limit |
+|---|---|---|
+| lost | 25% | 0 |
+| cores | 29.0 | 13 |
+| an edit: typical; slowest of 14 | 6.5 s; 15.5 s | 1.0 s |
+| the drain: half of the switches out; 90%; the last | 12.0 s; 21.4 s; 22.4 s | 1.0 s |
+| delay: typical; slowest 1% | 185 ms; 24 s | 20 ms |
+
+| an edit's phase, ms | half | 90% | last |
+|---|---|---|---|
+| read | 246 | 449 | 484 |
+| split | 297 | 433 | 788 |
+| place | 226 | 955 | 1,877 |
+| drain | 0 | 0 | 110 |
+| reprogram | 1,000 | 2,477 | 2,566 |
+| install | 1,928 | 5,919 | 9,861 |
+| flip | 582 | 1,204 | 1,204 |
+
+| in the 15 s from the drain's start | cores computing | cores in the kernel: sending, receiving and waking | threads waiting for a core |
+|---|---|---|---|
+| switches' datapaths | 7.2 | 4.5 | 117 |
+| endpoints' datapaths | 0.5 | 1.8 | 25 |
+| nodes' Python | 7.1 | 1.3 | 85 |
+| loaders | 0.5 | 0.2 | 1.5 |
+| controllers and the leader | 1.6 | 0.2 | 1.0 |
+| generator and checker | 1.0 | 1.2 | 4.9 |
+
+Nothing waited for a disk: under 1% of the time. The leader's workers are not in this table, and took about two cores.
+
+**Why the last were last.** They waited for cores. Over 200 threads were ready to run at any moment, and the longest phase, installing routes, needs a turn of Python on some 45 nodes.
+The machine was already behind in the first 5 s, before any edit. From then on, backlogs went through Python and kept it behind. So the work was to give each node less to do when it is behind, and the leader was not the limit.
+
+## On the way
+
+Single runs, as the changes landed. The machines differed, so only the rows of one group compare.
+
+| code | machine | lost | cores | the slowest 1% of packets | what it showed |
+|---|---|---|---|---|---|
+| the interval from the rate, runs of one tag, paced drains | that of the first table, three runs in turn with it | 31%, 28%, 45% | 28 | 24 to 56 s | **No gain.** A cold start still collapsed, and nothing recovered. |
+| and shared rings, native outboxes, batching a surge at once | 6 cores stolen | 31% | 23.5 | 28 s | 34 million packets went through Python at gates, and 10 million in holds. |
+| the same, with sockets | the same | 41% | 25.3 | 34 s | |
+| and holders that stay native, no doubts of a neighbour that waits for a core, one loader | 5 to 9 cores stolen | 12% | 21.5 | 14 s | It recovers. With 11 stolen it lost 31%, nearly all of the four largest tenants. |
+| and riding out | none stolen, other work on the idle cores | 2.5% | 20.5 | 4.2 s | All but 391 packets were the largest tenant's. Its threads waited for a core as long as they ran. |
+| and a gentler limiter | none stolen, much other work | 6.4% | 18.4 | 7.1 s | |
+| and a higher priority for a node that is behind | the same | 1.8% | 19.1 | 3.5 s | |
+| or a priority that follows a node's share of a core | the same | 0.07% | 18.0 | 1.8 s | Chosen. |
+
+A wrong guess: that the batch interval, the largest gain in the prototypes, would show by itself. A saving shows only once a stall no longer feeds itself.
+
+Another: that any machine of 32 virtual cores is a fair judge. Most of those tried had 4 to 11 cores stolen by their hosts, so `--breakdown` now prints that figure.

@@ -2,9 +2,11 @@
 
 from dataclasses import replace
 
+from tasuki.forwarding import NodeReport
 from tasuki.place import place
 from tasuki.rollout import DEFAULT_POLICY, Release, occupancy
 from tasuki.rollout.background.shortening import mean_hops, release_at_rest, shortening
+from tasuki.rollout.view.traffic_meter import TrafficMeter
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 
@@ -40,6 +42,19 @@ def seconds_between_two_shortenings(pace_above_pps: float) -> float:
 
 def test_under_load_routes_are_still_shortened_but_less_often():
     assert seconds_between_two_shortenings(0) > 3 * seconds_between_two_shortenings(1e6)
+
+
+def test_routes_are_not_shortened_until_the_fabric_has_stopped_shedding():
+    cluster = Scenario(small_clos(racks=4), replace(DEFAULT_POLICY, shorten_after_s=8))
+    deploy_far_away(cluster, "a")
+    far = cluster.deployment("a").target
+    for _ in range(8):
+        meter = TrafficMeter()
+        meter.read(cluster.now_s, [NodeReport("boot", 1, counts={"a": {"fabric_overload": 1}})])
+        cluster.leader.situation().memory.traffic.shed_s = meter.shed_s
+        cluster.wait(4)
+    assert cluster.deployment("a").target == far
+    cluster.until(lambda: cluster.deployment("a").target != far)
 
 
 def test_copies_that_were_sent_far_away_come_back_and_then_stay():

@@ -252,6 +252,11 @@ class Client:
     def versions(self, name: str) -> list[api.Version]:
         return self._get(list[api.Version], "deployments", name, "versions")
 
+    def rollouts(self, name: str) -> list[api.Rollout]:
+        """Return the waves of switches of a deployment's latest versions, oldest first."""
+        request = Request("GET", _path("rollouts"), READ_TIMEOUT_S, query={"deployment": name})
+        return self._ask(list[api.Rollout], request)
+
     def version_before(self, name: str, number: int) -> int:
         """Return what an undo of a version restores: the last before it that served, or was a Write."""
         earlier = [each for each in self.versions(name) if each.number < number]

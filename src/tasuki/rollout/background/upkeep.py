@@ -42,6 +42,7 @@ _SPLITTERS_FOR_A_SEARCH = 16
 """The search for better splits takes one splitter in this many."""
 _SHARE_UNDER_LOAD = 0.25
 """While the fabric is busy, optional work gets this share of its splitters and of its budgets."""
+_CALM_AFTER_SHEDDING_S = 10.0
 
 
 _MENDED = "It is split again, since the compiler has been mended."
@@ -405,7 +406,7 @@ class Upkeep:
         if old.chain.limits_frames(mtu_bytes) and not new.limits_frames(mtu_bytes):
             why = f"Another split takes frames of {new.tenant_mtu_bytes(mtu_bytes)} bytes."
         if why and (old.build.is_outdated or not crowding.undoes_carving(self._now(), old.chain, new)):
-            yield from self._yield_to_edits()
+            yield from self._stand_back()
             move = Move(old, self._now().switches_to_avoid())
             try:
                 outcome = yield from self._rearrange(deployment, move, why, compiled, may_wait=False)
@@ -415,12 +416,15 @@ class Upkeep:
                 per_s = situation.policy.improving_generations_per_s
                 self._pay(self._improving_budget, _cost(outcome, deployment.id), per_s)
 
-    def _yield_to_edits(self) -> Procedure[None]:
+    def _stand_back(self) -> Procedure[None]:
         deadline_s = self._now().now_s + self._now().policy.stalled_after_s
-        yield from until(lambda: self._now().now_s > deadline_s or not self._are_edits_crowding())
+        yield from until(lambda: self._now().now_s > deadline_s or not self._must_stand_back())
 
-    def _are_edits_crowding(self) -> bool:
+    def _must_stand_back(self) -> bool:
+        """Say whether edits crowd, or packets are being shed. A flip would hold a backlog, and add to it."""
         situation = self._now()
+        if 0 <= situation.now_s - situation.memory.traffic.shed_s < _CALM_AFTER_SHEDDING_S:
+            return True
         acknowledged = sum(map(situation.state.awaits_flip, situation.state.deployments.values()))
         return self._admission.admitting + acknowledged >= situation.policy.edits_before_upkeep_yields
 
@@ -451,7 +455,7 @@ class Upkeep:
     def _may_compact(self, situation: Situation) -> bool:
         if self._moving or situation.state.maintenance or not crowding.lacks_idle_switches(situation):
             return False
-        return self._compacting_budget.allows(situation.now_s) and not self._are_edits_crowding()
+        return self._compacting_budget.allows(situation.now_s) and not self._must_stand_back()
 
     def _compact(self, sparse: Sparse) -> Procedure[None]:
         if state := (yield from self._compaction.vacate(sparse)):
@@ -464,7 +468,7 @@ class Upkeep:
         if self._moving or not self._shortening_budget.allows(situation.now_s):
             return None
         name = self._shortening.next_due(situation)
-        return name if name and not self._are_edits_crowding() else None
+        return name if name and not self._must_stand_back() else None
 
     def _shorten(self, name: str) -> Procedure[None]:
         """Try once to shorten a deployment's routes. If the gate rejects it, other work comes first."""
