@@ -140,6 +140,7 @@ One that is *superseded in part* says at its top by what.
 - [When a node wakes up](decisions/batching.md)
 - [The batch interval follows the packet rate](decisions/batch-interval.md)
 - [Shared rings, and runs of one tag](decisions/shared-rings.md)
+- [A node's weight follows the time that it takes](decisions/weighing-nodes.md)
 - [Taking Python off the packet's path](decisions/datapath.md)
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)

@@ -12,6 +12,7 @@ from pathlib import Path
 import uvloop
 
 from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
+from tasuki.emulator.engine import weigh_by_cpu_use
 from tasuki.emulator.hangs import dying_if_hung
 from tasuki.emulator.loader import Loader, own_loader
 from tasuki.emulator.node import FENCE_S
@@ -137,6 +138,7 @@ async def _serve_for_ever(
     disk: Path | None = None,
     new_device: Callable[..., Device] = Device,
 ) -> None:
+    weigh_by_cpu_use()
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     async with serving(
         name,

@@ -31,6 +31,7 @@ from tasuki.emulator.engine._native import (
     sift_packets,
     take_from_ring,
     touch_ring,
+    weigh_by_cpu_use,
 )
 from tasuki.emulator.engine.cells import Cells
 from tasuki.emulator.engine.datagrams import (
@@ -88,4 +89,5 @@ __all__ = [
     "take_from_ring",
     "touch_ring",
     "translate",
+    "weigh_by_cpu_use",
 ]

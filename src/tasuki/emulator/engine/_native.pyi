@@ -251,6 +251,9 @@ def readdress_batch(
 ) -> tuple[bytes, bytes]: ...
 def receive_datagrams(socket: int, most: int, /) -> tuple[bytes, int]: ...
 def send_datagrams(sockets: bytes, header: bytes, records: bytes, /) -> int: ...
+def weigh_by_cpu_use() -> None:
+    """Lets the niceness of this process, which is one node, fall as it gets busy. See native/weight.c."""
+
 def count_ticks(most: int, /) -> None:
     """Counts each SIGVTALRM, and raises SIGALRM once more than `most` have come with no progress."""
 

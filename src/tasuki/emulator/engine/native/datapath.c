@@ -178,7 +178,6 @@ static void *run_thread(void *datapath) {
     pthread_setname_np(pthread_self(), "datapath");
     /* On waking it takes an idle core at once, but waits for a busy one, and its batch grows meanwhile. */
     pthread_setschedparam(pthread_self(), SCHED_BATCH, &(struct sched_param){0});
-    Weight weight = usual_weight();
     for (bool stopping = false; !stopping;) {
         struct epoll_event events[EVENTS_AT_ONCE];
         int count = epoll_wait(self->epoll, events, EVENTS_AT_ONCE, -1);
@@ -188,7 +187,7 @@ static void *run_thread(void *datapath) {
         }
         if (!(stopping = self->stopping))
             serve_round(self, events, count);
-        follow_cpu_use(&weight, self->now);
+        follow_cpu_use(self->now);
         give_lock(self);
     }
     return NULL;

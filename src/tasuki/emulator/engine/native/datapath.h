@@ -203,14 +203,6 @@ PyObject *remove_relays(Datapath *, PyObject *arguments);
 PyObject *offload_holder(Datapath *, PyObject *arguments);
 PyObject *reclaim_holder(Datapath *, PyObject *arguments);
 
-/* weight.c. Only the datapath's thread calls these. */
-typedef struct {
-    int usual_niceness, steps; /* It is `steps` ahead of its usual niceness. */
-    double measured_at, cpu_s;
-} Weight;
-Weight usual_weight(void);
-void follow_cpu_use(Weight *, double now);
-
 /* hosts.c */
 size_t read_hosts(Datapath *, int socket, size_t enough);
 void serve_intake(Datapath *, Intake *);

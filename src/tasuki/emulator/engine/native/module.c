@@ -285,6 +285,7 @@ static PyModuleDef definition = {
         {"build_index", build_index, METH_VARARGS, NULL},
         {"vector_bits", vector_bits, METH_NOARGS, NULL},
         {"limit_vectors", limit_vectors, METH_VARARGS, NULL},
+        {"weigh_by_cpu_use", weigh_by_cpu_use, METH_NOARGS, NULL},
         {"count_ticks", count_ticks, METH_VARARGS, NULL},
         {"fingerprint", fingerprint_of, METH_VARARGS, NULL},
         {"make_packets", make_packets, METH_VARARGS, NULL},

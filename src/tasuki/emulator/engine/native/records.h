@@ -210,6 +210,10 @@ PyObject *readdress_batch(PyObject *module, PyObject *arguments);
 PyObject *shed_excess_of_batch(PyObject *module, PyObject *arguments);
 PyObject *sort_batch_by_marks(PyObject *module, PyObject *arguments);
 
+/* weight.c */
+PyObject *weigh_by_cpu_use(PyObject *module, PyObject *nothing);
+void follow_cpu_use(double now); /* for a datapath's thread */
+
 /* traffic.c */
 PyObject *make_packets(PyObject *module, PyObject *arguments);
 PyObject *sift_packets(PyObject *module, PyObject *arguments);

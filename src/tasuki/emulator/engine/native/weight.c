@@ -1,12 +1,14 @@
-/* Gives a node weight with the scheduler in proportion to the processor time that its packets need.
+/* Gives a node weight with the scheduler in proportion to the processor time that it takes.
  *
  * With equal weights, a machine that is briefly short of cores still gives a light node all that it asks for. The whole
  * shortage then falls on the few heaviest nodes, whose queues overflow. With these weights all nodes fall a little behind.
  * Python's thread gets the same weight, since packets wait while it holds the lock.
  *
  * Like the priorities of tasuki.priorities, this needs the right to lower a niceness, and does nothing without it.
+ * See journal/decisions/weighing-nodes.md.
  */
-#include "datapath.h"
+#include "records.h"
+#include <math.h>
 #include <sys/resource.h>
 
 /* A node that takes `USUAL_CORES` or less keeps its niceness. Each step of niceness is worth a quarter more. The
@@ -14,26 +16,28 @@
 static const double WINDOW_S = 0.25, USUAL_CORES = 0.03, STEP_WEIGHT = 1.25;
 enum { MOST_STEPS = 8 };
 
-static double thread_cpu_s(void) {
+/* Only a process that is one node is weighed, so one thread uses these. It is `steps` ahead of its usual niceness. */
+static bool is_weighed;
+static int usual_niceness, steps;
+static double measured_at, measured_cpu_s;
+
+PyObject *weigh_by_cpu_use(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+    usual_niceness = getpriority(PRIO_PROCESS, 0);
+    is_weighed = true;
+    Py_RETURN_NONE;
+}
+
+void follow_cpu_use(double now) {
+    if (!is_weighed || now - measured_at < WINDOW_S)
+        return;
     struct timespec used;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-    return used.tv_sec + used.tv_nsec * 1e-9;
-}
-
-Weight usual_weight(void) {
-    return (Weight){.usual_niceness = getpriority(PRIO_PROCESS, 0)};
-}
-
-void follow_cpu_use(Weight *self, double now) {
-    const double window_s = now - self->measured_at, earlier_cpu_s = self->cpu_s;
-    if (window_s < WINDOW_S)
+    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+    const double cpu_s = used.tv_sec + used.tv_nsec * 1e-9, cores = (cpu_s - measured_cpu_s) / (now - measured_at);
+    const int due_steps = fmin(log(fmax(cores / USUAL_CORES, 1)) / log(STEP_WEIGHT), MOST_STEPS);
+    measured_at = now, measured_cpu_s = cpu_s;
+    if (due_steps == steps)
         return;
-    self->measured_at = now, self->cpu_s = thread_cpu_s();
-    const double cores = fmax((self->cpu_s - earlier_cpu_s) / window_s, USUAL_CORES);
-    const int steps = fmin(log(cores / USUAL_CORES) / log(STEP_WEIGHT), MOST_STEPS);
-    if (steps == self->steps)
-        return;
-    self->steps = steps;
-    setpriority(PRIO_PROCESS, gettid(), self->usual_niceness - steps);
-    setpriority(PRIO_PROCESS, getpid(), self->usual_niceness - steps);
+    steps = due_steps;
+    setpriority(PRIO_PROCESS, gettid(), usual_niceness - steps);
+    setpriority(PRIO_PROCESS, getpid(), usual_niceness - steps);
 }
