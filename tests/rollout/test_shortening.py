@@ -51,7 +51,7 @@ def test_routes_are_not_shortened_until_the_fabric_has_stopped_shedding():
     for _ in range(8):
         meter = TrafficMeter()
         meter.read(cluster.now_s, [NodeReport("boot", 1, counts={"a": {"fabric_overload": 1}})])
-        cluster.leader.situation().memory.traffic.shed_s = meter.shed_s
+        cluster.leader.reconciler.situation().memory.traffic.shed_s = meter.shed_s
         cluster.wait(4)
     assert cluster.deployment("a").target == far
     cluster.until(lambda: cluster.deployment("a").target != far)
