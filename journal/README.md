@@ -140,6 +140,7 @@ One that is *superseded in part* says at its top by what.
 - [When a node wakes up](decisions/batching.md)
 - [The batch interval follows the packet rate](decisions/batch-interval.md)
 - [Shared rings, and runs of one tag](decisions/shared-rings.md)
+- [A node's weight follows the time that it takes](decisions/weighing-nodes.md)
 - [Taking Python off the packet's path](decisions/datapath.md)
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
@@ -218,6 +219,7 @@ One that is *superseded in part* says at its top by what.
 - [Kestrel after the registers' protocol was replaced](runs/kestrel-after-the-new-register-protocol.md)
 - [Kestrel under its real load](runs/line-rate.md)
 - [Three million packets a second](runs/three-million-packets.md)
+- [Where the time goes at three million packets a second](runs/where-the-time-goes-at-three-million.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
 - [Tightening the checks that `waiting` had loosened](runs/tightening-the-checks-of-waiting.md)

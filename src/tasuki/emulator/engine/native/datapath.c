@@ -187,6 +187,7 @@ static void *run_thread(void *datapath) {
         }
         if (!(stopping = self->stopping))
             serve_round(self, events, count);
+        follow_cpu_use(self->now);
         give_lock(self);
     }
     return NULL;
