@@ -34,7 +34,7 @@ with a leader that costs nothing.
 | | takes off the thread | why, or why not |
 |---|---|---|
 | Owners that take requests, programs, rows and admission | 8 to 18%, less what their mirrors cost | Most of admission is the gate, which stays. A status needs the counts, and a write needs each host's progress. So every owner needs a mirror of the state and of the reports, and a place in each step, since no node may hear of a release before its writer has. Not built. |
-| Owners that take generations too | most of it | The only way to 30 edits a second. [Its design](#owners-when-they-take-generations) is below. |
+| Owners that take generations too | most of it | The only way to 30 edits a second. [Its design](owners-of-deployments.md) is not built. |
 | The whole term in a process: fence, log and blobs | 13 to 19% | The heartbeat would no longer show that the leader lives. The store's room and the blobs in use would have to be mirrored. |
 | **etcd's client in a relay process** | about two thirds of that | The fence, the heartbeat and the log stay where they are. A lost relay is an unknown outcome, which the fence was built for. |
 
@@ -78,16 +78,25 @@ Its worst edit beside the first version took 4.0 s, and now takes 1.0 s. That se
 The last two were not measured apart. Routes that give the switch a part in a register are never left out: the leader takes a node that is past a generation's revision, and lacks
 its cells, to have lost them. So a large table in a segment with a register still holds up its switch. So does opening five million rows in the leader, for up to 0.4 s at a time, when a dictionary grows.
 
-## Owners, when they take generations
+## The collector, and walks in the shell
 
-- **What moves.** An owner has whole deployments: their requests, rows, generations, custody and counts. The allocator keeps sums, tags, VNIs and each switch's state.
-- **Who writes what.** Only the allocator writes to the store. An owner sends a claim with its encoded records, and may tell nodes and clients only once the allocator says that they are durable.
-- **The fence.** Each owner has an *incarnation*, which the allocator raises in the log before it gives the share to another process. It refuses a claim of any earlier
-  incarnation, and controllers refuse such an owner's configs, as nodes refuse an earlier epoch. A read confirms the incarnation, as it confirms the term today.
-  So a paused owner that returns can change nothing and show nothing, and its successor loads its share from the log.
-- **One address.** The orchestrator reads a request's head, and passes the connection's bytes to the owner of the deployment that it names. TLS and an operator's
-  connection, which names many deployments, rule out handing the socket over.
-- **Small clusters** have one owner, in the allocator's process.
+Among 200 tenants on 224 switches, on four cores.
+
+| change | measure | before | after |
+|---|---|---|---|
+| Young objects are scanned only as samples, while scans find no cycles (`control/collecting.py`) | the collector's share in a stream; in a burst | 8.0%; 7.8% | 0.8%; 0.8% |
+| A sweep of blobs asks an index, and no longer searches all bases for each blob | one sweep among 6,000 versions, every 3 s, without a cluster | 50 ms | 13 ms |
+| Reports that arrive together share one read, and one `stat` of the keyring | not measured alone; the `stat` was 1.1% on `kestrel` | | |
+
+With young collections off, a full collection every 5 s through 200 first deployments and a stream of edits found no unreachable object at all after the start.
+Errors and streams may still make cycles, so the samples stay. A cycle that outlived 50 ms always had to wait for a full collection.
+
+## Not built
+
+- **Configs derived by the controllers.** They are 5 to 13% of the thread. But each of 17 controllers would decode every routing that touches its nodes, on a machine whose cores are the next limit.
+- **One process that derives all configs.** It would gain perhaps 8%, and put a process and a decoding on the way of every flip. Owners derive their own shares anyway.
+- **Workers at a lower priority than the leader.** On four full cores the leader waits for a core nearly as long as it works, often behind a process that its write has just woken.
+  With placers and routers four steps nicer it still waited 9.7 s for 11.8 s of work. Other load spoilt the runs to compare that with.
 
 ## Wrong guesses
 
