@@ -1,4 +1,4 @@
-"""What the store's client costs the leader's thread, with and without a relay.
+"""What the store's client costs the leader's thread, with and without a proxy.
 
 python -m benchmarks.control.store_thread
 
@@ -48,15 +48,15 @@ async def keep_busy() -> None:
         await asyncio.sleep(0)
 
 
-async def measure(url: str, relay_name: str | None) -> None:
-    async with open_store(url, relay_name=relay_name) as store:
+async def measure(url: str, proxy_name: str | None) -> None:
+    async with open_store(url, proxy_name=proxy_name) as store:
         term = await campaign(store, "leader", "127.0.0.1:1")
         for name, call in calls_on(term).items():
             thread_ms, idle_ms = await time_ms(call, 200)
             busy = asyncio.create_task(keep_busy())
             _, busy_ms = await time_ms(call, 10)
             busy.cancel()
-            how = "relayed" if relay_name else "direct"
+            how = "proxied" if proxy_name else "direct"
             print(f"{how}, {name}: thread {thread_ms:.2f} ms; idle {idle_ms:.1f} ms; busy {busy_ms:.0f} ms")
         await term.resign()
 
@@ -67,8 +67,8 @@ def main() -> None:
         members_file(Path(scratch)) as file,
         running_members(file) as cluster,
     ):
-        for relay_name in (None, "relay") * 2:
-            uvloop.run(measure(cluster.store_url(), relay_name))
+        for proxy_name in (None, "proxy") * 2:
+            uvloop.run(measure(cluster.store_url(), proxy_name))
 
 
 if __name__ == "__main__":

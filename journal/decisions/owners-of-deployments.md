@@ -17,7 +17,7 @@ work off by function ends near 100 ms. The rest has to be divided by deployment.
 | counts | 3% | 4% | 9% | 6% |
 | **the allocator:** the gate, tags and placers' mirrors | 11% | 6% | 6% | 6% |
 | claims and switches | 1% | 6% | 4% | 2% |
-| the store (on `kestrel`, before the relay) | 15% | 14% | 8% | 5% |
+| the store (on `kestrel`, before the proxy) | 15% | 14% | 8% | 5% |
 | **both:** steps, drafts and the event loop | 18% | 26% | 21% | 14% |
 | the collector (on `kestrel`, before it sampled) | 6% | 7% | 1% | 1% |
 
@@ -74,5 +74,5 @@ The allocator must not be that front: HTTP alone was 7% of a burst. Lists and me
 ## What is in place
 
 - Admission is one procedure whose slow steps are jobs, so it can move as it is. Only `Candidates.accept` becomes a proposal.
-- The relay shows the pattern for a helper that is killed or paused, and `child_processes.py` tells a hung one from a starved one.
+- The proxy shows the pattern for a helper that is killed or paused, and `child_processes.py` tells a hung one from a starved one.
 - A controller already writes one deployment's routes later than another's, while a large bank is prepared.

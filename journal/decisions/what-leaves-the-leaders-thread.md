@@ -36,11 +36,11 @@ with a leader that costs nothing.
 | Owners that take requests, programs, rows and admission | 8 to 18%, less what their mirrors cost | Most of admission is the gate, which stays. A status needs the counts, and a write needs each host's progress. So every owner needs a mirror of the state and of the reports, and a place in each step, since no node may hear of a release before its writer has. Not built. |
 | Owners that take generations too | most of it | The only way to 30 edits a second. [Its design](owners-of-deployments.md) is not built. |
 | The whole term in a process: fence, log and blobs | 13 to 19% | The heartbeat would no longer show that the leader lives. The store's room and the blobs in use would have to be mirrored. |
-| **etcd's client in a relay process** | about two thirds of that | The fence, the heartbeat and the log stay where they are. A lost relay is an unknown outcome, which the fence was built for. |
+| **etcd's client in a proxy process** | about two thirds of that | The fence, the heartbeat and the log stay where they are. A lost proxy is an unknown outcome, which the fence was built for. |
 
 So the thread is first divided by function, into helpers that keep nothing. Killing or pausing one costs time, and moves no invariant.
 
-## The relay
+## The proxy
 
 `python -m benchmarks.control.store_thread`, three members with TLS, two runs. The busy loop works in slices of 25 ms.
 
@@ -50,10 +50,10 @@ So the thread is first divided by function, into helpers that keep nothing. Kill
 | a commit | 1.3, now 0.5 | 3.1, now 4.0 | 134, now 133 |
 | an edit's blobs | 6.5, now 2.2 | 14, now 17 | 495, now 415 |
 
-In the bursts the client's share of the samples fell from 19% to 11%. What is left is mostly the wait behind the relay that a write wakes, on four full cores.
-The price is 1 ms on each call of an idle leader, and one more process for each orchestrator. A cluster on SQLite has no relay.
+In the bursts the client's share of the samples fell from 19% to 11%. What is left is mostly the wait behind the proxy that a write wakes, on four full cores.
+The price is 1 ms on each call of an idle leader, and one more process for each orchestrator. A cluster on SQLite has no proxy.
 
-A relay that stands still is told from a starved one as a worker is: by the kernel's word on whether it is runnable. It is replaced after 0.8 s, well within
+A proxy that stands still is told from a starved one as a worker is: by the kernel's word on whether it is runnable. It is replaced after 0.8 s, well within
 the 3.5 s after which the leader would be.
 
 ## Admission, once

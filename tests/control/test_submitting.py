@@ -246,7 +246,7 @@ async def test_a_version_that_is_split_again_keeps_its_clones(app):
     job = CompileJob(
         version.deployment, "app", 1, version.document, limits, (build,), 0.2, may_keep_split=False
     )
-    outcome = await app.leader._compile(job, None, None)
+    outcome = await app.leader.documents.compile(job, None, None)
     assert isinstance(outcome, Refusal)
 
 
@@ -578,7 +578,7 @@ async def test_an_edit_goes_by_the_present_releases_though_its_deployment_has_mo
     leader, known = app.leader, intent.find(app.leader.state, "app")
     stale, edit = (
         replace(known, target=leader.state.serial + 1),
-        await leader.read("app", document(100), None),
+        await leader.documents.read("app", document(100), None),
     )
     wanted = Submission("app", edit.request.service, edit.request.digest, Caller("operator"), "")
     merged = await Merging(leader, stale, wanted, edit, heritage_of_next(leader.state, known), dry=True).run()
@@ -625,7 +625,7 @@ async def test_a_clearing_is_owed_from_its_commit_until_an_undo(app, steps, is_c
     await leader.change(flip)
     for step in [*steps.split(), "edit"]:
         if step in ("commit", "save"):
-            config = await leader.read("app", document(100, **PLAIN.keys(keep_entries=False)), None)
+            config = await leader.documents.read("app", document(100, **PLAIN.keys(keep_entries=False)), None)
             wanted = Submission("app", config.request.service, config.request.digest, Caller("operator"), "")
             await submit(leader, replace(wanted, clears_arrays=True, pauses=step == "save"), config, of=None)
         elif step == "edit":

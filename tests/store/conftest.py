@@ -20,7 +20,7 @@ def url(request, tmp_path):
 
 @pytest.fixture
 async def store(url):
-    async with open_store(url, relay_name="test") as opened:
+    async with open_store(url, proxy_name="test") as opened:
         everything = Write(deletes=[KeyRange("a", "z")])
         last = await once_available(lambda: opened.get("~"))
         await once_available(lambda: opened.swap("~", last, (last or b"") + b".", everything))

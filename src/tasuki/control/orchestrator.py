@@ -100,7 +100,7 @@ async def _run(settings: OrchestratorSettings) -> None:
 
     try:
         async with (
-            open_store(settings.store_url, relay_name=settings.name) as store,
+            open_store(settings.store_url, proxy_name=settings.name) as store,
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(die_if_hung())

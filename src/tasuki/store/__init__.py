@@ -6,7 +6,7 @@ pulse                      keeps the term of a leader that lacks a core
 ledger, blobs              atomic changes of any size; content-addressed data
 records                    values of any size, cut into pieces
 fence                      every write of a term, each guarded by the one before
-relay                      etcd's client, in a process of its own
+proxy                      etcd's client, in a process of its own
 backends                   get, scan and compare-and-swap: all that SQLite and etcd provide
 ```
 """

@@ -16,7 +16,8 @@ from tasuki.control.inspection.candidates import Candidate
 from tasuki.control.inspection.drops import sample_at, sampling_turn
 from tasuki.control.inspection.sources import document_of
 from tasuki.control.inspection.traces import Snapshot, serving, snapshot_of, snapshot_without_registers
-from tasuki.control.leading.leader import Document, Leader
+from tasuki.control.leading.documents import Document
+from tasuki.control.leading.leader import Leader
 from tasuki.entries import View
 from tasuki.errors import ConflictError, NotFoundError, UnavailableError
 from tasuki.fabric import Refusal

@@ -5,7 +5,8 @@ from functools import partial
 
 from tasuki.control.compiling.builds import catalog_of
 from tasuki.control.compiling.orphans import meaning_lost
-from tasuki.control.leading.leader import Document, Leader
+from tasuki.control.leading.documents import Document
+from tasuki.control.leading.leader import Leader
 from tasuki.control.pacing import in_steps
 from tasuki.entries import Catalog
 from tasuki.entries.drift import Drift

@@ -12,17 +12,15 @@ import weakref
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import partial
-from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 import structlog
 
 from tasuki.control import pacing
 from tasuki.control.callers import commit_guard
-from tasuki.control.compiling.builds import blobs_needed, compile_version, same_entries
-from tasuki.control.compiling.request import Request, read_request, read_sent_request
 from tasuki.control.domain import Fleet
 from tasuki.control.leading.churn import Churn
+from tasuki.control.leading.documents import Document, Documents
 from tasuki.control.leading.repeats import Compilations, KeptCompilations
 from tasuki.control.leading.slices import Slices
 from tasuki.control.leading.timings import EditTimings
@@ -30,28 +28,22 @@ from tasuki.control.leading.watches import Watches
 from tasuki.control.persistence import ledger
 from tasuki.control.persistence.blobs import Blobs
 from tasuki.control.persistence.cell_room import CellRoom
-from tasuki.control.persistence.store_room import require_room_for_version
-from tasuki.control.pool.worker import send_interim
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.tenants.auditing import WriteAudit
 from tasuki.control.tenants.entries import Entries
 from tasuki.control.tenants.saving import Checkpoints, read_cells
 from tasuki.control.tenants.stored_queues import StoredQueues
-from tasuki.entries import View
-from tasuki.entries.large_files import Stored
-from tasuki.errors import DeposedError, NotFoundError, TooLateError, UnavailableError
-from tasuki.fabric import Reason, Refusal
+from tasuki.errors import DeposedError, TooLateError, UnavailableError
+from tasuki.fabric import Refusal
 from tasuki.forwarding import NodeReport
 from tasuki.p4runtime.idle import IdleWatch
 from tasuki.place import Network
 from tasuki.rollout import (
     DEFAULT_POLICY,
     CallJob,
-    Compiled,
     CompileJob,
     Damage,
-    Draft,
     Freshness,
     MergeJob,
     Observer,
@@ -69,7 +61,6 @@ from tasuki.rollout.counts import packet_outs
 from tasuki.rollout.focus import changing, nodes_at_rest
 from tasuki.rollout.view.route_jobs import Routings
 from tasuki.store import Term
-from tasuki.writes import Kept
 
 SLOW_STEP_S = 0.5
 REPORTS_LAST_S = 0.02
@@ -87,30 +78,6 @@ _edited_name = contextvars.ContextVar("edited name", default="")
 
 class FabricChangedError(Exception):
     """The term is over, because the store has another fabric. The next term begins on the stored fabric."""
-
-
-@dataclass(frozen=True, slots=True)
-class Document:
-    """A deployment's body as it was sent, and as a worker has parsed it.
-
-    It may have entries that it keeps, and how many written rows its own must fit beside in some tables.
-    Its own rows keep the buckets that they have by the present `meter_rates`.
-    `ended_rows` warn of the rows whose counts and buckets do not outlast a change of keys.
-    `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
-    returns the document to compile instead if they have made that build wrong. Before any of that, `trial` is
-    shown the document, with its `merged_rows` if it keeps entries. Any result but None is the answer.
-    """
-
-    body: bytes
-    request: Request
-    kept: Kept | None = None
-    written_rows: Mapping[str, int] | None = None
-    meter_rates: Mapping[str, Mapping[bytes, bytes]] | None = None
-    ended_rows: tuple[Reason, ...] = ()
-    merged_rows: View | None = None
-    blobs: Mapping[str, bytes] = field(default_factory=dict)
-    revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
-    trial: "Callable[[Document], Awaitable[object]] | None" = None
 
 
 @dataclass(slots=True)
@@ -172,6 +139,7 @@ class Leader:
         self.churn = Churn()
         self.watches = Watches()
         self.target_compiler = settings.target_compiler
+        self.documents = Documents(term, self.blobs, workers, self.target_compiler, lambda: self.state)
         # A placement that waited in line for a worker would be made on room that others have taken since.
         policy = replace(DEFAULT_POLICY, placers=min(DEFAULT_POLICY.placers, workers.placers))
         self._reconciler = Reconciler(
@@ -358,26 +326,6 @@ class Leader:
         decision: Decision = await self.ask(reconciler.Change(decide))
         return decision
 
-    async def read(self, name: str, body: bytes, tenant: str | None) -> Document:
-        """Parse a deployment's document in a worker, where it can harm only its sender's share."""
-        return await self._document(body, await self.workers.run(partial(read_request, name, body), tenant))
-
-    async def read_sent(
-        self, name: str, sent: bytes | Path, tenant: str | None, earlier: Stored | None = None
-    ) -> Document:
-        """Parse a document that a user has just sent. It may have more forms than a stored one."""
-        request, plain = await self.workers.run(partial(read_sent_request, name, sent, earlier), tenant)
-        return await self._document(plain or cast(bytes, sent), request)
-
-    async def read_amended(self, original: Document, body: bytes, tenant: str | None) -> Document:
-        """Parse a document that has the rows of the `original`. The store may not have the rows yet."""
-        request = await self.workers.run(partial(read_request, original.request.name, body), tenant)
-        return await self._document(body, replace(request, row_texts=original.request.row_texts))
-
-    async def _document(self, body: bytes, request: Request) -> Document:
-        texts = {name: held or await self.blobs.get(name) for name, held in request.row_texts.items()}
-        return Document(body, replace(request, row_texts=texts), blobs=texts)
-
     # The loop
 
     async def run(self) -> None:
@@ -538,7 +486,9 @@ class Leader:
                 raise RuntimeError("A merge is for its request's own task. See `admit`.")
             case CompileJob():
                 ticket = self._tickets.get(order.ticket, _Ticket())
-                compiled = await self._compile(order.job, ticket.document, order.tenant, ticket.compilations)
+                compiled = await self.documents.compile(
+                    order.job, ticket.document, order.tenant, ticket.compilations
+                )
                 await self._may_place.wait()
                 return compiled
 
@@ -553,58 +503,6 @@ class Leader:
                 if self._reconciler.is_under_way(ticket):
                     routings |= await asyncio.to_thread(RouteBatch(batch.charges, (job,)).run, self.network)
         return routings
-
-    async def _compile(
-        self, job: CompileJob, document: Document | None, tenant: str | None, done: Compilations | None = None
-    ) -> Compiled | Draft | Refusal:
-        if document and document.request.digest != job.document:
-            document = None  # A request that makes room has other deployments split too.
-        is_submitted = document is not None
-        with self.blobs.reading(self.state):
-            earlier = {}
-            for digest in blobs_needed(job):
-                # The blob is damaged, and this very edit may repair it.
-                with contextlib.suppress(NotFoundError):
-                    earlier[digest] = await self.blobs.get(digest)
-            if document is None:
-                document = await self.read(job.name, await self.blobs.get(job.document), tenant)
-                build = job.own_build or job.earlier[-1]
-                document = replace(document, kept=same_entries(build, await self.blobs.get(build.catalog)))
-        takes_a_draft = job.takes_a_draft
-        while True:
-            compiling = partial(
-                compile_version,
-                job,
-                document.request,
-                earlier,
-                self.target_compiler,
-                document.kept,
-                document.written_rows,
-                document.meter_rates,
-                document.ended_rows,
-                send_interim if takes_a_draft else None,
-            )
-            draft: asyncio.Future[Draft] = asyncio.Future()
-            run = partial(
-                self.workers.run,
-                compiling,
-                tenant,
-                is_long=job.improve,
-                deployment=job.deployment,
-                on_interim=draft.set_result,
-            )
-            # How long a first version may be searched depends on how many others wait just then.
-            inputs = replace(job, search_s=0), earlier.keys(), document.kept, document.written_rows
-            compiled = await (done.outcome(inputs, run, draft) if done and is_submitted else run())
-            if is_submitted and not isinstance(compiled, Refusal):
-                blobs = {**compiled.blobs, **document.blobs, job.document: document.body}
-                require_room_for_version(self.term, self.state, tenant, blobs)
-                compiled = replace(compiled, blobs=blobs) if isinstance(compiled, Compiled) else compiled
-            if not isinstance(compiled, Compiled) or document.revise is None:
-                return compiled
-            if (revised := await document.revise(document, compiled)) is None:
-                return compiled
-            document, takes_a_draft = revised, False
 
     async def _refresh_mirrors(self) -> None:
         while True:

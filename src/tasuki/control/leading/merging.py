@@ -24,8 +24,9 @@ from tasuki.control.compiling.key_changes import (
 from tasuki.control.compiling.meanings import LostMeanings, exchanged_strings, keep_names, lost_meanings
 from tasuki.control.compiling.orphans import meaning_lost, orphaned_rows, orphaned_value_set, strands_any
 from tasuki.control.compiling.pipeline_configs import keep_settings
+from tasuki.control.leading.documents import Document
 from tasuki.control.leading.files import Files
-from tasuki.control.leading.leader import Document, Leader
+from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.stored_cells import convert_ahead_of
 from tasuki.control.pacing import in_steps
 from tasuki.digests import digest
@@ -220,7 +221,7 @@ class Merging:
                     await leader.entries.hold_writes(self.known)
                     holding.callback(leader.entries.release_writes, self.known)
                     leader.entries.end_admission(self.known)
-                document = await leader.read_amended(document, body, self._tenant)
+                document = await leader.documents.read_amended(document, body, self._tenant)
         return document, None
 
     async def _merged(
@@ -332,7 +333,7 @@ class Merging:
             keep = partial(keep_settings, present, last_file, document.body, self._mode, names, latest_body)
             kept, latest_body = await leader.workers.run(keep, self._tenant), present
             if kept.body:
-                document = await leader.read_amended(document, kept.body, self._tenant)
+                document = await leader.documents.read_amended(document, kept.body, self._tenant)
             discarded.update(kept.discarded)
             orphaned += map(orphaned_value_set, kept.orphaned)
             orphaned += (meaning_lost("The members of value set", *each) for each in kept.lost.items())
@@ -364,7 +365,7 @@ class Merging:
             return document
         keeping = partial(keep_names, document.body, self.known.kept_names)
         body = await self.leader.workers.run(keeping, self._tenant)
-        return await self.leader.read_amended(document, body, self._tenant)
+        return await self.leader.documents.read_amended(document, body, self._tenant)
 
     async def _with_strings_compared(self, change: EntriesChange, document: Document) -> EntriesChange:
         """Add the fields whose numbers would stand for other strings to the losses."""
@@ -396,7 +397,9 @@ class Merging:
             return document, False
         inherit = partial(inherit_key_changes, name, latest, document.body)
         body, is_rekeyed = await leader.workers.run(inherit, self._tenant, deployment=self.known.id)
-        return await leader.read_amended(document, body, self._tenant) if body else document, is_rekeyed
+        return await leader.documents.read_amended(
+            document, body, self._tenant
+        ) if body else document, is_rekeyed
 
     async def _edit(self, document: Document, file: str, undone: list[str]) -> Edit:
         blobs, latest = self.leader.blobs, self._version(self._origin)

@@ -4,7 +4,8 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from tasuki.control.leading.leader import Document, Leader
+from tasuki.control.leading.documents import Document
+from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.merging import Merging, Outcome
 from tasuki.entries.drift import Drift
 from tasuki.fabric import Refusal

@@ -9,19 +9,19 @@ from urllib.parse import parse_qsl
 from tasuki.errors import InputError
 from tasuki.store.backends.interface import Store, TlsFiles
 from tasuki.store.backends.sqlite import SqliteStore
-from tasuki.store.relay import RelayedStore
+from tasuki.store.proxy import ProxiedStore
 
 
 @asynccontextmanager
-async def open_store(url: str, *, relay_name: str | None = None) -> AsyncIterator[Store]:
+async def open_store(url: str, *, proxy_name: str | None = None) -> AsyncIterator[Store]:
     """Open `sqlite:PATH` or `etcd:HOST:PORT,HOST:PORT`. The store need not be reachable yet.
 
-    For TLS, an etcd URL ends in `?authority=FILE&certificate=FILE&key=FILE`. With a `relay_name`, etcd's
+    For TLS, an etcd URL ends in `?authority=FILE&certificate=FILE&key=FILE`. With a `proxy_name`, etcd's
     client runs in a process of its own, which logs under that name. SQLite has a thread, and needs none.
     """
     store = _store_at(url)
-    if relay_name and not isinstance(store, SqliteStore):
-        store = RelayedStore(url, relay_name)
+    if proxy_name and not isinstance(store, SqliteStore):
+        store = ProxiedStore(url, proxy_name)
     try:
         yield store
     finally:

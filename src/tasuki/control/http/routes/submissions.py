@@ -24,7 +24,7 @@ from tasuki.control.http.access import (
     sent_deployment,
 )
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
-from tasuki.control.leading.leader import Document
+from tasuki.control.leading.documents import Document
 from tasuki.control.leading.submitting import Submitted, dry_run, submit
 from tasuki.digests import digest, digest_of_file
 from tasuki.errors import InputError, NotFoundError
@@ -279,9 +279,9 @@ async def _read(
     try:
         async with asyncio.timeout(policy.answer_within_s):
             if is_sent or isinstance(body, pathlib.Path):
-                document = await leader.read_sent(name, body, caller.tenant, earlier)
+                document = await leader.documents.read_sent(name, body, caller.tenant, earlier)
             else:
-                document = await leader.read(name, body, caller.tenant)
+                document = await leader.documents.read(name, body, caller.tenant)
     except TimeoutError:
         raise reconciler.too_late(policy) from None
     service = document.request.service

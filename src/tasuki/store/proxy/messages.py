@@ -1,4 +1,4 @@
-"""The messages between a relay and its parent, each pickled behind its length."""
+"""The messages between a proxy and its parent, each pickled behind its length."""
 
 import asyncio
 import pickle
@@ -33,7 +33,7 @@ class Answer(NamedTuple):
 
 
 class Beat(NamedTuple):
-    """The relay is alive, and a call still waits for the store."""
+    """The proxy is alive, and a call still waits for the store."""
 
 
 class Pipe(asyncio.Protocol):

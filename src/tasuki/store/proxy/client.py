@@ -1,4 +1,4 @@
-"""The caller's end of a relay."""
+"""The caller's end of a proxy."""
 
 import asyncio
 import itertools
@@ -14,7 +14,7 @@ import structlog
 from tasuki.child_processes import progress_of
 from tasuki.errors import UnavailableError
 from tasuki.store.backends.interface import MAX_WRITE_BYTES, KeyRange, Usage, Write
-from tasuki.store.relay.messages import BEAT_EVERY_S, Answer, Beat, Call, Part, Pipe
+from tasuki.store.proxy.messages import BEAT_EVERY_S, Answer, Beat, Call, Part, Pipe
 
 STANDS_STILL_AFTER_LOOKS = 8
 """A replacement must be up well within `Timing.silence_s`, or the leader loses its term."""
@@ -23,16 +23,16 @@ _MOST_SILENT_WORK_S = 10.0
 log = structlog.get_logger()
 
 
-class RelayedStore:
-    """The store at `url`, through a relay that logs under `name`. The first call starts the relay."""
+class ProxiedStore:
+    """The store at `url`, through a proxy that logs under `name`. The first call starts the proxy."""
 
     def __init__(self, url: str, name: str) -> None:
         self._command = sys.executable, "-P", "-m", __name__.rpartition(".")[0], name, url
-        self._relay: _Relay | None = None
+        self._proxy: _Proxy | None = None
 
     @property
     def pid(self) -> int | None:
-        return self._relay.pid if self._relay else None
+        return self._proxy.pid if self._proxy else None
 
     async def get(self, key: str) -> bytes | None:
         return cast(bytes | None, await self._call("get", key))
@@ -56,16 +56,16 @@ class RelayedStore:
         await self._call("compact")
 
     async def close(self) -> None:
-        if self._relay:
-            await self._relay.close()
+        if self._proxy:
+            await self._proxy.close()
 
     async def _call(self, method: str, *arguments: object, **options: object) -> object:
-        if self._relay is None or self._relay.has_ended:
+        if self._proxy is None or self._proxy.has_ended:
             try:
-                self._relay = _Relay(self._command)
+                self._proxy = _Proxy(self._command)
             except OSError as error:
-                raise UnavailableError(f"The store's relay does not start: {error}.") from error
-        return await self._relay.call(method, arguments, options)
+                raise UnavailableError(f"The store's proxy does not start: {error}.") from error
+        return await self._proxy.call(method, arguments, options)
 
 
 @dataclass(slots=True)
@@ -74,7 +74,7 @@ class _Awaited:
     pairs: dict[str, bytes] = field(default_factory=dict)
 
 
-class _Relay:
+class _Proxy:
     """One process, from its start until it is lost."""
 
     def __init__(self, command: Sequence[str]) -> None:
@@ -129,7 +129,7 @@ class _Relay:
     async def _until_ended_or_hung(self) -> None:
         """Count looks and not seconds, since this process may itself be paused or starved.
 
-        A relay that is silent while it waits for a core is not hung, however long that takes.
+        A proxy that is silent while it waits for a core is not hung, however long that takes.
         """
         seen, idle_looks, used_at_first_s = self._messages, 0, None
         while not self.has_ended and idle_looks < STANDS_STILL_AFTER_LOOKS:
@@ -159,6 +159,6 @@ class _Relay:
         self._process.kill()
         for awaited in self._awaited.values():
             if not awaited.answer.done():
-                awaited.answer.set_result(UnavailableError(f"The store's relay {why}."))
+                awaited.answer.set_result(UnavailableError(f"The store's proxy {why}."))
         if self._awaited:
-            log.warning("the store's relay is lost", why=why)
+            log.warning("the store's proxy is lost", why=why)

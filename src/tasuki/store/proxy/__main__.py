@@ -1,4 +1,4 @@
-"""The relay: `python -m tasuki.store.relay NAME URL`, with its parent's socket as standard input."""
+"""The proxy: `python -m tasuki.store.proxy NAME URL`, with its parent's socket as standard input."""
 
 import asyncio
 import gc
@@ -13,12 +13,12 @@ from tasuki.errors import TasukiError
 from tasuki.logs import configure_logging
 from tasuki.store.backends.interface import Store
 from tasuki.store.backends.urls import open_store
-from tasuki.store.relay.messages import BEAT_EVERY_S, Answer, Beat, Call, Part, Pipe
+from tasuki.store.proxy.messages import BEAT_EVERY_S, Answer, Beat, Call, Part, Pipe
 
 _PART_BYTES = 256 << 10
 
 
-class _Relay:
+class _Proxy:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._calls: set[asyncio.Task[None]] = set()
@@ -48,7 +48,7 @@ class _Relay:
         except TasukiError as error:
             outcome = error
         except Exception:
-            outcome = RuntimeError(f"In the store's relay:\n{traceback.format_exc()}")
+            outcome = RuntimeError(f"In the store's proxy:\n{traceback.format_exc()}")
         if isinstance(outcome, dict):
             outcome = await self._send_all_but_the_last_part(call.number, outcome)
         self._pipe.send(Answer(call.number, outcome))
@@ -69,10 +69,10 @@ class _Relay:
 async def _run(url: str) -> None:
     async with open_store(url) as store:
         gc.freeze()
-        await _Relay(store).serve(socket.socket(fileno=sys.stdin.fileno()))
+        await _Proxy(store).serve(socket.socket(fileno=sys.stdin.fileno()))
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, with which the relay ends.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, with which the proxy ends.
     configure_logging(sys.argv[1])
     uvloop.run(_run(sys.argv[2]))

@@ -1,4 +1,4 @@
-"""A relay that is killed or paused costs time, and no commit, no term and no fence."""
+"""A proxy that is killed or paused costs time, and no commit, no term and no fence."""
 
 import asyncio
 import contextlib
@@ -23,7 +23,7 @@ pytestmark = pytest.mark.parametrize("url", ["etcd"], indirect=True)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
-async def test_every_commit_takes_effect_once_while_relays_fail(store, url, fault):
+async def test_every_commit_takes_effect_once_while_proxies_fail(store, url, fault):
     term, answered = await campaign(store, "a", "127.0.0.1:1"), {}
 
     async def commit_for_ever(writer):
@@ -34,12 +34,12 @@ async def test_every_commit_takes_effect_once_while_relays_fail(store, url, faul
             answered.update(changes)
             assert await term.get_blob(name) == blob
 
-    writers, relays = [asyncio.create_task(commit_for_ever(each)) for each in range(3)], set()
+    writers, proxies = [asyncio.create_task(commit_for_ever(each)) for each in range(3)], set()
     for _ in range(3):
         so_far = len(answered)
         await until(lambda so_far=so_far: len(answered) > so_far + 3)
         await asyncio.sleep(random.random() / 100)
-        relays.add(lost := store.pid)
+        proxies.add(lost := store.pid)
         os.kill(lost, fault)
         await until(lambda lost=lost: store.pid != lost)
     so_far = len(answered)
@@ -51,8 +51,8 @@ async def test_every_commit_takes_effect_once_while_relays_fail(store, url, faul
     commits = term.last_commit
     await term.resign()
 
-    assert len(relays) == 3
-    assert not any(Path(f"/proc/{each}").exists() for each in relays)  # noqa: ASYNC240
+    assert len(proxies) == 3
+    assert not any(Path(f"/proc/{each}").exists() for each in proxies)  # noqa: ASYNC240
     async with open_store(url) as direct:
         successor = await campaign(direct, "b", "127.0.0.1:2")
         assert answered.items() <= (stored := await successor.load()).items()
@@ -60,28 +60,28 @@ async def test_every_commit_takes_effect_once_while_relays_fail(store, url, faul
         await successor.resign()
 
 
-async def test_a_write_that_a_paused_relay_sends_after_a_takeover_is_fenced(store, url, monkeypatch):
-    monkeypatch.setattr("tasuki.store.relay.client.STANDS_STILL_AFTER_LOOKS", 10_000)
+async def test_a_write_that_a_paused_proxy_sends_after_a_takeover_is_fenced(store, url, monkeypatch):
+    monkeypatch.setattr("tasuki.store.proxy.client.STANDS_STILL_AFTER_LOOKS", 10_000)
     term = await campaign(store, "a", "127.0.0.1:1", timing=Timing(heartbeat_s=3600))
-    os.kill(relay := store.pid, signal.SIGSTOP)
+    os.kill(proxy := store.pid, signal.SIGSTOP)
     late = asyncio.create_task(term.commit({"key": b"late"}))
     async with open_store(url) as direct:
         successor = await bid(direct, await direct.get(HEAD_KEY), "b", "127.0.0.1:2")
         await successor.commit({"key": b"new"})
         await successor.resign()
-        os.kill(relay, signal.SIGCONT)
+        os.kill(proxy, signal.SIGCONT)
         with pytest.raises(DeposedError):
             await late
         reader = await campaign(direct, "c", "127.0.0.1:3")
         assert await reader.load() == {"key": b"new"}
         await asyncio.gather(reader.resign(), term.resign())
-    assert store.pid == relay
+    assert store.pid == proxy
 
 
-async def test_a_relay_that_waits_for_a_silent_store_is_kept(url):
+async def test_a_proxy_that_waits_for_a_silent_store_is_kept(url):
     async with await asyncio.start_server(lambda *peer: peers.append(peer), "127.0.0.1", 0) as mute:
         peers, address = [], f"127.0.0.1:{mute.sockets[0].getsockname()[1]}"
-        async with open_store(f"etcd:{address}", relay_name="test") as store:
+        async with open_store(f"etcd:{address}", proxy_name="test") as store:
             with pytest.raises(UnavailableError, match="did not answer"):
                 await store.scan(KeyRange("a", "b"))
             assert await store.silent_members(2.0) == [address]
@@ -89,11 +89,11 @@ async def test_a_relay_that_waits_for_a_silent_store_is_kept(url):
             writer.close()
 
 
-async def test_a_relay_ends_with_its_parent(url):
+async def test_a_proxy_ends_with_its_parent(url):
     program = (
         "import asyncio, sys, tasuki.store\n"
         "async def main():\n"
-        "    async with tasuki.store.open_store(sys.argv[1], relay_name='test') as store:\n"
+        "    async with tasuki.store.open_store(sys.argv[1], proxy_name='test') as store:\n"
         "        await store.silent_members(1)\n"
         "        print(store.pid, flush=True)\n"
         "        await asyncio.Future()\n"
@@ -105,5 +105,5 @@ async def test_a_relay_ends_with_its_parent(url):
     finally:
         with contextlib.suppress(ProcessLookupError):
             parent.kill()
-    assert await asyncio.wait_for(parent.stdout.read(), 30) == b""  # The relay shares this pipe.
+    assert await asyncio.wait_for(parent.stdout.read(), 30) == b""  # The proxy shares this pipe.
     await parent.wait()
