@@ -56,6 +56,8 @@ The price is 1 ms on each call of an idle leader, and one more process for each 
 A proxy that stands still is told from a starved one as a worker is: by the kernel's word on whether it is runnable. It is replaced after 0.8 s, well within
 the 3.5 s after which the leader would be.
 
+Pausing the proxy of a running leader found one fault. The health check's `silent_members` had never raised before, so its error ended the term. It now asks the next proxy.
+
 ## Admission, once
 
 An edit used to be admitted twice. The shell took a turn, looked for an earlier answer, checked the base version and merged the entries. Then the reconciler did

@@ -78,6 +78,12 @@ async def test_a_write_that_a_paused_proxy_sends_after_a_takeover_is_fenced(stor
     assert store.pid == proxy
 
 
+async def test_no_member_is_called_silent_because_a_proxy_is_lost(store):
+    os.kill(lost := store.pid, signal.SIGSTOP)
+    assert await store.silent_members(10) == []
+    assert store.pid != lost
+
+
 async def test_a_proxy_that_waits_for_a_silent_store_is_kept(url):
     async with await asyncio.start_server(lambda *peer: peers.append(peer), "127.0.0.1", 0) as mute:
         peers, address = [], f"127.0.0.1:{mute.sockets[0].getsockname()[1]}"

@@ -72,7 +72,10 @@ class Store(Protocol):
         """
 
     async def silent_members(self, timeout_s: float) -> list[str]:
-        """Return the addresses of the members that do not answer, or that are cut off from a quorum."""
+        """Return the addresses of the members that do not answer, or that are cut off from a quorum.
+
+        It never raises `UnavailableError`.
+        """
 
     async def usage(self) -> Usage: ...
 

@@ -1,6 +1,7 @@
 """The caller's end of a proxy."""
 
 import asyncio
+import contextlib
 import itertools
 import socket
 import subprocess
@@ -47,7 +48,11 @@ class ProxiedStore:
         return cast(bytes | None, await self._call("swap", key, old, new, write))
 
     async def silent_members(self, timeout_s: float) -> list[str]:
-        return cast(list[str], await self._call("silent_members", timeout_s))
+        """A lost proxy says nothing about the members, so its successor is asked."""
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return cast(list[str], await self._call("silent_members", timeout_s))
+            await asyncio.sleep(BEAT_EVERY_S)
 
     async def usage(self) -> Usage:
         return cast(Usage, await self._call("usage"))
