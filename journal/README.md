@@ -30,6 +30,7 @@ One that is *superseded in part* says at its top by what.
 - [Packing stages, and proving optima](decisions/packing-stages.md)
 - [Starting an edit from the last split](decisions/edits-from-the-last-split.md)
 - [Compiling an edit](decisions/compiling-an-edit.md)
+- [Trying an edit's segments side by side](decisions/trials-side-by-side.md)
 - [Drafts](decisions/drafts.md)
 - [Fitting freeRtr](decisions/fitting-freertr.md)
 - [A second generator, as a guard against overfitting](decisions/a-second-generator.md)

@@ -4,11 +4,13 @@
 
 Each deployment's versions are compiled in turn, each from the last, as a leader's worker does it: the
 document is read, the program is split, and new segments and banks are loaded on trial. The last version is
-then compiled from scratch too. Times are processor time. Placement begins at the draft.
+then compiled from scratch too. Times are processor time, with that of forks.
+Placement begins at the draft.
 """
 
 import argparse
 import gc
+import resource
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -46,6 +48,11 @@ class History:
     fresh: Split | None = None
 
 
+def _processor_s() -> float:
+    forks = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return time.process_time() + forks.ru_utime + forks.ru_stime
+
+
 def compiled(
     version: Version, limits: Limits, last: Compiled | None
 ) -> tuple[Compiled | Refusal, float, float]:
@@ -53,17 +60,17 @@ def compiled(
     name, body = version.name, version.request()
     search_s = DEFAULT_POLICY.edit_search_s if last else DEFAULT_POLICY.first_search_s
     gc.collect()
-    started_s = time.process_time()
+    started_s = _processor_s()
     request, _ = read_sent_request(name, body)
     job = CompileJob(name, name, 1, request.digest, limits, (last.build,) if last else (), search_s)
     drafted_s: dict[tuple[str, ...], float] = {}
 
     def note(draft: Draft) -> None:
-        drafted_s[draft.build.programs] = time.process_time() - started_s
+        drafted_s[draft.build.programs] = _processor_s() - started_s
 
     target = partial(Segment, is_on_trial=True)
     found = compile_version(job, request, last.blobs if last else {}, target, on_draft=note if last else None)
-    cpu_s = time.process_time() - started_s
+    cpu_s = _processor_s() - started_s
     return found, cpu_s, drafted_s.get(found.build.programs, cpu_s) if isinstance(found, Compiled) else cpu_s
 
 

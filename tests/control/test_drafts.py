@@ -5,6 +5,7 @@ from itertools import islice
 
 import pytest
 
+from tasuki.control.compiling import builds
 from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError, UnsupportedError
 from tasuki.fabric import dump_service
@@ -16,8 +17,12 @@ from tests.support.cluster import body, entries, running_rig
 from tests.support.programs.lab import EGRESS_CLONE, Shape
 
 
-@pytest.mark.parametrize("family", ["modular", "tangled"])
-def test_every_edit_with_a_new_segment_has_a_correct_draft_that_does_not_change_the_build(family):
+@pytest.mark.parametrize(("family", "forks"), [("modular", False), ("tangled", False), ("tangled", True)])
+def test_every_edit_with_a_new_segment_has_a_correct_draft_that_does_not_change_the_build(
+    family, forks, monkeypatch
+):
+    monkeypatch.setattr(builds, "_WORTH_A_FORK_BYTES", 0 if forks else 1 << 40)
+    monkeypatch.setattr(builds, "_WORTH_FORKS_SEGMENTS", 0)
     first, *edits = documents(family, 8)
     last, count = compiled(first, None), 0
     for document in edits:

@@ -2,11 +2,12 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import cache, partial
+from functools import partial
 
 from tasuki import p4
 from tasuki.fabric import needs_of
 from tasuki.memo import recall
+from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split.carry import Abstraction, Part
 from tasuki.split.emit import segment_program
 from tasuki.split.parsing import PREFIX, frame_limit_bytes
@@ -18,12 +19,15 @@ from tasuki.split.result import CarriedValue, RegisterShape, Segment, Split
 class Writer:
     """Writes the compiler's split, and each of its segments only once."""
 
-    def __init__(self, abstraction: Abstraction, parts: Sequence[Part]) -> None:
+    def __init__(self, abstraction: Abstraction, parts: Sequence[Part], mapper: Mapper = one_by_one) -> None:
         self._abstraction, self._parts = abstraction, parts
-        self._segment = cache(lambda k: segment_of(segment_program(abstraction.flow, parts[k])))
+        self._mapper = mapper
+        self._written: dict[int, Segment] = {}
 
     def draft(self, unchanged: Sequence[Segment | None]) -> Split:
         """Emit only the segments that are not `unchanged`, without the report of what they carry."""
+        changed = [k for k, earlier in enumerate(unchanged) if not earlier]
+        self._written.update(zip(changed, self._mapper(self._segment, changed), strict=True))
         return self._split([earlier or self._segment(k) for k, earlier in enumerate(unchanged)])
 
     def whole(self) -> Split:
@@ -33,6 +37,11 @@ class Writer:
             carried_bytes = part.outgoing.bytes if part.outgoing else 0
             segments.append(replace(self._segment(k), carried=tuple(carried), carried_bytes=carried_bytes))
         return self._split(segments)
+
+    def _segment(self, k: int) -> Segment:
+        if k not in self._written:
+            self._written[k] = segment_of(segment_program(self._abstraction.flow, self._parts[k]))
+        return self._written[k]
 
     def _split(self, segments: Sequence[Segment]) -> Split:
         flow, carried_bytes = self._abstraction.flow, max(part.incoming.bytes for part in self._parts)

@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -31,6 +31,7 @@ from tasuki.shards import (
     sharded_program,
     with_groups_untied,
 )
+from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split import search
 from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
 from tasuki.split.dataflow import lower
@@ -110,6 +111,8 @@ def split(
     sharding: Sharding | None = None,
     renames_array_users: bool = False,
     on_draft: Callable[[Split], object] | None = None,
+    mapper: Mapper = one_by_one,
+    on_tried: Callable[[Segment, Any], object] = lambda *_: None,
 ) -> Split | Refusal:
     """A chain of segments that does what the program does, or why none was found.
 
@@ -119,7 +122,8 @@ def split(
     table that is to be steered has its shards in a row if no split is found for that. A split that will be
     edited `renames_array_users`, so that p4c's line numbers change no segment. An offline plan does not, so
     that its reader finds each use of an array under the source's name. `on_draft` is given the likely result
-    as soon as there is one, untried. It changes no result.
+    as soon as there is one, untried. It changes no result. The `mapper` writes and tries segments, perhaps
+    in other processes. So what `try_segment` returns is given to `on_tried`, in this one.
     """
     if (envelope_bytes := p4.envelope_bytes(program)) > limits.carried_budget_bytes:
         return Refusal((envelope_over_budget(program, limits),))
@@ -137,7 +141,7 @@ def split(
         parses_clones_again=p4.parses_clones_again(program),
         packed_into=limits.models_fingerprint,
     )
-    judge = _Judge(limits, previous, try_segment)
+    judge = _Judge(limits, previous, try_segment, on_tried, mapper)
     if on_draft and not sharding:
         judge.on_draft = lambda written: on_draft(completed(written))
     while True:
@@ -200,9 +204,15 @@ class _Judge:
     """Checks the limits on segments as they are written and loaded, and not on any estimate."""
 
     def __init__(
-        self, limits: Limits, previous: Split | None, try_segment: Callable[[Segment, p4.Program], object]
+        self,
+        limits: Limits,
+        previous: Split | None,
+        try_segment: Callable[[Segment, p4.Program], object],
+        on_tried: Callable[[Segment, Any], object],
+        mapper: Mapper,
     ) -> None:
         self.limits, self._previous, self._try_segment = limits, previous, try_segment
+        self._on_tried, self.mapper = on_tried, mapper
         self.on_draft: Callable[[Split], object] | None = None
         self._passed = {segment.program for segment in previous.segments} if previous else set()
         self._packed = (
@@ -240,17 +250,21 @@ class _Judge:
 
         A switch would find a fault only once it has been emptied, and the version acknowledged.
         """
-        for number, segment in enumerate(written.segments):
-            if segment.program in self._passed:
-                continue
+
+        def try_one(number: int) -> object:
             try:
-                program = p4.load_segment(segment.program)
-                if reason := verify_segment(program, replays_the_parser=replays_the_parser):
-                    return Refusal((reason,))
-                self._try_segment(segment, program)
+                program = p4.load_segment(written.segments[number].program)
+                reason = verify_segment(program, replays_the_parser=replays_the_parser)
+                return reason or self._try_segment(written.segments[number], program)
             except (InputError, UnsupportedError) as error:
                 message = f"A switch could not load segment {number} of the best split found: {error}"
-                return Refusal((Reason("unsupported", message, remedy="Shrink or simplify the program."),))
+                return Reason("unsupported", message, remedy="Shrink or simplify the program.")
+
+        new = [number for number, each in enumerate(written.segments) if each.program not in self._passed]
+        for outcome, number in zip(self.mapper(try_one, new), new, strict=True):
+            if isinstance(outcome, Reason):
+                return Refusal((outcome,))
+            self._on_tried(written.segments[number], outcome)
         return written
 
 
@@ -290,6 +304,7 @@ def _split(
             left_s=lambda: deadline_s - clock(),
             improves=improve,
             isolation=Isolation(steered, limits.model),
+            mapper=judge.mapper,
         )
         compiled = _or_refusal(
             partial(_propose_compiled, compiler_for, frozenset(passes), memo, limits.carried_budget_bytes)
@@ -399,6 +414,7 @@ class _Compiler:
         left_s: Callable[[], float],
         improves: bool,
         isolation: Isolation,
+        mapper: Mapper,
     ) -> None:
         at_first_s = left_s()
         self._abstraction = abstraction = abstract(lower(program), passes)
@@ -413,6 +429,7 @@ class _Compiler:
             reprice=self._reprice,
         )
         self._witnesses: list[Witness] = []
+        self._mapper = mapper
         self._left_s, self.improves, self.was_misled = left_s, improves, False
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
         self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
@@ -435,7 +452,8 @@ class _Compiler:
         if isinstance(solution, Refusal):
             return solution
         best = self._parts(solution.segments)
-        writer, outlines = Writer(abstraction, best), outlines_of(abstraction.flow, best, fingerprints)
+        writer = Writer(abstraction, best, self._mapper)
+        outlines = outlines_of(abstraction.flow, best, fingerprints)
         stored = msgspec.msgpack.encode(
             _Memo(
                 solution.restart, fingerprints, parks="park" in abstraction.passes, outlines=tuple(outlines)

@@ -49,6 +49,7 @@ from tasuki.place import Chain, ChainSegment
 from tasuki.place.reserve import memory_faults
 from tasuki.rollout import Build, Compiled, CompileJob, Draft
 from tasuki.shards import ArrayShards, Sharding, program_for_banks
+from tasuki.side_by_side import one_by_one, side_by_side
 from tasuki.split import (
     Segment,
     Split,
@@ -62,6 +63,11 @@ from tasuki.split import (
 from tasuki.trial import Sandbox
 from tasuki.writes import Kept
 
+_WORTH_FORKS_SEGMENTS, _WORTH_A_FORK_BYTES = 4, 400_000
+"""An edit writes and tries its new segments side by side if they are this many, and the old ones this long.
+
+Less work than that ends within the outage that the draft has begun.
+"""
 _MOST_DRAFTED_ROWS, _MOST_DRAFTED_CATALOG_BYTES = 4_000_000, 32 << 20
 """This many ordinary rows take about 6 s to compile if the memo lacks them, and under 1 s otherwise."""
 
@@ -348,6 +354,8 @@ def _split(
             return previous
     if job.room_left and (reasons := memory_faults(program, copies, *job.room_left)):
         return Refusal(reasons)
+    segments = previous.segments if previous else ()
+    is_dear = sum(len(each.program) for each in segments) > len(segments) * _WORTH_A_FORK_BYTES
     return split(
         program,
         job.limits,
@@ -360,6 +368,10 @@ def _split(
         sharding=sharding_for(program, job.limits, None if job.improve else previous, registers, steers=True),
         renames_array_users=True,
         on_draft=on_draft,
+        mapper=partial(side_by_side, fewest_items=_WORTH_FORKS_SEGMENTS)
+        if on_draft and is_dear
+        else one_by_one,
+        on_tried=targets.note,
     )
 
 
@@ -387,8 +399,10 @@ class _Targets:
                 self._known_to_load.update(zip(build.programs, build.banks, strict=True))
 
     def compile(self, segment: Segment, program: Program) -> tuple[Program, Target]:
-        self._compiled[segment.program] = program, self._target_compiler(program)
-        return self._compiled[segment.program]
+        return program, self._target_compiler(program)
+
+    def note(self, segment: Segment, compiled: tuple[Program, Target]) -> None:
+        self._compiled[segment.program] = compiled
 
     def load_banks(self, segments: Sequence[Segment], banks: Sequence[bytes]) -> None:
         """Load each segment's bank. The target compiler is no memo input, since a worker has only one."""

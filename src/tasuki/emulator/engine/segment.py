@@ -301,11 +301,16 @@ class RunningSegment:
 
 
 class Segment(RunningSegment):
-    """A segment that is compiled in the process that runs it."""
+    """A segment with its program. Pickled, it keeps its code, and none of its cells or counts."""
 
     def __init__(self, program: Program, *, is_on_trial: bool = False) -> None:
-        self.program = program
-        self._compiler = Compiler(program, is_on_trial=is_on_trial)
+        self.__setstate__((program, Compiler(program, is_on_trial=is_on_trial)))
+
+    def __getstate__(self) -> tuple[Program, Compiler]:
+        return self.program, self._compiler
+
+    def __setstate__(self, state: tuple[Program, Compiler]) -> None:
+        self.program, self._compiler = state
         super().__init__(self._compiler.image)
 
     def load_bank(self, entries: Entries) -> Bank:
