@@ -124,8 +124,7 @@ def history(new_datapath, seed):
             number, draw = random.randint(1, 3), random.random()
             if draw < 0.6:
                 tags = [
-                    random.choice([10 * number, 10 * number + 1, 99])
-                    for _ in range(random.randint(1, 30))
+                    random.choice([10 * number, 10 * number + 1, 99]) for _ in range(random.randint(1, 30))
                 ]
                 records = b"".join(record(1, step.to_bytes(2) * random.randint(300, 700)) for _ in tags)
                 outboxes.put_packets(OUT, Batch(records, b"".join(origin(0, tag, 0) for tag in tags)))
