@@ -10,8 +10,11 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 
-from . import operations
+from benchmarks.registers.stages import Stages
+
+from . import operations, rides
 from .cluster import Api, Processes
 from .machines import CONTROL_MACHINES, NODE_MACHINES
 from .record import Recorder
@@ -32,6 +35,8 @@ PHASES = {
     "stops": ("stops",),
     "power": ("power",),
     "lasting": ("lasting", "drains"),
+    "rides": ("rides",),
+    "ridden-drains": ("ridden-drains",),
     "mass": ("mass",),
     "overload": ("control",),
     "control-cuts": ("control-cuts", "drains"),
@@ -46,6 +51,7 @@ LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything w
 DRAIN_WITHIN_S = 60
 SAID_OFF_AFTER_S, GIVEN_UP_AFTER_S, AWAY_S = 15, 60, 100
 MOST_AT_ONCE = 80
+RIDE_VICTIMS = ("switch", "switch", "backup", "backup", "backup", "rack", "leader", "loader", "proxy")
 
 
 @dataclass(frozen=True)
@@ -102,6 +108,8 @@ class Saboteur:
             "operations": [self._operate],
             "refits": [self._refit],
             "drains": [self._drain],
+            "rides": [partial(self._spoil_a_reprogramming, victim) for victim in RIDE_VICTIMS],
+            "ridden-drains": [partial(self._spoil_a_drain, victim) for victim in (*RIDE_VICTIMS, "", "")],
             "mass": [self._mass],
             "stops": [self._stop, self._halt, self._stop_with_a_rack_out],
             "power": [self._lose_power],
@@ -352,6 +360,44 @@ class Saboteur:
         ):
             self._fail("drained", "wipe", drained, 2)
         time.sleep(4)
+
+    def _spoil_a_reprogramming(self, victim: str) -> None:
+        with rides.following(self.processes, self.recorder) as stages:
+            self._spoil_a_ride(stages, victim, self.rng.choice(rides.STEPS))
+
+    def _spoil_a_drain(self, victim: str) -> None:
+        """Drains a switch that carries packets, and powers it off at once, unless it is the victim."""
+        carrying = {name for route in self._routes()["routes"] if route["share"] for name in route["path"]}
+        switch = self.rng.choice(sorted(carrying.intersection(self.processes.named("switch"))))
+        with rides.following(self.processes, self.recorder) as stages, ThreadPoolExecutor(1) as pool:
+            time.sleep(0.5)  # The store is being read.
+            fault = pool.submit(self._spoil_a_ride, stages, victim, self.rng.choice(rides.STEPS[:-1]), switch)
+            with self._drained([switch], allow_drops=False) as drained:
+                if drained and victim != "switch":
+                    self._fail("drained", "wipe", drained, 1)
+            fault.result()
+
+    def _spoil_a_ride(self, stages: Stages, victim: str, step: str, only: str = "") -> None:
+        leader, racks = self.api.get("/v1/cluster")["leader"], self.processes.named("endpoint")
+        how, hold_s = self.rng.choice(["kill", "pause"]), self.rng.choice([0.3, 1.2, 2, 4])
+        if not (found := rides.await_step(stages, step, self.rng, only)):
+            return
+        generation, switch = found
+        self.recorder.note("aim", victim=victim, step=step, switch=switch, rider=generation, at=time.time())
+        staying = sorted(set(generation["backups"] or generation["carrying"]) - {switch, *racks})
+        if victim in ("switch", "backup"):
+            self._fail("switch", how, [self.rng.choice(staying) if victim == "backup" else switch], hold_s)
+        elif victim == "rack":
+            ends = [name for name in generation["carrying"] if name in racks]
+            self._fail("endpoint", how, [self.rng.choice(ends or racks)], hold_s)
+        elif victim == "leader":
+            self._fail("leader", how, [leader], hold_s)
+        elif victim:
+            at, is_loader = time.time(), victim == "loader"
+            struck = rides.loaders(self.processes) if is_loader else rides.proxies(self.processes, leader)
+            rides.strike(struck, how, hold_s)
+            times = {"at": at, "struck": at, "until": time.time()}
+            self.recorder.note("fault", role=victim, how=how, names=[], processes=len(struck), **times)
 
     @contextlib.contextmanager
     def _drained(self, names: list[str], *, allow_drops: bool) -> Iterator[list[str]]:
