@@ -168,7 +168,7 @@ def does_not_suspend(patch):
 
 
 def does_not_pass_leaves_on(patch):
-    patch.setattr(leaving, "_is_left_without_a_way", lambda _: False)
+    patch.setattr(leaving, "_groups_without_a_way", lambda _: set())
 
 
 def has_no_serials(patch):

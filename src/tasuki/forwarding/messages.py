@@ -273,6 +273,10 @@ class Pair(msgspec.Struct, frozen=True, array_like=True):
     its packets, begins once it has the stamp that the other has `yielded_at`. A holder that was left behind
     names the odd round that it has `caught_up_in`. With `closed_at`, a holder will run no packet again. A
     holder that `is_stuck` runs no packet and sends no receipt.
+
+    A holder `is_covered` while it is paired and both its streams are whole. It `takes_packets` if it has
+    entries that run them, and none is leaving. An owner that `takes_turns` holds its packets after it has
+    yielded, and `wants_to_run` them itself. See `machine/custody/switchover.py`.
     """
 
     round: int
@@ -284,6 +288,9 @@ class Pair(msgspec.Struct, frozen=True, array_like=True):
     yielded_at: Stamp | None
     closed_at: Stamp | None
     is_stuck: bool
+    is_covered: bool = False
+    takes_packets: bool = False
+    takes_turns: bool = False
 
 
 class Status(_OnAStream, frozen=True):

@@ -289,6 +289,13 @@ class Progress:
     """The switch has left, has been reprogrammed since, and has yet to install its share again."""
     away: Mapping[str, int] = field(default_factory=dict)
     """Like `severed`, for links that are suspended since one end has left. They are not `cut`."""
+    is_mending: bool = False
+    """A register's member or stream here has left, and the register is not yet as it was before.
+
+    Until then no other switch of that register may leave.
+    """
+    stands_in: frozenset[str] = frozenset()
+    """The registers in `took_over` whose owner has left as planned, and will ask for them back."""
 
     @property
     def down(self) -> frozenset[str]:
@@ -299,7 +306,7 @@ class Progress:
     def troubles(self) -> object:
         """All that the planner must look at again when it changes, besides the phase."""
         registers = self.took_over, self.lacking, self.confirmed, self.recovered, self.is_catching_up
-        outage = self.left_for, self.is_unloaded
+        outage = self.left_for, self.is_unloaded, self.is_mending, self.stands_in
         return self.cut, self.cut and self.down, self.buffered, registers, self.unlogged, outage
 
 

@@ -21,7 +21,7 @@ async def ride_out(rig, shares, switch, order):
     node.bring_up()
     node.install(shares[switch])
     node.leave_generations({})
-    await until(lambda: not any(each.away for each in rig.progress(1).values()))
+    await until(lambda: not any(each.away or each.is_mending for each in rig.progress(1).values()))
 
 
 @pytest.mark.parametrize(
@@ -29,6 +29,7 @@ async def ride_out(rig, shares, switch, order):
     [
         pytest.param(TWO_COPIES, (), "xyhcx", id="relays and hosts"),
         pytest.param(A_REGISTER, ("prq", "pwq"), "aebf", id="round a register"),
+        pytest.param(A_REGISTER, ("prq", "pwq"), "rwqpqp", id="a register's members"),
     ],
 )
 async def test_outages_lose_and_reorder_no_packet_and_lose_no_write(start_rig, routes, streams, switches):

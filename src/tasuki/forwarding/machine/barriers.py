@@ -34,11 +34,15 @@ from tasuki.forwarding.messages import Barrier, BarrierReply, Passed
 
 @dataclass(eq=False, slots=True)
 class _Wait:
-    """A barrier at one entry. It has come from an `asker`, or else the entry's `group` has begun it."""
+    """A barrier at one entry. It has come from an `asker`, or else the entry's `group` has begun it.
+
+    A holder that quiesces begins one ahead of its held packets, and is told `on_reply`.
+    """
 
     vertex: Vertex
     asker: tuple[str, Barrier] | None = None
     group: int = 0
+    on_reply: Callable[[], None] | None = None
     is_planned: bool = False
     unsent: list[int] = field(default_factory=list)
     """The groups at which it is still behind packets."""
@@ -53,6 +57,8 @@ class _Wait:
         if not self.is_planned or self.asker:
             return not self.is_planned
         generation = self.vertex.generation
+        if self.on_reply:
+            return bool(generation.failed) or not all(r.is_for_a_receipt for r in generation.refused.values())
         refusals = (generation.refused.get(h) for h in self.unanswered.values() if h not in generation.leaves)
         return any(refusal and not refusal.is_for_a_receipt for refusal in refusals)
 
@@ -82,6 +88,11 @@ class Barriers:
                 self._send(wait, used)
             elif is_planned:
                 del vertex.hops_in_use[group]
+
+    def quiesce(self, run: Vertex, on_reply: Callable[[], None]) -> None:
+        """Calls back once all that an entry has run so far has reached its ports. It must run no more."""
+        self._waits.append(_Wait(run, on_reply=on_reply, is_planned=True, unsent=list(run.entry.groups)))
+        self._examine([run])
 
     def are_at(self, vertex: Vertex) -> bool:
         return any(wait.vertex is vertex for wait in self._waits)
@@ -122,7 +133,7 @@ class Barriers:
         vertex = wait.vertex
         if wait.has_passed_the_gate:
             return True
-        if vertex.held or NoRoute(vertex, UNRUN) in self._traffic.buffer:
+        if wait.asker and (vertex.held or NoRoute(vertex, UNRUN) in self._traffic.buffer):
             return False
         if vertex.gate and not wait.is_at_the_gate:
             wait.is_at_the_gate = True
@@ -178,7 +189,10 @@ class Barriers:
     def _end(self, wait: _Wait) -> None:
         self._waits.remove(wait)
         vertex = wait.vertex
-        if wait.asker is None:
+        if wait.on_reply:
+            wait.on_reply()
+            self._custody.review(vertex.generation)
+        elif wait.asker is None:
             vertex.moving -= {wait.group}
             vertex.hops_in_use.pop(wait.group, None)
             self.review_hops(vertex)

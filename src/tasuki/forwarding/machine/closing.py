@@ -44,6 +44,7 @@ class Closing:
         self.waits = Waits()
         self.deliveries = Deliveries(traffic, custody.account)
         self.barriers = Barriers(traffic, custody, self.examine)
+        custody.quiesce = self.barriers.quiesce
         self.leaves = Leaves(traffic, custody, self.barriers, self.examine)
         self.account = custody.account
         self._traffic = traffic

@@ -125,7 +125,7 @@ class NodeMachine(Inspection):
         self._dead_ends = DeadEnds(self._traffic, self._closing)
         self._doubts = Doubts(self._traffic)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
-        self._outages = Outages(self._generations, self._closing, self._rebinding)
+        self._outages = Outages(self._generations, self._closing, self._rebinding, self._custody)
         self._invitations = Invitations()
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []

@@ -145,6 +145,7 @@ class Vertex:
         "has_heard_of_silence",
         "has_refused",
         "has_softened",
+        "has_to_leave",
         "has_told_of_silence",
         "held",
         "holder",
@@ -152,12 +153,14 @@ class Vertex:
         "hops_in_use",
         "index",
         "is_a_dead_end",
+        "is_aside",
         "is_handed_on",
         "is_held_back",
         "is_leaving",
         "is_passed",
         "is_unsorted",
         "is_vacated",
+        "keeps_its_turn",
         "lanes",
         "leave_serial",
         "moving",
@@ -196,6 +199,7 @@ class Vertex:
         self.moving: frozenset[int] = _NONE
         self.displaced: frozenset[int] = _NONE
         self.is_leaving = self.is_vacated = self.was_vacated = False
+        self.has_to_leave = self.is_aside = self.keeps_its_turn = False  # See `custody/switchover.py`.
         self.leave_serial = 0
         self.vacated_by: frozenset[str] = _NONE
         self.is_passed = entry.is_passed
@@ -368,13 +372,11 @@ class Vertex:
         """Whether it has lost its cells or the hops of all its groups, and could only buffer a packet."""
         if self.duty is Duty.BUFFER:
             return True
-        groups = self.groups_on_duty()
+        groups = []
+        for group, hops in self.entry.groups.items():
+            if hops and (group == TO_STANDBY) == (self.duty is Duty.PASS):
+                groups.append(group)
         return bool(groups) and not any(map(self._takes_packets, groups))
-
-    def groups_on_duty(self) -> list[int]:
-        """The groups with hops that its next packets may take."""
-        is_passing, groups = self.duty is Duty.PASS, self.entry.groups
-        return [group for group, hops in groups.items() if hops and (group == TO_STANDBY) == is_passing]
 
     @property
     def buffers_all(self) -> bool:
@@ -423,7 +425,7 @@ class Generation:
         self.vacated_hops: set[Hop] = set()
         self.away: set[str] = set()
         self.order = 0
-        self.is_sealed = self.is_empty = self.is_unloaded = False
+        self.is_sealed = self.is_empty = self.is_unloaded = self.is_mending = False
         self.inbound = Counter(source for entry in routes.entries for source in entry.sources)
         self.outbound = Counter(hop.node for vertex in self.vertices for hop in vertex.live_hops())
         self.neighbours = sorted({*self.inbound, *self.outbound})
@@ -455,7 +457,7 @@ class Generation:
 
     def progress(self, has_successor: Callable[[Vertex], bool]) -> Progress:
         """The packets of an `Ingress` that `has_successor` need no leader, and are not reported."""
-        if not (self.dead or self.cut or self.restored or self.buffered or self.is_empty):
+        if not (self.dead or self.cut or self.restored or self.buffered or self.is_empty or self.is_mending):
             return self._faultless_progress()
         failed = self.failed
         places = ((self.vertices[index], group) for index, group in self.buffered)
@@ -473,6 +475,7 @@ class Generation:
             received_from_severed={neighbour: self.received[neighbour] for neighbour in failed},
             left_for=self.order if self.is_empty else 0,
             is_unloaded=self.is_unloaded,
+            is_mending=self.is_mending,
             away={neighbour: self.net_sent[neighbour] for neighbour in self.away},
         )
 

@@ -41,11 +41,17 @@ class Leaves:
     def review(self, vertex: Vertex) -> None:
         """Takes an open entry's next steps, both as one that may be leaving and as a source."""
         generation = vertex.generation
-        if generation.order or generation.leaves or vertex.is_leaving:
+        if generation.order or generation.leaves or vertex.is_leaving or vertex.is_aside:
             self._custody.account()
+            before = vertex.has_to_leave, vertex.is_leaving, vertex.is_vacated
             self._review_leave(vertex)
             self._review_vacancy(vertex)
             self._vacate_hops(vertex)
+            if vertex.registers and before != (vertex.has_to_leave, vertex.is_leaving, vertex.is_vacated):
+                self._custody.review(generation)
+        if vertex.keeps_its_turn and not vertex.held:
+            vertex.keeps_its_turn = False
+            self._custody.review(generation)
 
     def retire(self, vertex: Vertex) -> None:
         """An entry that closes may have been the last here to use a hop."""
@@ -68,7 +74,10 @@ class Leaves:
 
     def _review_leave(self, vertex: Vertex) -> None:
         generation = vertex.generation
-        is_leaving = vertex.may_leave and (bool(generation.order) or _is_left_without_a_way(vertex))
+        stranded = _groups_without_a_way(vertex)
+        vertex.has_to_leave = vertex.may_leave and bool(generation.order or stranded - {TO_STANDBY})
+        cannot_pass_on = vertex.duty is Duty.PASS and TO_STANDBY in stranded
+        is_leaving = vertex.has_to_leave or (vertex.may_leave and (vertex.is_aside or cannot_pass_on))
         if is_leaving == vertex.is_leaving:
             return
         vertex.is_leaving, vertex.was_vacated = is_leaving, False
@@ -121,11 +130,11 @@ class Leaves:
         self._traffic.send(hop.node, Vacated(generation.number, hop.entry, generation.leaves[hop]))
 
 
-def _is_left_without_a_way(vertex: Vertex) -> bool:
-    """Whether a group that takes its packets has a leaving or suspended hop, and no other live one."""
-    leaves = vertex.generation.leaves
-    for hops in map(vertex.entry.groups.__getitem__, vertex.groups_on_duty()):
-        staying = [hop for hop in hops if hop not in leaves]
+def _groups_without_a_way(vertex: Vertex) -> set[int]:
+    """Returns the groups that have a leaving or suspended hop, and no other live one."""
+    groups = set()
+    for group, hops in vertex.entry.groups.items():
+        staying = [hop for hop in hops if hop not in vertex.generation.leaves]
         if len(staying) < len(hops) and not any(map(vertex.is_live, staying)):
-            return True
-    return False
+            groups.add(group)
+    return groups

@@ -8,6 +8,10 @@
 5. Once the share is installed again and the order has ended, the switch recalls its neighbours. An entry goes
    on leaving until it has a hop, and its sources then return behind barriers.
 
+**A register loses no write.** The switch seals only if it runs none of the register's packets (see
+`custody/switchover.py`), and the holders are paired over two whole streams. It then breaks its streams, and
+keeps its cells, standings and votes. To the register that is one cut, which `terms.py` allows at any time.
+
 **A stale entry cannot come back to life.** The way back is ordinary rebinding, so a neighbour that has
 superseded or removed the generation meanwhile answers `Unbind`. A superseded generation gives up suspended
 edges as it does down ones, and closes without the switch. A switch that restarts takes nothing back.
@@ -16,14 +20,19 @@ edges as it does down ones, and closes without the switch. A switch that restart
 from collections.abc import Mapping
 
 from tasuki.forwarding.machine.closing import Closing
+from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import Generation, Recovery
 from tasuki.forwarding.machine.rebinding import Rebinding
 
 
 class Outages:
-    def __init__(self, generations: Mapping[int, Generation], closing: Closing, rebinding: Rebinding) -> None:
+    def __init__(
+        self, generations: Mapping[int, Generation], closing: Closing, rebinding: Rebinding, custody: Custody
+    ) -> None:
         self._generations, self._closing, self._rebinding = generations, closing, rebinding
+        self._custody = custody
         self._ordered: dict[int, None] = {}
+        self._mending: dict[int, None] = {}
 
     def follow(self, orders: Mapping[int, int]) -> None:
         """Leaves the generations that have an order, and returns to all others."""
@@ -42,16 +51,22 @@ class Outages:
         """Seals what is vacated, and notes what is empty. Every entry must have been examined."""
         for generation in filter(None, map(self._generations.get, self._ordered)):
             if generation.order and not generation.is_sealed and self._is_vacated(generation):
-                generation.is_sealed = True
+                self._custody.seal(generation)
+                self._mending[generation.number] = None
                 for neighbour in generation.listeners():
                     self._rebinding.suspend(generation, neighbour)
             has_all_answers = Recovery.SUSPENDING not in generation.recovering.values()
             if generation.is_sealed and has_all_answers and not generation.is_empty:
                 generation.is_empty = self._closing.changed = True
+        for number in list(self._mending):
+            if (mending := self._generations.get(number)) is None or self._custody.has_mended(mending):
+                del self._mending[number]
+                if mending and mending.is_mending:
+                    mending.is_mending, self._closing.changed = False, True
 
     def _is_vacated(self, generation: Generation) -> bool:
-        is_idle = all(vertex.closed or vertex.is_vacated for vertex in generation.vertices)
-        return generation.awake and is_idle and not generation.buffered
+        is_idle = all(each.closed or each.is_vacated or each.entry.watched for each in generation.vertices)
+        return generation.awake and is_idle and not generation.buffered and self._custody.may_seal(generation)
 
     def _return_to(self, generation: Generation) -> None:
         """Recalls all its lost neighbours afresh, since it may have ignored their recalls."""
@@ -60,3 +75,4 @@ class Outages:
             if recovery in (Recovery.RECALLED, Recovery.AWAY):
                 generation.recovering[neighbour] = Recovery.DOWN
         self._rebinding.recall(generation)
+        self._custody.retry()

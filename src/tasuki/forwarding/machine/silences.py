@@ -39,7 +39,7 @@ def _joins_the_holders_of(standby: Vertex, other: Vertex) -> bool:
 
 
 def _is_silent(stream: Vertex, traffic: Traffic) -> bool:
-    suspects, dead = traffic.links.suspects, stream.generation.dead
+    suspects, failed = traffic.links.suspects, stream.generation.failed
     return stream.has_heard_of_silence or any(
-        each in suspects or each in dead for each in stream.entry.sources
+        each in suspects or each in failed for each in stream.entry.sources
     )

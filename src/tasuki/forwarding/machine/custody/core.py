@@ -16,6 +16,7 @@ from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.holder import Holder, Role
 from tasuki.forwarding.machine.custody.offload import Offload
 from tasuki.forwarding.machine.custody.relays import Address, Relay
+from tasuki.forwarding.machine.custody.switchover import Quiesce
 from tasuki.forwarding.machine.custody.transfers import End, Transfers
 from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
@@ -51,6 +52,7 @@ class Custody:
         self._to_review: dict[str, None] = {}
         self._to_ping: dict[End, None] = {}
         self._reported: dict[int, object] = {}
+        self.quiesce: Quiesce = lambda _, on_reply: on_reply()
 
     def _note_news(self) -> None:
         self._has_news = True
@@ -103,6 +105,7 @@ class Custody:
             sources=[*ends, *(end for end in hand_overs if any(copy.id in end.copies for copy in copies))],
             gates=self.gates,
             transfers=self._transfers,
+            quiesce=self.quiesce,
         )
         share.holders.append(holder)
         for copy in copies:
@@ -165,10 +168,12 @@ class Custody:
     def receive(self, neighbour: str, message: StreamMessage) -> None:
         share = self._shares.get(message.generation)
         station = share.stations.get((neighbour, message.tag, message.goes_back)) if share else None
-        if share is None or station is None:
+        if share is None or station is None or share.generation.is_sealed:
             if isinstance(message, Status) and message.is_ping:  # Silence would keep an arbiter from voting.
                 self._traffic.send(neighbour, Broken(message.tag, message.generation, not message.goes_back))
             return
+        if isinstance(message, Status) and (share.generation.order or share.generation.is_mending):
+            self._has_news = True
         if isinstance(message, Receipt):
             slowest = min(message.bytes_per_s, self._traffic.links.bytes_per_s(neighbour))
             message = msgspec.structs.replace(message, bytes_per_s=slowest)
@@ -241,15 +246,18 @@ class Custody:
         return False
 
     def end_session(self, neighbour: str) -> None:
-        for number, share in self._shares.items():
-            if neighbour in self._traffic.generations[number].loading:
-                continue
-            for (sender, tag, goes_back), station in share.stations.items():
-                if sender == neighbour and isinstance(station, Relay):
-                    self.offload.reclaim_relays(number)
-                    station.lose(Broken(tag, number, goes_back))
-                elif sender == neighbour and isinstance(station, End):
-                    self._receive_at_end(share, station, Broken(tag, number, goes_back))
+        for share in self._shares.values():
+            if neighbour not in share.generation.loading:
+                self._break_streams(share, (neighbour,))
+
+    def _break_streams(self, share: _Share, neighbours: Collection[str]) -> None:
+        number = share.generation.number
+        for (sender, tag, goes_back), station in share.stations.items():
+            if sender in neighbours and isinstance(station, Relay):
+                self.offload.reclaim_relays(number)
+                station.lose(Broken(tag, number, goes_back))
+            elif sender in neighbours and isinstance(station, End):
+                self._receive_at_end(share, station, Broken(tag, number, goes_back))
 
     def retry(self) -> None:
         """Ask along each broken stream that is still of use."""
@@ -260,6 +268,39 @@ class Custody:
     def tick(self) -> None:
         self.account()
         self.gates.tick()
+
+    # Planned outages: see `outages.py`
+
+    def are_covered(self, generation: Generation) -> bool:
+        """Say whether each register with a member or a stream here is paired, over two whole streams."""
+        share = self._shares.get(generation.number) or _Share(generation)
+        in_use = (each for each in share.stations.values() if each.vertex.is_open)
+        stations = (_holder_at(share, each) if isinstance(each, End) else each for each in in_use)
+        return all(each and each.are_both_covered for each in stations)
+
+    def may_seal(self, generation: Generation) -> bool:
+        share = self._shares.get(generation.number) or _Share(generation)
+        holders = (holder for holder in share.holders if holder.role is not Role.OVER)
+        return self.are_covered(generation) and all(each.follows_a_runner and not each.pair.wants_to_run for each in holders)
+
+    def seal(self, generation: Generation) -> None:
+        """Seal a generation, and break its streams. Its members keep their cells, standings and votes."""
+        self.reclaim(generation)
+        self.offload.reclaim_relays(generation.number)
+        share = self._shares.get(generation.number) or _Share(generation)
+        for station in dict.fromkeys(share.stations.values()):
+            station.announce_break()
+            generation.is_mending |= station.vertex.is_open
+        generation.is_sealed = True
+        self._break_streams(share, generation.neighbours)
+        for holder in share.holders:
+            holder.switchover.is_aside = True
+        self.review(generation)
+
+    def has_mended(self, generation: Generation) -> bool:
+        share = self._shares.get(generation.number) or _Share(generation)
+        are_in_place = all(holder.is_in_place for holder in share.holders)
+        return not generation.is_sealed and are_in_place and self.are_covered(generation)
 
     # Reviews
 
@@ -331,8 +372,10 @@ class Custody:
 
     def _assign(self, holder: Holder) -> None:
         """Have a holder's entries hold their packets until they are examined, if their duty has changed."""
-        holders_duty = holder.duty
+        holders_duty = holder.switchover.duty(holder.duty)
         for run in holder.runs:
+            if run.is_aside != holder.switchover.is_aside:
+                run.is_aside, self._stirred[run] = holder.switchover.is_aside, None
             duty = Duty.BUFFER if run.is_handed_on else holders_duty
             if run.is_open and run.duty is not duty:
                 run.duty = duty
@@ -369,7 +412,8 @@ class Custody:
         return replace(
             progress,
             took_over=registers(lambda holder: holder.is_running and not holder.is_owner),
-            lacking=registers(lambda holder: any(r.is_open and r.duty is Duty.BUFFER for r in holder.runs)),
+            lacking=registers(lambda holder: any(map(_lacks_its_cells, holder.runs))),
+            stands_in=registers(lambda holder: holder.stands_in),
             confirmed=registers(lambda holder: all(c.synced_in >= number for c in holder.copies)),
             unlogged=registers(lambda holder: any(copy.is_unlogged for copy in holder.copies)),
             recovered={copy.id: copy.recovered_in for copy in copies if copy.recovered_in},
@@ -425,6 +469,10 @@ class Custody:
 
     def _holder_of(self, run: Vertex) -> Holder:
         return self._shares[run.generation.number].holder_of[run.registers[0].id]
+
+
+def _lacks_its_cells(run: Vertex) -> bool:
+    return run.is_open and run.duty is Duty.BUFFER and not run.was_vacated
 
 
 def _holder_at(share: _Share, end: End) -> Holder | None:

@@ -26,6 +26,7 @@ from tasuki.forwarding.entries import Run
 from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder, Subscriber
 from tasuki.forwarding.machine.custody.copies import Copy, advance_together, have_one_user, log_of
 from tasuki.forwarding.machine.custody.gates import Gates
+from tasuki.forwarding.machine.custody.switchover import Quiesce, Switchover
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
 from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
 from tasuki.forwarding.messages import Pair, Receipt, Update
@@ -74,6 +75,7 @@ class Holder:
         sources: Sequence[End],
         gates: Gates,
         transfers: Transfers,
+        quiesce: Quiesce,
     ) -> None:
         self.generation, self.is_owner = generation, is_owner
         self.copies, self.runs, self.ends, self.sources = copies, runs, ends, sources
@@ -87,6 +89,7 @@ class Holder:
         self._node, self._gates, self._transfers = node, gates, transfers
         self._needs_votes = any(copy.is_the_tenants for copy in copies)
         self.gate = Gate(list(runs)) if self._needs_votes and runs else None
+        self.switchover = Switchover(runs, quiesce, is_owner=is_owner)
         self._round = 0
         self._written = UNUSED
         self._has_an_heir = False
@@ -148,17 +151,48 @@ class Holder:
         """What the other holder and the arbiter are to know."""
         own = self.stamp
         has_caught_up = self.role is Role.BEHIND and own.generation == self.generation.number
+        has_a_use_for_them = self.switchover.wants_its_place or any(run.held for run in self.runs)
         return Pair(
             round=self._round,
             has_base=self.has_base,
             asks=self.asks,
             caught_up_in=own.round if has_caught_up else None,
             has_won=self._has_won and bool(self.runs),
-            wants_to_run=self.role is Role.FOLLOWING and any(run.held for run in self.runs),
+            wants_to_run=self.role is Role.FOLLOWING and has_a_use_for_them,
             yielded_at=self._yielded_at,
             closed_at=self._closed_at,
             is_stuck=self.role is Role.OVER or self._waits_in_vain,
+            is_covered=self._is_covered,
+            takes_packets=self.switchover.takes_packets,
+            takes_turns=self.switchover.takes_turns,
         )
+
+    @property
+    def _is_covered(self) -> bool:
+        return self.role in (Role.RUNNING, Role.FOLLOWING) and not any(end.is_broken for end in self.ends)
+
+    @property
+    def are_both_covered(self) -> bool:
+        """Whether the register could do without any one of its members or streams."""
+        pairs = self._pairs
+        return self._is_covered and len(pairs) == len(self.ends) and all(pair.is_covered for pair in pairs)
+
+    @property
+    def follows_a_runner(self) -> bool:
+        """Whether the other holder was running the packets of this round when it last spoke."""
+        end = self.end_in_use
+        is_other_running = bool(end and end.peer and end.peer.runs(self.copies[0].id))
+        return self.role is Role.FOLLOWING and is_other_running and bool(self._pairs)
+
+    @property
+    def stands_in(self) -> bool:
+        """Whether it runs the packets of an owner that means to have them back."""
+        words = (end.peer.pair for end in self.ends if end.peer)
+        return self.is_running and any(pair and pair.takes_turns for pair in words)
+
+    @property
+    def is_in_place(self) -> bool:
+        return not self.switchover.is_aside and (self.is_running or not self.switchover.takes_turns)
 
     @property
     def duty(self) -> Duty:
@@ -190,6 +224,11 @@ class Holder:
     def _partners(self) -> Iterator[Pair]:
         """Yield the other holder's last word on each route that works."""
         return (end.peer.pair for end in self.ends if end.peer and end.peer.pair and not end.is_broken)
+
+    @property
+    def _pairs(self) -> list[Pair]:
+        """The other holder's last words of this round."""
+        return [pair for pair in self._partners() if pair.round == self._round]
 
     @property
     def _partner_closed_at(self) -> Stamp | None:
@@ -293,6 +332,7 @@ class Holder:
             self._follow_routes()
             if self.generation.awake:
                 self._begin()
+                self._review_switchover()
                 self._change_places()
                 self._feed_the_arbiter()
                 self._finish()
@@ -353,7 +393,7 @@ class Holder:
 
     def _change_places(self) -> None:
         number, own = self.generation.number, self.stamp
-        pairs = [pair for pair in self._partners() if pair.round == self._round]
+        pairs = self._pairs
         if not self.runs or not self.has_base or self.is_replaced:
             return
         is_its_turn = any(pair.yielded_at == own for pair in pairs)
@@ -370,13 +410,18 @@ class Holder:
             if is_back and not self.generation.superseded:
                 self._round = own.round + 1
                 self._start_running(Role.RUNNING, Stamp(number, self._round, 0))
-        elif self.role is Role.RUNNING and any(
-            p.has_won or (p.wants_to_run and self.is_owner) for p in pairs
-        ):
+        elif self.role is Role.RUNNING and (any(p.has_won for p in pairs) or self.switchover.yields(pairs)):
             self._yielded_at = own
             self._become(Role.FOLLOWING)
         elif self.role is Role.FOLLOWING and is_its_turn:
             self._start_running(Role.RUNNING, own._replace(serial=own.serial + 1))
+
+    def _review_switchover(self) -> None:
+        self.switchover.review(
+            is_running=self.is_running,
+            is_paired=self.follows_a_runner and self.are_both_covered,
+            may_run_again=not (self.role is Role.BEHIND and self.generation.superseded),
+        )
 
     @property
     def _hears_of_a_runner(self) -> bool:
@@ -508,6 +553,7 @@ class Holder:
         return (
             (is_running or (self.role is Role.FOLLOWING and self.is_the_only_user))
             and not (generation.superseded or generation.loading)
+            and not self.switchover.is_quiescing
             and not (self._unreceipted or (self.gate and self.gate.lots))
             and not any(run.is_open and cast(Run, run.entry.action).is_resumed for run in self.runs)
             and (is_running or not any(run.held or run.gated_packets for run in self.runs))

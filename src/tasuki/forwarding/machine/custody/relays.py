@@ -5,6 +5,8 @@ generation, whose number is never reused, and a node that has restarted never ho
 They are lost only when a session ends. The nodes on both sides of it then send `Broken` to their ends of the
 stream, which ask again until they hear from each other. A node that has lost the stream answers with
 `Broken`.
+
+A switch that seals a generation for an outage breaks its streams in the same way, and then sends nothing.
 """
 
 from msgspec.structs import replace
@@ -12,7 +14,7 @@ from msgspec.structs import replace
 from tasuki.forwarding.fast_path import Way
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, StreamMessage
+from tasuki.forwarding.messages import Broken, Status, StreamMessage
 
 Address = tuple[str, int, bool]
 """The neighbour that a message comes from, its tag, and whether it goes back."""
@@ -46,15 +48,29 @@ class Station:
 
     def send(self, message: StreamMessage) -> None:
         neighbour, tag = self._ways[message.goes_back]
-        self._traffic.send(neighbour, replace(message, tag=tag))
+        if not self.generation.is_sealed:
+            self._traffic.send(neighbour, replace(message, tag=tag))
+
+    def announce_break(self) -> None:
+        for goes_back in self._ways:
+            self.send(Broken(0, self.generation.number, goes_back))
 
 
 class Relay(Station):
     def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
         super().__init__(vertex, traffic)
         self._told: set[bool] = set()
+        self._is_covered = {False: False, True: False}  # By whether that holder's messages go back.
+
+    @property
+    def are_both_covered(self) -> bool:
+        """Whether the holders at its two ends have last said that they could do without it."""
+        return all(self._is_covered.values())
 
     def take(self, message: StreamMessage) -> None:
+        if isinstance(message, Status | Broken):
+            pair = message.pair if isinstance(message, Status) else None
+            self._is_covered[message.goes_back] = pair is not None and pair.is_covered
         if not isinstance(message, Broken):
             self._told.clear()
         self.send(message)
