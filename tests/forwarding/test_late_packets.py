@@ -80,8 +80,7 @@ def test_packets_that_stay_on_a_backup_hold_up_later_ones_for_a_second_and_are_t
     assert scene.counts("tenant") == {"entered": 4, "delivered": 4, "late": 2}
 
 
-@known_issue("A barrier's wait ends by the clock, and only buffered packets are marked as late.")
-def test_packets_that_queue_on_a_slow_backup_for_over_a_second_keep_their_order_or_are_late():
+def test_packets_that_queue_on_a_slow_backup_for_over_a_second_keep_their_order():
     scene = on_a_long_backup()
     scene.paused.add("d")
     send(scene)
@@ -89,11 +88,10 @@ def test_packets_that_queue_on_a_slow_backup_for_over_a_second_keep_their_order_
     scene.retry("a")
     scene.run()
     send(scene)
-    ticks(scene, BACKUP_PATIENCE_TICKS)
+    ticks(scene, 3 * BACKUP_PATIENCE_TICKS)
     scene.resume("d")
     scene.run()
-    assert sorted(arrivals(scene)) == [0, 1]
-    expect_once_mended(arrivals(scene) == [0, 1] or "late" in scene.counts("tenant"))
+    assert (arrivals(scene), scene.counts("tenant")) == ([0, 1], {"entered": 2, "delivered": 2})
 
 
 def test_a_flip_leaves_no_packet_behind_a_barrier():
@@ -171,3 +169,15 @@ def test_a_port_gives_up_its_order_before_it_would_drop_a_packet(monkeypatch):
     scene.run()
     assert arrivals(scene) == [*range(1, 202), 0]
     assert scene.counts("tenant") == {"entered": 202, "delivered": 202, "late": 1}
+
+
+@known_issue("The packets behind the barrier are not resumed. They stay in the routes that deliver first.")
+def test_packets_that_are_resumed_from_ahead_of_a_barrier_are_counted_as_late_until_they_keep_their_order():
+    scene, second = stuck_on_the_backup_when_the_hop_returns(), without_backups(2, "c", "b")
+    resume_along(second, Resume(1, 0, 0), "dcb")
+    scene.prepare(routes := second.routes())
+    scene.flip(routes)
+    ticks(scene, 2)
+    is_in_order = arrivals(scene) == [0, 1, 2, 3]
+    assert scene.counts("tenant") == {"entered": 4, "delivered": 4} | ({} if is_in_order else {"late": 2})
+    expect_once_mended(is_in_order)

@@ -3,27 +3,25 @@
 A segment runs as bytecode from the start. If its machine code is late or fails, packets cost more time but
 get exactly the same result. A long segment is compiled during the outage of its reprogramming, and a new
 version with much demand waits a limited time for the machine code. A short segment is quick enough as
-bytecode, and is compiled only once its traffic has shown that compiling pays. See
+bytecode, and is compiled only once its demand or its traffic shows that this pays. See
 journal/decisions/sixteen-lanes.md.
 """
 
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 
 import structlog
 
-from tasuki import priorities
 from tasuki.emulator import engine
-from tasuki.emulator.device.worker import Loader
+from tasuki.emulator.device import loading
+from tasuki.emulator.loader import Loader
 from tasuki.errors import TasukiError
 
 # Shorter bytecode carries over a million packets a second on one core.
 LONG_SEGMENT_INSTRUCTIONS = 2000
-# By then the interpreter has lost about the time that a fork and its compiling take.
+# By then the interpreter has lost about the time that compiling takes.
 BUSY_SEGMENT_RUNS = 20_000
-# Long enough that one fork serves all of a pipeline's segments.
-_LINGER_S = 0.2
 # Less than a leader gives a generation to become ready.
 AWAITED_FOR_S = 20.0
 
@@ -31,10 +29,10 @@ log = structlog.get_logger()
 
 
 class BackgroundCompiler:
-    """Compiles segments in a fork of its own, so that it neither grows the switch nor delays a bank."""
+    """Has segments compiled from a thread of its own, so that no bank waits for that."""
 
-    def __init__(self) -> None:
-        self._loader = Loader(_LINGER_S)
+    def __init__(self, loader: Loader) -> None:
+        self._loader = loader
         self._uncompiled: dict[str, engine.RunningSegment] = {}
         self._awaited: set[str] = set()
         self._started_at = 0.0
@@ -47,11 +45,13 @@ class BackgroundCompiler:
         self._uncompiled = {name: each for name, each in uncompiled.items() if name not in long}
         self._compile_soon(long)
 
-    def compile_busy_segments(self) -> None:
-        """To be called now and then while there is traffic."""
+    def compile_busy_segments(self, with_much_demand: Container[str] = ()) -> None:
+        """To be called when routes have come, and now and then while there is traffic."""
         left = self._uncompiled
         busy = [
-            name for name, each in left.items() if each.machine_code.interpreted_runs >= BUSY_SEGMENT_RUNS
+            name
+            for name, each in left.items()
+            if name in with_much_demand or each.machine_code.interpreted_runs >= BUSY_SEGMENT_RUNS
         ]
         self._compile_soon({name: left.pop(name) for name in busy})
 
@@ -69,7 +69,8 @@ class BackgroundCompiler:
                 return
             started = time.monotonic()
             try:
-                segment.machine_code.install(self._loader.run(_machine_code, segment.image))
+                code = self._loader.run(name, loading.machine_code, segment.image.compiled)
+                segment.machine_code.install(code)
             except (TasukiError, OSError) as error:
                 log.warning("segment stays bytecode", segment=name, reason=str(error))
             else:
@@ -81,9 +82,3 @@ class BackgroundCompiler:
 
 def _length(segment: engine.RunningSegment) -> int:
     return len(segment.image.compiled.code)
-
-
-def _machine_code(image: engine.SegmentImage) -> bytes:
-    """Runs in the fork."""
-    priorities.become_compiler()
-    return engine.translate(image.compiled)
