@@ -31,7 +31,8 @@ REST_S = 7.0
 SMALL_TABLES = 12
 RIDES = {
     "all": DEFAULT_POLICY,
-    "reprogramming": replace(DEFAULT_POLICY, rides_out_drains=False),
+    "no-drains": replace(DEFAULT_POLICY, rides_out_drains=False),
+    "no-registers": replace(DEFAULT_POLICY, rides_out_with_registers=False),
     "none": replace(DEFAULT_POLICY, rides_out_drains=False, rides_out_reprogramming=False),
 }
 FIRST_RANK = 30

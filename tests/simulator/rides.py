@@ -36,7 +36,7 @@ class RidingWorld(WritingWorld):
             names="abcd",
             has_forks=rng.random() < 0.15,
             lasting_drains=0.2,
-            stateful_share=rng.choice((0, 0.2, 0.5)),
+            stateful_share=rng.choice((0, 0.2, 0.5, 0.8)),
         )
         super().__init__(seed, Weather(edits=0.2, maintenance=0.04, storm_s=10), log, setting=setting)
         self.struck = Counter[str]()
@@ -116,11 +116,13 @@ class RidingWorld(WritingWorld):
             self.after(self.rng.uniform(1, 5), partial(setattr, self, "has_election", True))
 
     def _near(self, generation: Generation) -> str:
-        """Picks a leaving switch, one of its neighbours, or a node that stands in for it."""
+        """Picks a leaving switch, one of its neighbours, a node that stands in for it, or a register's member."""
         nodes, leaving = generation.routing.entries.keys(), set(generation.absences)
         neighbours = {each for switch in leaving for each in self.fabric.neighbours[switch] if each in nodes}
         standing_in = generation.carrying - generation.routing.carrying
-        return self.rng.choice(sorted(self.rng.choice([leaving, neighbours, standing_in]) or nodes))
+        return self.rng.choice(
+            sorted(self.rng.choice([leaving, neighbours, standing_in, generation.members]) or nodes)
+        )
 
     def _fail_a_node_of(self, generation: Generation) -> None:
         if (node := self._near(generation)) in self.wiring.processes:

@@ -38,7 +38,7 @@ from tasuki.place.model import (
 from tasuki.place.network import FAR, Network
 from tasuki.place.placing import likely_copies, place, thorough_ms
 from tasuki.place.routes import route
-from tasuki.place.routes.on_backups import OnBackups, PacketGraph
+from tasuki.place.routes.on_backups import OnBackups, PacketGraph, writes_mbps
 from tasuki.place.routes.reasons import pairs_without_an_endpoint
 from tasuki.place.routes.sram import SpareSram, SramLedger
 
@@ -90,4 +90,5 @@ __all__ = [
     "single_failures",
     "spread",
     "thorough_ms",
+    "writes_mbps",
 ]

@@ -15,6 +15,7 @@ from tasuki.forwarding import TO_STANDBY, Ingress, Run
 from tasuki.forwarding.entries import UNRUN, Entry, Hop
 from tasuki.p4 import PASS_PORT
 from tasuki.place.model import TOLERANCE_MBPS, Chain, Load, Routing
+from tasuki.place.routes import registers
 from tasuki.place.routes.paths import Link, Loads
 from tasuki.place.routes.traffic import Traffic
 
@@ -23,11 +24,11 @@ Groups = Mapping[int, tuple[Hop, ...]]
 
 @dataclass(frozen=True, slots=True)
 class OnBackups:
-    """The nodes that packets may cross, the load that they add to links, and the standbys that they reach."""
+    """The nodes that packets may cross, the load that they add to links, and whose standbys they reach."""
 
     carrying: frozenset[str]
     added_load: Load
-    standbys: frozenset[str]
+    segments_on_standbys: frozenset[int]
 
 
 class PacketGraph:
@@ -67,8 +68,8 @@ class PacketGraph:
             usual = self._usual_load = self._usual_load or self._load(self._usual)
             growth = ((link, mbps - usual.get(link, 0.0)) for link, mbps in self._load(in_use).items())
             added = {link: mbps for link, mbps in growth if mbps > TOLERANCE_MBPS}
-        runs = ((at.node, self._entry(at).action) for at in in_use)
-        standbys = (node for node, action in runs if isinstance(action, Run) and action.standby)
+        actions = (self._entry(at).action for at in in_use)
+        standbys = (action.segment for action in actions if isinstance(action, Run) and action.standby)
         return OnBackups(frozenset(at.node for at in in_use), added, frozenset(standbys))
 
     def _entry(self, at: Hop) -> Entry:
@@ -103,6 +104,10 @@ class PacketGraph:
         if isinstance(action, Run) and action.segment == self._last_segment:
             return (*groups.get(to_port, ()), *groups.get(PASS_PORT, ()))
         return _all_hops(groups)
+
+
+def writes_mbps(chain: Chain, segment: int) -> float:
+    return registers.writes_mbps(chain.segments[segment], Traffic(chain))
 
 
 def _all_hops(groups: Groups) -> Iterator[Hop]:

@@ -1,7 +1,7 @@
 """The room for cells that lie beside a switch's pipeline: an arbiter's, and a cells-only standby's.
 
-They take the SRAM that the pipeline leaves free. A switch is drained before it gets another pipeline, so they
-need no reservation, and are in no placement's way.
+They take the SRAM that the pipeline leaves free. They are moved off a switch whose next pipeline leaves too
+little, so they need no reservation, and are in no placement's way.
 """
 
 from collections import Counter, defaultdict

@@ -1,7 +1,7 @@
 """Says which generations can ride out the outage of some switches. The others get detours.
 
 The check is for all that a generation does without at once: these switches, and those that it rides out
-already. It must be whole and untroubled, each flow must have a way, each link must have room, and the
+already. It must be whole and untroubled, each flow must have a way, each register two members, and each link room. The
 deployment's declared rate must fit a switch's buffer for as long as it lacks a further backup.
 
 The nodes do not rely on this check. If a flow has no way after all, its switch does not become empty.
@@ -9,10 +9,13 @@ The nodes do not rely on this check. If a flow has no way after all, its switch 
 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import replace
 from functools import lru_cache
 
 from tasuki.forwarding.machine.traffic.buffering import MOST_BUFFERED_BYTES
 from tasuki.place import TOLERANCE_MBPS, Chain, Load, OnBackups, PacketGraph, Routing
+from tasuki.place.model import added
+from tasuki.rollout.draining import register_outages
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.model.generation_records import Absence, Generation, Ride
 from tasuki.rollout.model.indexed import cached_while_alive
@@ -74,19 +77,30 @@ def _ways_without(
     away = leaving.union(generation.absences)
     if release.chain.service.min_copies > 1 or not _fits_a_buffer(situation, release.chain, away):
         return None
+    if (writes := register_outages.added_load(situation, release.chain, generation, away)) is None:
+        return None
     ways = _walks(release.chain, routing)(away)
-    return None if ways is None or ways.standbys else ways
+    if ways is None or not register_outages.may_stand_in(
+        release.chain, generation, ways.segments_on_standbys, away
+    ):
+        return None
+    return replace(ways, added_load=added(ways.added_load, writes)) if writes else ways
 
 
 def _can_do_without(situation: Situation, generation: Generation, switch: str) -> bool:
-    """Say whether a switch has no part in a generation but packets' ways, and leaves for a fitting reason."""
+    """Say whether a switch leaves for a fitting reason, and will have again all that a generation has there.
+
+    A closing needs the last counts of a switch that makes copies. A drained switch may lose its cells.
+    """
     state, policy = situation.state, situation.policy
-    if switch in _with_more_than_ways(generation.routing):
+    if switch in generation.routing.copiers:
         return False
     if switch in state.requested():
-        return policy.rides_out_drains and _is_a_plain_drain(state, switch)
+        return (
+            policy.rides_out_drains and switch not in generation.members and _is_a_plain_drain(state, switch)
+        )
     is_to_be_loaded = policy.rides_out_reprogramming and switch not in restarts.due(situation)
-    return is_to_be_loaded and riding_out.keeps_its_segments(situation, generation, switch)
+    return is_to_be_loaded and riding_out.can_return(situation, generation, switch)
 
 
 def _is_a_plain_drain(state: State, switch: str) -> bool:
@@ -94,14 +108,6 @@ def _is_a_plain_drain(state: State, switch: str) -> bool:
     requests = {name: each for name, each in state.maintenance.items() if switch in each.switches}
     is_the_operators = requests.keys().isdisjoint((MOVE, RESTART, RETIREMENT))
     return is_the_operators and not (state.may_drop() or state.steps or state.resting)
-
-
-@cached_while_alive
-def _with_more_than_ways(routing: Routing) -> frozenset[str]:
-    """Return the nodes with a register's cells or streams, and those whose counts a closing must have."""
-    sides = routing.side_paths
-    streams = (*sides.writes, *(each.path for each in sides.witnesses if each))
-    return routing.copiers.union(*routing.holders.values(), *streams)
 
 
 def _is_fit(situation: Situation, generation: Generation, switches: Collection[str]) -> bool:

@@ -76,6 +76,7 @@ def _is_idle(situation: Situation, switch: str) -> bool:
     state = situation.state
     is_available = situation.in_service(switch) and state.node(switch).is_usual
     is_spoken_for = switch in releases_by_host(state.releases) or switch in state.requested()
+    is_spoken_for |= any(switch in each.absences for each in state.generations.on(switch))
     return is_available and not is_spoken_for and may_go(situation, switch, Departure.REPROGRAMMING)
 
 

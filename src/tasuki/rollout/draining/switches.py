@@ -179,7 +179,7 @@ def grant_silent_loaders(situation: Situation) -> Procedure[None]:
 
 def _grant_while_away(situation: Situation, switch: str) -> Procedure[None]:
     """Grant a switch that fell silent while it was being loaded, or say what cannot do without it."""
-    if departures.blocks(situation, switch, Departure.POWER_OFF):
+    if departures.blocks(situation, switch, Departure.POWER_OFF) or _has_kept_cells(situation, switch):
         return
     setback = situation.memory.drains.get(switch) if situation.state.node(switch).blocked else None
     if not situation.may_retry(setback, situation.facts(), after_s=situation.policy.retry_drain_s):
@@ -192,6 +192,15 @@ def _grant_while_away(situation: Situation, switch: str) -> Procedure[None]:
     else:
         situation.update_node(switch, blocked=())
         situation.transition(switch, Cause.EMPTY_FOR_MAINTENANCE)
+
+
+def _has_kept_cells(situation: Situation, switch: str) -> bool:
+    """Say whether a switch took cells into its outage, and other nodes have yet to take them over."""
+    state, rode_out = situation.state, situation.state.node(switch).rode_out
+    is_a_member = any(
+        each is state.current(each.deployment) for each in filter(None, map(state.generations.get, rode_out))
+    )
+    return is_a_member or (bool(rode_out) and custody.is_keeper(situation, switch))
 
 
 def _end_loading(situation: Situation, switch: str) -> None:

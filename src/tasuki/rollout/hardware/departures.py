@@ -163,7 +163,9 @@ def _rides_it_out(situation: Situation, generation: Generation, switch: str, dep
         return True
     if has_lost_a_part(situation, generation):
         return False
-    return departure is Departure.POWER_OFF or riding_out.keeps_its_segments(situation, generation, switch)
+    if departure is Departure.POWER_OFF:
+        return switch not in generation.members
+    return riding_out.can_return(situation, generation, switch)
 
 
 def _held_by_rack(situation: Situation, rack: str, departure: Departure) -> Wait | None:

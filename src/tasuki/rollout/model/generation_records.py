@@ -133,6 +133,11 @@ class Generation:
         return frozenset(switch for switch, absence in self.absences.items() if absence.grant)
 
     @property
+    def members(self) -> set[str]:
+        """The nodes that have its registers' cells or votes."""
+        return set(self.routing.arbiters.values()).union(*self.routing.holders.values())
+
+    @property
     def carrying(self) -> frozenset[str]:
         """The nodes that may carry its packets while nothing fails."""
         return self.ride.carrying - self.granted if self.ride else self.routing.carrying

@@ -43,7 +43,8 @@ class Policy:
 
     rides_out_reprogramming: bool = True
     rides_out_drains: bool = True
-    """Without these, every deployment that crosses the switch gets a detour. They are for comparisons."""
+    rides_out_with_registers: bool = True
+    """Without these, the deployments concerned get detours. They are for comparisons."""
     fresh_backups_after_s: float = 3.0
     """A deployment that has been on its backups for this long gets new routes, with backups of their own."""
     flows_return_within_s: float = 0.6

@@ -65,6 +65,8 @@ class Node:
 
     It has those copies on its disk, so they outlast a reprogramming: see `routing/custody.py`.
     """
+    rode_out: frozenset[int] = frozenset()
+    """The generations whose cells or votes it has kept through its last reprogramming."""
 
     @property
     def is_restarting(self) -> bool:

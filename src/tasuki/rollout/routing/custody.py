@@ -11,6 +11,7 @@ tell each generation of all earlier ones that may have the latest writes. Those 
 3. A member is *written off* only if it is known to have lost its copy, or the operator has given it up.
    Silence is not death. That is the one decision here on which a right answer depends. A member that has
    restarted has its copy `on_disk`. It stays a member, and may be reprogrammed, as may any after a restore.
+   So does a member whose generation `rode_out` its reprogramming.
 4. With `copies` above 1, no owner runs without a standby, for it would show writes that have one copy.
 
 The rest only foresees what the nodes will find. A generation gets an owner if the owner is expected to
@@ -89,7 +90,7 @@ def _is_lost(situation: Situation, node: str, register: str, generation: int) ->
     if node in (observed.dead_and_empty if is_the_tenants(register) else observed.dead):
         return True  # No flow waits for a disk with a meter's buckets.
     is_on_disk = generation in known.on_disk
-    if known.pipeline.number > generation and not is_on_disk:
+    if known.pipeline.number > generation and not is_on_disk and generation not in known.rode_out:
         return True
     report, holding = observed.reports.get(node), holding_of(situation, node, register)
     if report and (is_on_disk or report.revision >= generation) and generation not in holding.standings:

@@ -20,6 +20,7 @@ from tasuki.forwarding import Run
 from tasuki.rollout.model.generation_records import Absence, Generation, Ride, Stage
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.room import wanted_when_empty
+from tasuki.rollout.routing import standbys
 from tasuki.rollout.view.situation import Situation
 
 
@@ -66,7 +67,9 @@ def _have_all_returned(situation: Situation, generation: Generation, ride: Ride)
     if not generation.routing.lasting <= situation.observed.faultless_on(generation.number):
         return False
     heard = (situation.heard(node, generation) for node in generation.routing.lasting)
-    return not any(progress and (progress.away or progress.left_for) for progress in heard)
+    return not any(
+        progress and (progress.away or progress.left_for or progress.is_mending) for progress in heard
+    )
 
 
 def has_left(situation: Situation, generation: Generation, switch: str) -> bool:
@@ -79,11 +82,14 @@ def has_left(situation: Situation, generation: Generation, switch: str) -> bool:
 
 def note_grant(situation: Situation, switch: str) -> None:
     """Store that a switch is being reprogrammed or handed over. What becomes of it now costs no packet."""
+    with_cells = set()
     for generation in situation.state.generations.on(switch):
         if generation.ride and has_left(situation, generation, switch):
             granted = {switch: replace(generation.absences[switch], grant=situation.state.next_serial())}
             ride = replace(generation.ride, absences={**generation.absences, **granted})
             situation.update_generation(generation, ride=ride)
+            with_cells.update([generation.number] if switch in generation.members else [])
+    situation.update_node(switch, rode_out=frozenset(with_cells))
 
 
 def segments_on(generation: Generation, switch: str) -> set[int]:
@@ -91,12 +97,15 @@ def segments_on(generation: Generation, switch: str) -> set[int]:
     return {action.segment for action in actions if isinstance(action, Run)}
 
 
-def keeps_its_segments(situation: Situation, generation: Generation, switch: str) -> bool:
-    """Say whether a switch's next pipeline has all that a generation runs there."""
+def can_return(situation: Situation, generation: Generation, switch: str) -> bool:
+    """Say whether a switch's next pipeline has a generation's segments, and leaves room for its cells."""
     release, running = situation.state.release(generation.release), segments_on(generation, switch)
-    if release is None or not running:
+    keeps_cells = switch in generation.routing.beside_pipelines
+    if release is None or not (running or keeps_cells):
         return True
     wanted = wanted_when_empty(situation.state).get(switch, {})
+    if keeps_cells and not standbys.leaves_room_for_kept_cells(situation, switch, wanted.values()):
+        return False
     return all(release.chain.segments[index].id in wanted for index in running)
 
 
@@ -106,6 +115,8 @@ def needs_fresh_routes(situation: Situation, generation: Generation) -> bool:
         return False
     since_s = min((each.since_s for each in ride.absences.values()), default=ride.returned_s)
     if not since_s <= situation.now_s <= since_s + situation.policy.fresh_backups_after_s:
+        return True
+    if not generation.members.isdisjoint(situation.state.requested().intersection(ride.absences)):
         return True
     drained = {each for each in generation.granted if situation.admin_state(each) is AdminState.DRAINED}
     if not all(situation.holds(switch, generation) for switch in generation.granted - drained):

@@ -13,6 +13,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import replace
 
 from tasuki.fabric import Fabric, Reason, stage_use
+from tasuki.forwarding import LoadedSegment
 from tasuki.forwarding.entries import blocks_beside_the_pipeline
 from tasuki.place import Network, Routing, SpareSram, SramLedger
 from tasuki.place.network import FAR
@@ -38,7 +39,8 @@ def spare_sram(situation: Situation, release: Release, loading: Collection[str] 
     if chain.service.copies == 1 or not chain.stateful_segments:
         return None
     free = dict(_beside_the_pipelines(situation.network, situation.observed.sram_blocks))
-    free.update((switch, _beside_its_next_pipeline(situation, release, switch)) for switch in loading)
+    for switch in loading:
+        free[switch] = _beside_a_pipeline(situation, switch, state.node(switch).pipeline.segments, release)
     kept = _cells_kept(state)
     for switch in kept.keys() & free.keys():
         free[switch] -= sum(kept[switch].values())
@@ -160,11 +162,20 @@ def _all_blocks(network: Network) -> Mapping[str, int]:
     return {name: each.model.totals.sram_blocks for name, each in network.fabric.switches.items()}
 
 
-def _beside_its_next_pipeline(situation: Situation, release: Release, switch: str) -> int:
+def leaves_room_for_kept_cells(
+    situation: Situation, switch: str, segments: Collection[LoadedSegment]
+) -> bool:
+    """Say whether a pipeline would leave a switch the SRAM of all the cells that it keeps beside one."""
+    kept_blocks = sum(_cells_kept(situation.state).get(switch, {}).values())
+    return kept_blocks <= _beside_a_pipeline(situation, switch, segments)
+
+
+def _beside_a_pipeline(
+    situation: Situation, switch: str, segments: Collection[LoadedSegment], *unstored: Release
+) -> int:
     """A switch that is loading a segment that no release puts there has no room that can be counted on."""
-    releases = (release, *releases_by_host(situation.state.releases).get(switch, {}).values())
+    releases = (*unstored, *releases_by_host(situation.state.releases).get(switch, {}).values())
     needs = {segment.id: segment.needs for each in releases for segment in each.chain.segments}
-    segments = situation.state.node(switch).pipeline.segments
     if not all(segment.id in needs for segment in segments):
         return 0
     stages = stage_use((segment.layout, needs[segment.id]) for segment in segments)

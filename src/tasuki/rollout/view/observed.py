@@ -262,7 +262,9 @@ class Observer:
     def _index(self, node: str, report: NodeReport | None, changed: Mapping[int, Progress | None]) -> None:
         """Bring the views by generation up to date. A node that is out of reach keeps its last troubles."""
         for number, each in changed.items():
-            is_faultless = each is not None and not (each.cut or each.took_over or each.lacking)
+            is_faultless = each is not None and not (
+                each.cut or each.took_over - each.stands_in or each.lacking
+            )
             if is_faultless != (node in self._faultless.get(number, _NOBODY)):
                 self._faultless.put(number, self._faultless.get(number, _NOBODY) ^ {node} or None)
             if number not in self._faultless:
@@ -308,7 +310,9 @@ def _goes_well(earlier: NodeReport | None, report: NodeReport | None) -> bool:
 
 
 def _is_ailing(progress: Progress) -> bool:
-    return bool(progress.cut or progress.buffered or progress.took_over or progress.lacking)
+    return bool(
+        progress.cut or progress.buffered or progress.took_over - progress.stands_in or progress.lacking
+    )
 
 
 def _has_moved_on(before: Progress | None, after: Progress | None) -> bool:

@@ -281,7 +281,9 @@ class Custody:
     def may_seal(self, generation: Generation) -> bool:
         share = self._shares.get(generation.number) or _Share(generation)
         holders = (holder for holder in share.holders if holder.role is not Role.OVER)
-        return self.are_covered(generation) and all(each.follows_a_runner and not each.pair.wants_to_run for each in holders)
+        return self.are_covered(generation) and all(
+            each.follows_a_runner and not each.pair.wants_to_run for each in holders
+        )
 
     def seal(self, generation: Generation) -> None:
         """Seal a generation, and break its streams. Its members keep their cells, standings and votes."""
