@@ -35,10 +35,11 @@ class RidingWorld(WritingWorld):
             blocks=rng.choice([(1, 3), (1, 7)]),
             names="abcd",
             has_forks=rng.random() < 0.15,
-            lasting_drains=0.2,
+            lasting_drains=0.1,
             stateful_share=rng.choice((0, 0.2, 0.5, 0.8)),
         )
-        super().__init__(seed, Weather(edits=0.2, maintenance=0.04, storm_s=10), log, setting=setting)
+        edits, maintenance = rng.choice([(0.2, 0.02), (0.1, 0.1), (0.02, 0.3)])
+        super().__init__(seed, Weather(edits, maintenance), log, setting=setting)
         self.struck = Counter[str]()
         self._may_fail_nodes = seed % 2 == 1
         self._aim: tuple[str, set[Hashable], int] | None = None
@@ -48,6 +49,13 @@ class RidingWorld(WritingWorld):
     @classmethod
     def of(cls, seed: int, kind: str | None = None, log: Callable[[str], None] | None = None) -> World:
         return cls(seed, log)
+
+    def run(self) -> None:
+        for _ in range(3):
+            self.settle()
+            self._edit()
+        self.settle()
+        super().run()
 
     def storm(self) -> None:
         super().storm()
@@ -116,7 +124,7 @@ class RidingWorld(WritingWorld):
             self.after(self.rng.uniform(1, 5), partial(setattr, self, "has_election", True))
 
     def _near(self, generation: Generation) -> str:
-        """Picks a leaving switch, one of its neighbours, a node that stands in for it, or a register's member."""
+        """Picks a leaving switch, a neighbour, a node that stands in for it, or a register's member."""
         nodes, leaving = generation.routing.entries.keys(), set(generation.absences)
         neighbours = {each for switch in leaving for each in self.fabric.neighbours[switch] if each in nodes}
         standing_in = generation.carrying - generation.routing.carrying

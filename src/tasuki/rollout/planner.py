@@ -156,7 +156,9 @@ def _admit_boot(situation: Situation, name: str, report: NodeReport) -> None:
     """Store a node's new boot. Only a config that names it counts, and a deposed leader cannot store one."""
     state, before = situation.state, situation.state.node(name)
     on_disk = frozenset(number for holding in report.registers.values() for number in holding.standings)
-    situation.update_node(name, boot=report.boot, pipeline=Pipeline(), blocked=(), on_disk=on_disk)
+    situation.update_node(
+        name, boot=report.boot, pipeline=Pipeline(), blocked=(), on_disk=on_disk, rode_out=frozenset()
+    )
     has_lost_counts = before.boot and before.boot not in state.tallies[name].recovered_boots
     for generation in state.generations.on(name):
         if generation.stage is Stage.PENDING and name in generation.routing.entries:

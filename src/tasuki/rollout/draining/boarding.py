@@ -1,8 +1,8 @@
 """Says which generations can ride out the outage of some switches. The others get detours.
 
 The check is for all that a generation does without at once: these switches, and those that it rides out
-already. It must be whole and untroubled, each flow must have a way, each register two members, and each link room. The
-deployment's declared rate must fit a switch's buffer for as long as it lacks a further backup.
+already. It must be whole and untroubled. Each flow must have a way, each register two members, and each link
+room. The deployment's declared rate must fit a switch's buffer for as long as it lacks a further backup.
 
 The nodes do not rely on this check. If a flow has no way after all, its switch does not become empty.
 """

@@ -88,7 +88,8 @@ def note_grant(situation: Situation, switch: str) -> None:
             granted = {switch: replace(generation.absences[switch], grant=situation.state.next_serial())}
             ride = replace(generation.ride, absences={**generation.absences, **granted})
             situation.update_generation(generation, ride=ride)
-            with_cells.update([generation.number] if switch in generation.members else [])
+            if switch in generation.members and situation.holds(switch, generation):
+                with_cells.add(generation.number)
     situation.update_node(switch, rode_out=frozenset(with_cells))
 
 
