@@ -23,6 +23,7 @@ from statistics import fmean
 from types import SimpleNamespace
 
 from benchmarks.creep.cluster import Cluster
+from benchmarks.creep.scale import RIDES
 from benchmarks.main_job.summary import quantile
 from tasuki.client.files import read_deployment
 from tasuki.control.compiling.builds import compile_version
@@ -30,10 +31,10 @@ from tasuki.control.compiling.request import Request, read_request
 from tasuki.fabric import Refusal, load_fabric
 from tasuki.forwarding import NodeConfig
 from tasuki.rollout import (
-    DEFAULT_POLICY,
     Caller,
     Compiled,
     CompileJob,
+    Policy,
     Receipt,
     State,
     Submission,
@@ -52,7 +53,7 @@ REST_S = 7.0
 
 
 class FullFabric(Cluster):
-    def __init__(self, folder: Path, *, is_verbose: bool = False) -> None:
+    def __init__(self, folder: Path, policy: Policy, *, is_verbose: bool = False) -> None:
         self._folder, self._is_verbose = folder, is_verbose
         self._requests: dict[str, Request] = {}
         self._blobs: dict[str, bytes] = {}
@@ -60,7 +61,7 @@ class FullFabric(Cluster):
         self._above_witness_bytes: list[int] = []
         self._timed: list[tuple[float, str]] = []
         fabric = load_fabric((folder / "fabric.json").read_bytes())
-        super().__init__(fabric, replace(DEFAULT_POLICY, improve_after_s=math.inf))
+        super().__init__(fabric, replace(policy, improve_after_s=math.inf))
 
     def _note(self, text: str) -> None:
         if self._is_verbose:
@@ -92,7 +93,6 @@ class FullFabric(Cluster):
 
     def _save(self, before: State, after: State) -> None:
         super()._save(before, after)
-        self.counts["generations"] += len(after.generations.keys() - before.generations.keys())
         for event in filter(None, map(after.events.get, range(before.serial + 1, after.serial + 1))):
             self.counts["reprogrammings"] += event.kind == "reprogrammed"
             self._note(f"{event.deployment or ''} {event.message} {' '.join(event.switches)}")
@@ -197,10 +197,11 @@ def main() -> None:
     parser.add_argument("--edits", type=int, default=300)
     parser.add_argument("--gap", type=float, default=2, help="seconds between them, on average")
     parser.add_argument("--drain", metavar="CASE", nargs="*", default=["random"])
+    parser.add_argument("--rides", choices=RIDES, default="all", help="the outages that are ridden out")
     parser.add_argument("--verbose", action="store_true", help="print every split and event")
     options = parser.parse_args()
     gc.disable()  # A collection would charge the leader for its workers' heaps.
-    cluster = FullFabric(options.workload, is_verbose=options.verbose)
+    cluster = FullFabric(options.workload, RIDES[options.rides], is_verbose=options.verbose)
     for title, files, gap_s in (
         ("first versions", sorted((options.workload / "deployments").iterdir()), 0),
         ("edits", sorted((options.workload / "edits").iterdir())[: options.edits], options.gap),

@@ -1,0 +1,105 @@
+"""One switch of a register rides out an outage at a time, and every write stays on two members."""
+
+from dataclasses import replace
+
+import pytest
+
+from tasuki.place import Network
+from tasuki.rollout import AdminState, Generation
+from tests.rollout.scenario import MODEL, Scenario, small_clos
+from tests.rollout.test_maintenance import drain
+
+
+def with_a_register() -> Scenario:
+    fabric = small_clos(pods=3, spines=3, model=replace(MODEL, reprogram_ms=1500))
+    own_domains = {name: replace(switch, domain=name) for name, switch in fabric.switches.items()}
+    cluster = Scenario(replace(fabric, switches=own_domains))
+    cluster.deploy("a", "X", blocks=2)
+    return cluster
+
+
+def routes(cluster: Scenario) -> Generation:
+    return cluster.leader.state.current("a")
+
+
+def member(cluster: Scenario, role: str) -> str:
+    routing = routes(cluster).routing
+    owner, standby = routing.holders["a:r0"]
+    return {"owner": owner, "standby": standby, "arbiter": routing.arbiters["a:r0"]}[role]
+
+
+def load(cluster: Scenario, *switches: str, blocks: int = 2) -> None:
+    build = cluster.build("b", "x", blocks=blocks, copies=len(switches), pps=1)
+    others = frozenset(cluster.fabric.switches).difference(switches)
+    cluster.acknowledge("b", build, cluster.propose("b", build, others))
+
+
+def expect_one_history(cluster: Scenario, *, nodes_failed: bool = False) -> None:
+    cluster.wait(5)
+    cluster.settle()
+    cluster.promises.check_histories(cluster.leader.state)
+    cluster.promises.check_accounts(cluster.leader.state, nodes_failed=nodes_failed, endpoints_died=False)
+    assert not (totals := cluster.leader.state.totals.get("a")) or not totals.register_losses
+
+
+@pytest.mark.parametrize("role", ["owner", "standby", "arbiter"])
+def test_a_member_is_reprogrammed_with_no_new_generation(role):
+    cluster = with_a_register()
+    first = routes(cluster).number
+    load(cluster, member(cluster, role))
+    cluster.until(lambda: cluster.deployment("b").live_version)
+    expect_one_history(cluster)
+    assert (routes(cluster).number, routes(cluster).ride) == (first, None)
+
+
+def test_two_members_are_never_out_together():
+    cluster = with_a_register()
+    load(cluster, member(cluster, "owner"), member(cluster, "arbiter"))
+
+    def is_live() -> bool:
+        assert len(routes(cluster).members.intersection(routes(cluster).absences)) < 2
+        return bool(cluster.deployment("b").live_version)
+
+    cluster.until(is_live)
+    expect_one_history(cluster)
+
+
+def test_an_arbiter_whose_cells_would_not_fit_the_next_pipeline_is_replaced_first():
+    cluster = with_a_register()
+    first, arbiter = routes(cluster).number, member(cluster, "arbiter")
+    load(cluster, arbiter, blocks=MODEL.sram_blocks_per_stage)
+    cluster.until(lambda: cluster.situation.admin_state(arbiter) is AdminState.REPROGRAMMING)
+    assert routes(cluster).number != first
+    expect_one_history(cluster)
+
+
+@pytest.mark.parametrize("role", ["owner", "standby", "arbiter"])
+def test_a_member_is_replaced_before_it_is_drained(role):
+    cluster = with_a_register()
+    switch = member(cluster, role)
+    assert drain(cluster, [switch]).state == "ready"
+    assert switch not in routes(cluster).members
+
+
+@pytest.mark.parametrize("out", ["owner", "standby", "arbiter"])
+@pytest.mark.parametrize("lost", ["owner", "standby", "arbiter"])
+def test_no_shown_write_is_lost_with_any_member_during_an_outage(out, lost):
+    cluster = with_a_register()
+    switch, victim = member(cluster, out), member(cluster, lost)
+    load(cluster, switch)
+    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.wait(0.6)
+    cluster.fail_node(victim, "kill", 12)
+    expect_one_history(cluster, nodes_failed=True)
+
+
+def test_a_holder_stays_unless_the_other_two_members_are_as_far_apart_as_the_holders():
+    cluster = with_a_register()
+    owner, standby, arbiter = (member(cluster, role) for role in ("owner", "standby", "arbiter"))
+    switches = cluster.fabric.switches | {arbiter: replace(cluster.fabric.switches[arbiter], domain=owner)}
+    cluster.leader, cluster.fabric = None, replace(cluster.fabric, switches=switches)
+    cluster.network = Network(cluster.fabric)
+    cluster.settle()
+    load(cluster, standby)
+    cluster.until(lambda: cluster.situation.admin_state(standby) is AdminState.REPROGRAMMING)
+    assert standby not in routes(cluster).members
