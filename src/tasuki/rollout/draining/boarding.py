@@ -93,7 +93,7 @@ def _can_do_without(situation: Situation, generation: Generation, switch: str) -
     A closing needs the last counts of a switch that makes copies. A drained switch may lose its cells.
     """
     state, policy = situation.state, situation.policy
-    if switch in generation.routing.copiers:
+    if situation.fabric.is_stock or switch in generation.routing.copiers:
         return False
     if switch in state.requested():
         return (
