@@ -186,13 +186,16 @@ class Outages(Scene):
         self.has_failed = True
         super().cut(a, b)
 
+    def crash(self, switch):
+        self.crashed.add(switch)
+        self.orders.pop(switch, None)
+        self.kill(switch)
+        self.bring_up(switch)
+
     def fail(self, kind):
         name = self.rng.choice(sorted(self.fabric.switches))
         if kind == "crash":
-            self.crashed.add(name)
-            self.orders.pop(name, None)
-            self.kill(name)
-            self.bring_up(name)
+            self.crash(name)
             return
         neighbours = sorted(self.nodes[name]._generations[1].neighbours) if self.progress_at(name) else []
         for neighbour in neighbours if kind == "pause" else self.rng.sample(neighbours, bool(neighbours)):
@@ -244,7 +247,13 @@ class Outages(Scene):
             self.sent += 1
 
     def _require_calm(self, progress):
-        troubles = progress.cut, progress.severed, progress.restored, progress.lacking, progress.took_over - progress.stands_in
+        troubles = (
+            progress.cut,
+            progress.severed,
+            progress.restored,
+            progress.lacking,
+            progress.took_over - progress.stands_in,
+        )
         self._require(not any(troubles), FALSE_ALARM)
         self._require(not progress.buffered, STALLED)
 
@@ -300,7 +309,10 @@ class Outages(Scene):
 
     def _require_return(self):
         progress = self.progress(1).values()
-        self._require(not any(each.away or each.down or each.left_for or each.is_mending for each in progress), NEVER_RETURNS)
+        self._require(
+            not any(each.away or each.down or each.left_for or each.is_mending for each in progress),
+            NEVER_RETURNS,
+        )
         lost = [packets for each in progress for packets in each.restored.values()]  # At both ends of a link.
         self._require(sum(lost) == 2 * sum(each.balance for each in progress), MISCOUNTED)
         self._require(min(lost, default=0) >= 0, MISCOUNTED)

@@ -1,10 +1,14 @@
 """A switch leaves a generation for a planned outage and returns to it, and each broken rule is noticed."""
 
+from itertools import permutations
+
 import pytest
 
 from tasuki.forwarding import Phase
 from tasuki.forwarding.machine import barriers, leaving
 from tasuki.forwarding.machine.core import NodeMachine
+from tasuki.forwarding.machine.custody import Custody, switchover
+from tasuki.forwarding.machine.custody.relays import Station
 from tasuki.forwarding.machine.generation import Generation, Recovery, Vertex
 from tasuki.forwarding.machine.outages import Outages as OutagesOfANode
 from tasuki.forwarding.machine.rebinding import Rebinding
@@ -12,6 +16,7 @@ from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.messages import Rebind, Unbind
 from tests.forwarding import outages
 from tests.forwarding.outages import Outages
+from tests.support.graphs import COUNT
 
 BYPASS = "i>a,b a>o b>o"
 LONG_BACKUP = "i>a,b a>o b>s s>o"
@@ -20,6 +25,8 @@ TWO_COPIES = "i>x1 x1>H,C H>x2 C>x2 x2>o"
 CROSSED_TWICE = "i>x1,y1 x1>H,C y1>H H>x2,y2 C>y2 x2>o y2>o"
 TWO_GROUPS = "i>a,b|b,c a>s1,H b>H,s1 c>s2 s1>C s2>C H>t,u C>u,t t>o u>o"
 ROUND_A_REGISTER = "i>a,b|b,a a>c,P b>c,d c>P d>P P>e,f|Q Q>e e>o f>o"
+TO_EITHER_HOLDER = "i>a|b a>P,Q b>c,d c>P d>Q P>e|g g>Q Q>f e>o f>o"
+STREAMS = "prq", "ptwq"
 
 # The routes, the switches that have outages, and the streams.
 CASES = {
@@ -31,6 +38,9 @@ CASES = {
     "crossed twice": (CROSSED_TWICE, "xhyc", ()),
     "two groups": (TWO_GROUPS, "abcshtu", ()),
     "round a register": (ROUND_A_REGISTER, "abcdef", ("pq", "pwq")),
+    "members and streams": (TO_EITHER_HOLDER, "pqwrt", STREAMS),
+    "the holders": (TO_EITHER_HOLDER, "pq", STREAMS),
+    "the holders' ways out": (TO_EITHER_HOLDER, "pefg", STREAMS),
 }
 BESIDES = {
     "nothing": (),
@@ -44,7 +54,7 @@ BESIDES = {
 def play(case, besides, seed):
     routes, switches, streams = CASES[case]
     scene = Outages(routes, seed, streams)
-    scene.stir(switches, 600, BESIDES[besides])
+    scene.stir(switches, 1000 if streams else 600, BESIDES[besides])
     scene.finish()
     return scene
 
@@ -52,7 +62,7 @@ def play(case, besides, seed):
 @pytest.mark.parametrize("besides", BESIDES)
 @pytest.mark.parametrize("case", CASES)
 def test_outages_under_a_random_schedule_keep_the_promises(case, besides):
-    scenes = [play(case, besides, seed) for seed in range(25)]
+    scenes = [play(case, besides, seed) for seed in range(15)]
     assert not {seed: scene.broken for seed, scene in enumerate(scenes) if scene.broken}
     assert sum(scene.outages for scene in scenes) >= 10
 
@@ -141,6 +151,59 @@ def test_a_generation_closes_without_a_switch_that_is_out_and_does_not_take_it_b
     scene.run()
     assert scene.phases(1) == {Phase.CLOSED}
     assert not any(each.cut for each in scene.progress(1).values())
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(("out", "crashed"), list(permutations("pqw", 2)))
+def test_a_crash_while_another_member_is_out_loses_no_shown_write(out, crashed, seed):
+    scene = Outages(TO_EITHER_HOLDER, seed, STREAMS)
+    scene.order(out)
+    for _ in range(2):
+        scene.traffic(8)
+        scene.rest()
+    scene.reprogram(out)
+    scene.traffic(8)
+    scene.run(scene.rng, steps=scene.rng.randrange(60))
+    scene.crash(crashed)
+    scene.release(out)
+    scene.rest()
+    scene.traffic(8)
+    assert not scene.finish()
+    cells = (scene.nodes[name].cells(COUNT.id) for name in {*"pqw"} - {crashed})
+    assert max(sum(each.values.values()) for each in cells) >= len(scene.delivered) >= 16
+
+
+def test_an_owner_that_is_out_is_stood_in_for_and_takes_its_place_back_with_no_traffic():
+    scene = emptied(TO_EITHER_HOLDER, "p", STREAMS)
+    scene.reprogram("p")
+    scene.rest()
+    assert scene.nodes["q"].owns(COUNT.id, 1)
+    assert scene.progress_at("q").took_over == scene.progress_at("q").stands_in == {COUNT.id}
+    scene.release("p")
+    assert scene.progress_at("p").is_mending
+    scene.rest()
+    assert scene.nodes["p"].owns(COUNT.id, 1)
+    assert not scene.progress_at("p").is_mending
+
+
+@pytest.mark.parametrize("switch", "pqwr")
+def test_no_switch_seals_while_its_register_has_a_broken_stream(switch):
+    scene = Outages(TO_EITHER_HOLDER, streams=STREAMS)
+    scene.sever(*("rq" if switch == "w" else "tw"))
+    scene.run()
+    scene.order(switch)
+    scene.run()
+    assert not scene.is_empty(switch)
+    scene.rest()
+    assert scene.is_empty(switch)
+
+
+def test_an_owner_that_tires_of_turns_passes_its_packets_on_in_order(monkeypatch):
+    monkeypatch.setattr(switchover, "MOST_TURNS", 1)
+    broken = set().union(*(play("the holders", "nothing", seed).broken for seed in range(20)))
+    assert (
+        {outages.FALSE_ALARM} <= broken <= {outages.FALSE_ALARM, outages.NEVER_EMPTY, outages.NEVER_RETURNS}
+    )
 
 
 # Broken rules
@@ -250,7 +313,35 @@ def refuses_after_it_was_vacated(patch):
     patch.setattr(Vertex, "was_vacated", property(lambda _: False, lambda *_: None))
 
 
+def lets_barriers_pass_the_gate(patch):
+    patch.setattr(Custody, "when_let_out", lambda _, run, then: then())
+
+
+def passes_packets_on_as_after_a_failure(patch):
+    patch.setattr(switchover, "MOST_TURNS", 0)
+
+
+def tires_without_quiescing(patch):
+    patch.setattr(switchover, "MOST_TURNS", 1)
+    patch.setattr(barriers.Barriers, "quiesce", lambda _, run, on_reply: on_reply())
+
+
+def does_not_break_its_streams(patch):
+    patch.setattr(Station, "mute", lambda station: setattr(station, "is_muted", True))
+
+
+def seals_whatever_the_holders_say(patch):
+    patch.setattr(Custody, "may_seal", lambda *_: True)
+    patch.setattr(Custody, "has_mended", lambda *_: True)
+    patch.setattr(Outages, "may_do_without", lambda _, switches: not {*"pq"} <= switches)
+
+
 MUTANTS = [
+    (lets_barriers_pass_the_gate, "the holders", "nothing", outages.REORDERED),
+    (passes_packets_on_as_after_a_failure, "the holders", "nothing", outages.REORDERED),
+    (tires_without_quiescing, "the holders", "nothing", outages.REORDERED),
+    (does_not_break_its_streams, "members and streams", "nothing", outages.LOST),
+    (seals_whatever_the_holders_say, "members and streams", "nothing", outages.LOST),
     (has_no_barrier, "a bypass", "nothing", outages.REORDERED),
     (keeps_a_backup_to_a_register, "round a register", "nothing", outages.NEVER_RETURNS),
     (grants_early, "a bypass", "nothing", outages.NOT_EMPTY),

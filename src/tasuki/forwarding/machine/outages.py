@@ -51,7 +51,8 @@ class Outages:
         """Seals what is vacated, and notes what is empty. Every entry must have been examined."""
         for generation in filter(None, map(self._generations.get, self._ordered)):
             if generation.order and not generation.is_sealed and self._is_vacated(generation):
-                self._custody.seal(generation)
+                generation.is_sealed = True
+                self._custody.suspend(generation)
                 self._mending[generation.number] = None
                 for neighbour in generation.listeners():
                     self._rebinding.suspend(generation, neighbour)
@@ -75,4 +76,4 @@ class Outages:
             if recovery in (Recovery.RECALLED, Recovery.AWAY):
                 generation.recovering[neighbour] = Recovery.DOWN
         self._rebinding.recall(generation)
-        self._custody.retry()
+        self._custody.resume(generation)

@@ -168,7 +168,7 @@ class Custody:
     def receive(self, neighbour: str, message: StreamMessage) -> None:
         share = self._shares.get(message.generation)
         station = share.stations.get((neighbour, message.tag, message.goes_back)) if share else None
-        if share is None or station is None or share.generation.is_sealed:
+        if share is None or station is None or station.is_muted:
             if isinstance(message, Status) and message.is_ping:  # Silence would keep an arbiter from voting.
                 self._traffic.send(neighbour, Broken(message.tag, message.generation, not message.goes_back))
             return
@@ -281,20 +281,29 @@ class Custody:
     def may_seal(self, generation: Generation) -> bool:
         share = self._shares.get(generation.number) or _Share(generation)
         holders = (holder for holder in share.holders if holder.role is not Role.OVER)
-        return self.are_covered(generation) and all(each.follows_a_runner and not each.pair.wants_to_run for each in holders)
+        return self.are_covered(generation) and all(
+            each.follows_a_runner and not each.pair.wants_to_run for each in holders
+        )
 
-    def seal(self, generation: Generation) -> None:
-        """Seal a generation, and break its streams. Its members keep their cells, standings and votes."""
+    def suspend(self, generation: Generation) -> None:
+        """Break a generation's streams. Its members keep their cells, standings and votes."""
         self.reclaim(generation)
         self.offload.reclaim_relays(generation.number)
         share = self._shares.get(generation.number) or _Share(generation)
         for station in dict.fromkeys(share.stations.values()):
-            station.announce_break()
+            station.mute()
             generation.is_mending |= station.vertex.is_open
-        generation.is_sealed = True
         self._break_streams(share, generation.neighbours)
         for holder in share.holders:
             holder.switchover.is_aside = True
+        self.review(generation)
+
+    def resume(self, generation: Generation) -> None:
+        share = self._shares.get(generation.number) or _Share(generation)
+        for station in share.stations.values():
+            station.is_muted = False
+        for end in share.ends:
+            end.ping()
         self.review(generation)
 
     def has_mended(self, generation: Generation) -> bool:
@@ -344,6 +353,9 @@ class Custody:
     def _act_on_review(self, share: _Share) -> None:
         for holder in share.holders:
             self._assign(holder)
+            if holder.role is Role.OVER and holder.switchover.is_aside:
+                for end in holder.ends:  # The other would take it for stuck, and never ask for the vote.
+                    end.mute()
             for end in holder.sources if holder.role is not Role.OVER and not holder.is_replaced else ():
                 if end in holder.ends or not holder.has_base:
                     registers = [copy.id for copy in holder.copies if copy.id in end.copies]

@@ -6,7 +6,7 @@ They are lost only when a session ends. The nodes on both sides of it then send 
 stream, which ask again until they hear from each other. A node that has lost the stream answers with
 `Broken`.
 
-A switch that seals a generation for an outage breaks its streams in the same way, and then sends nothing.
+A switch that seals a generation for an outage breaks its streams in the same way, by *muting* them.
 """
 
 from msgspec.structs import replace
@@ -26,6 +26,7 @@ class Station:
     def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
         self.vertex = vertex
         self.generation = vertex.generation
+        self.is_muted = False
         self._traffic = traffic
         # By whether a message goes back: the neighbour that it goes to, and the tag of the edge between.
         self._ways: dict[bool, tuple[str, int]] = {}
@@ -48,12 +49,14 @@ class Station:
 
     def send(self, message: StreamMessage) -> None:
         neighbour, tag = self._ways[message.goes_back]
-        if not self.generation.is_sealed:
+        if not self.is_muted:
             self._traffic.send(neighbour, replace(message, tag=tag))
 
-    def announce_break(self) -> None:
+    def mute(self) -> None:
+        """Break the stream. The station then acts as one that this node has lost."""
         for goes_back in self._ways:
             self.send(Broken(0, self.generation.number, goes_back))
+        self.is_muted = True
 
 
 class Relay(Station):

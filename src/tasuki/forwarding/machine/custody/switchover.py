@@ -77,7 +77,7 @@ class Switchover:
         self.is_aside &= not (is_running or is_paired)
 
     def yields(self, pairs: Sequence[Pair]) -> bool:
-        """Decides for the holder that runs a paired round. `pairs` are the other's words, the latest first."""
+        """Decides for the holder that runs a paired round. `pairs` are the other's words, by stream."""
         if not (self.takes_turns or (pairs and pairs[0].takes_turns)):
             return self._is_owner and any(pair.wants_to_run for pair in pairs)
         if self.takes_turns and pairs and pairs[0].takes_packets and self._has_left:
