@@ -64,6 +64,7 @@ from tasuki.rollout.routing.generations import (
     still_carrying,
 )
 from tasuki.rollout.routing.phases import phases_of
+from tasuki.rollout.routing.riding_out import is_installed_again
 from tasuki.rollout.view.clock import SteadyClock
 from tasuki.rollout.view.jobs import (
     CallJob,
@@ -71,6 +72,8 @@ from tasuki.rollout.view.jobs import (
     Compiled,
     CompileJob,
     Draft,
+    MergeJob,
+    Prepared,
     ReadCellsJob,
     RoomJob,
     SituationJob,
@@ -104,11 +107,13 @@ __all__ = [
     "Maintenance",
     "MaintenanceProgress",
     "Memory",
+    "MergeJob",
     "Node",
     "Observed",
     "Observer",
     "PlannedMove",
     "Policy",
+    "Prepared",
     "Proposal",
     "ReadCellsJob",
     "Receipt",
@@ -135,6 +140,7 @@ __all__ = [
     "hosts_of",
     "intent",
     "is_cut_off",
+    "is_installed_again",
     "lost_copies",
     "maintenance_progress",
     "occupancy",
