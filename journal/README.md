@@ -75,7 +75,7 @@ One that is *superseded in part* says at its top by what.
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
-- [Riding out an outage on the backups](decisions/riding-out-an-outage.md), *modelled and not built*
+- [Riding out an outage on the backups](decisions/riding-out-an-outage.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
 - [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md)
 - [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)

@@ -1,6 +1,6 @@
 # Riding out an outage on the backups
 
-> **Modelled, and not built.** No node can ride out an outage, and nothing under `src/` has changed. The model is `tests/model/rideout`.
+This entry is about the nodes. [Who rides out an outage](who-rides-out-an-outage.md) has the leader's half, and the gains. The protocol was modelled in `tests/model/rideout`, and then [built](#how-it-was-built).
 
 ## The problem
 
@@ -8,7 +8,7 @@ Before a switch is reprogrammed, each deployment that crosses it gets a new gene
 80% full it makes 22 to 63. In two prototypes of the planner's half, over 90% of the bystanders could have stayed on the backups that they had. Neither prototype met a packet or a failure.
 What was missing is the nodes' half: how flows leave a switch in order, how it knows that it is empty, and how it gets its tags back when a stale entry must never come back to life.
 
-## The protocol
+## The protocol, as it was modelled
 
 Barriers, rebinding and closing stay as they are. Four messages are new, and all are about one generation.
 
@@ -138,7 +138,7 @@ Only the safety of a member's outage is modelled, by `members.py` on the model o
 
 ## What the model leaves out
 
-- **Registers on the path.** No packet meets a gate, and no stream is modelled. The owner's hand-over in step 3 below is a plan, and is not proved.
+- **Registers on the path.** No packet meets a gate, and no stream is modelled. `tests/model/switchover.py` now has those.
 - **`refuse`, `doubt`, `dead_end`, `flush` and `confirm`.** An entry with no hop just buffers. The next generation is only a commit, which takes away packets that have no hop.
 - **Order and the amount lost beside a failure**, and so `passed` and `late`. The leader's books are not modelled either, but for the sum at each rebinding.
 - **Entries with several groups, copies of packets, and several generations on one session.**
@@ -147,50 +147,52 @@ Only the safety of a member's outage is modelled, by `members.py` on the model o
 - **Banks.** A switch takes its tags back with no leader. A real host must first get its entries and their writes.
 - **The real code.** The model's barriers and rebinding are written from `barriers.py` and `rebinding.py`, and share no code with them.
 
-## How to build it
+## How it was built
 
-Paths are under `src/tasuki`. The model's method for each rule is in brackets. Have the simulator draw ride-outs with each step, and port the planted faults to its mutants.
+`forwarding/machine/leaving.py` has rules 2 to 4, `outages.py` rules 5 to 8, and `custody/switchover.py` the holders' part. [forwarding.md](../../docs/design/forwarding.md#planned-outages) has the rules as they now are.
 
-### Step 1: idle backups
-
-An idle backup can fill at any moment, so this step needs the whole protocol on the nodes. It only limits what the leader asks for.
-
-| file | change |
+| the model, or the plan | what was built, and why |
 |---|---|
-| `forwarding/messages.py` | `Leave(generation, entry, serial)`, `Vacated(generation, entry, senders_entry, serial)` among the `InBand`, `Suspend`, `Suspended`, and `Rebind.leaves`. `Barrier.is_planned`. |
-| `forwarding/node.py` | `NodeConfig.leaving`: the order's number, and the generations that ride out. `Progress.left_for`: the number of the order for which it is empty. `Progress.away`, apart from `cut` and `severed`. |
-| `forwarding/machine/generation.py` | `Recovery.SUSPENDING` and `AWAY`. `take_down` for them adds nothing to `cut`, and `awaited` leaves `AWAY` out. `Vertex` gets `asked`, `answered`, `vacated` and `serial`. **`next_hop` drops leaving hops before it looks at refusals**, since a vacated entry with no hop refuses, and a refusing first hop bars the backup. [`next_hop`] |
-| `forwarding/machine/leaving.py`, new | Rules 2, 4 and 5, called where `Closing._move_on` calls the barriers. Packets that wait for a link or at a gate count as held. [`_review_leave`, `_is_vacated`, `_vacate_hops`, `_seal`] |
-| `forwarding/machine/barriers.py` | `review_hops` also runs on `Leave`. `tick` ends no planned barrier, at its origin or on its way. |
-| `forwarding/machine/rebinding.py` | `receive` heeds the seal. `_promise` clears `vacated`, and `_restore` takes the `leaves`. `lose` keeps `AWAY`, `asked` and `answered`, and clears `vacated`. A suspension calls no `lose_source`, and `supersede` gives up `SUSPENDING` only once it is answered. [`_rebind`, `_promise`, `_restore`, `_end_session`, `stay`] |
-| `forwarding/machine/core.py` | `reset` keeps, for each generation that has left, its counts (`net_sent`, `received`, `admitted`, `balance`, `restored`) and its deployment's `_committed`. Until it is installed again or removed, its `recall`s get no `unbind`. It is installed awake, with no `bind`. [`lose_routes`, `take_tags_back`] |
-| `emulator/device/{state,routes}.py`, `wire/p4runtime/externs.py` | `Change.leaving`. `DeviceConfig` carries the shares that only forward, and `_sit_out` installs them before `bring_up`. `routes_after` installs a committed generation only if this boot has left it. |
-| `rollout/routing/riding_out.py`, new | The check, for all switches that are out or claimed. An entry has a path if its switch stays and each of its groups has a hop with a path. In this step, also that the switch is not in `Routing.carrying`. |
-| `rollout/draining/detours.py`, `rollout/routing/{flips,configs}.py` | `deployments_crossing` and `has_lost_a_part` pass over a generation that rides out. The order is stored with the node. A switch that is not empty in time is told to stay, or its bystanders get a generation as today. |
-| `rollout/hardware/departures.py`, `rollout/counts/losses.py` | `_needs` is false once `left_for` is the present order. `is_hit` does not take a switch in its outage for a failed one. Its tags stay allocated until the generation is forgotten. |
+| The switch takes its tags back by itself, from shares that come with its pipeline. | The order is a line in the switch's config, and the switch returns when that has gone. So a return and a withdrawal are one piece of code, and a host can be kept out until it has its banks and writes. It costs a leader at the end of the outage. |
+| The switch installs a new share, and keeps only counts and the commit. | It keeps the generation's object, and drops its runners and rules. The planted fault "forgets the commit" cannot be written. |
+| `vacated` is for one edge. | It is for all of a node's edges to one entry. `close` does not name its sender's entry, so an edge that had been vacated and then closed would have been counted twice. |
+| An entry has one group. | An entry leaves if any group lacks a way, since it cannot tell a packet's port before it has run it. |
+| A group leaves as soon as it has another hop. | It stays while that hop refuses. A failure on an idle backup would otherwise stop a flow that had a path. |
+| A barrier waits until its entry is empty. | A busy gate is never empty, and a fast path hides it. So the barrier joins the gate's last lot. |
+| A barrier with no time-out ends when its session does. | Idle links are not probed, so a paused hop would have held it for ever. Its links are probed. |
 
-A switch that crashes in its outage has a new boot. It takes nothing back, and the leader repairs as after any crash. Its neighbours do not dial it, so they learn of that only by the commit.
+### A register's owner: three designs
 
-### Step 2: flows that move
+A follower, an arbiter and a relay were easy: a seal is a cut at a moment when the register can afford one. The owner must first yield, and today's yield is only good enough for failures.
+After it the owner passes packets on, and they can reach the port by the standby's way before those that wait at the owner's gate. Nor does a standby ever yield back, so the flows would have stayed on the longer way.
 
-- `riding_out.py` drops the test of `carrying`. It adds up, on each link, the load of every flow that moves for any switch that is out, since `Routing.spare_load` covers only the worst single failure.
-  Flows leave and return at their own times, so a link must have room for both ways. It also checks `min_copies`, and that the declared rate fits the buffers for the outage.
-- A group with a register ahead leaves and returns behind a planned barrier too. `review_hops` skips such groups today, and `kept_backup` would keep them off their first hop for good. Both must make an exception for planned moves.
-- A host's shares wait for their banks and writes, and come with the first `Change` after the outage. The segment must still be in the new pipeline. Its counters are saved before the grant, so `open_segments` must leave out a sealed generation.
-- The status says `degraded`, and `rollout/background` lays fresh backups if the outage lasts.
+| design | outcome |
+|---|---|
+| The owner yields only once it is vacated. | Dropped on paper, and now a planted fault. If the order is withdrawn, packets that the standby holds keep their source's barrier from ever ending. A time-out would reorder on a slow machine. |
+| The owner quiesces behind barriers, yields, and passes packets on. To give the place back, the standby's entries leave in turn, with a time-out. | Built, with five states. Of 360 schedules with no failure, 43 broke a promise, in four ways. The worst: the owner's way to the standby crosses the switch that is out, so it yields and can pass nothing on. |
+| **The holders take turns.** Neither passes a packet on. Whoever has packets asks, and the other yields once its own hold is empty. | Chosen. None of the same 360 broke a promise, after one ordered switch that the leader refuses was taken out of them. It has no timer, and needs no way from the owner to the standby. |
 
-### Step 3: a register's member
+The insight came from mending the second design: a flow is at one holder at a time, by its source's barrier, so only passing packets on can reorder it. Quiescing is left as the way out of endless turns beside a failure.
 
-Model the streams and the gate first.
+The models for this were written after the real machines had been tried, and not before. `terms.py` now lets either holder yield. That showed what the code had had by luck: a holder must raise the stamp as it takes over, or one yield serves twice and the register forks.
+`switchover.py` has two flows, the holds, the gates and the stream. It visits 81,109 states for two packets with no violation, and refutes seven variants.
 
-- `reset` and `forwarding/machine/custody` keep the member's cells, `Standing` and `Vote`, and do not make it over, as a restart does. The new pipeline must leave room for the cells.
-- Entries of streams take no part in `leave`. `suspend` breaks their streams as a cut does, and the switch seals only if the register's other stream is whole, or the other holder runs unpaired.
-- **An arbiter** leaves while the holders are paired. **A standby** first says that it is leaving, in `Pair`, so that the owner gets the vote and the arbiter gets the cells while receipts still come. It returns by catching up.
-- **An owner's** sources turn to the standby behind their barriers. Packets that reach the standby make the owner yield, as they do today. With no traffic it must yield unasked. It then leaves as a standby.
-- The leader lets one member of a register out at a time, and the next only once the holders are paired again.
+### What the real machines showed
 
-### Step 4: drains
+`tests/forwarding/outages.py` joins real `NodeMachine`s in memory, and plays a leader that orders, withdraws, reprograms and commits at random. Links are slow at random, and half of the cuts are aimed at a message of this protocol.
+Some 60,000 outages were drawn on ten graphs. They found three faults that the model could not have had:
 
-- `rollout/draining/switches.py` grants `EMPTY_FOR_MAINTENANCE` on `left_for`, as it grants a reprogramming. A drained switch may be powered off, so its counts are stored first, and no register's member rides out a drain.
-- `rollout/routing/drain_plan.py` lays generations before the grant only for the deployments that fail the check. The rest get theirs afterwards, at a set pace.
-- Those commits close the old generations without the switch, as in the model. A drain that is released earlier is a withdrawal.
+| fault | mend |
+|---|---|
+| A vacated entry noted a hop as in use whenever its rule was rewritten, and then never vacated that hop. | It forgets its hops for as long as it is vacated. |
+| A returned entry had no hop for a moment, and refused. A superseded entry never takes a refusal back, so after a commit packets waited for a leader. | An entry that has been vacated refuses nothing until it has taken its `leave` back. |
+| A holder that was out heard a commit, ended, returned, and said that it was stuck. The other had yet to get the vote, so it dropped the packets at its gate. | A holder that ends while it stands aside stays silent. |
+
+The model's planted faults are mutants in `tests/forwarding/test_outages.py`, but for these. The real barrier has a test of its own for the time-out, and the leader checks paths.
+"A returned hop as a last resort" survived 480 schedules: a real group prefers the hop that it is using, which the model's forgets. A member that forgets its cells is noticed only beside a second failure, so that is left to `members.py`.
+
+### What is left
+
+- If flows reach the standby while no entry of the owner is leaving, the owner yields as after a failure, and may reorder them at the port. The leader must not order such an outage.
+- A holder's outage sends the cells whole twice: to the arbiter, and back. Packets wait at the gate during the first.
+- If a failure makes the holders change places during another switch's outage, their flows may wait for that switch.

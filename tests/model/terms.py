@@ -40,6 +40,7 @@ class Fault(enum.Enum):
     RETURN_WHEN_OVER = enum.auto()
     NO_ASKING_WHEN_OVER = enum.auto()
     YIELD_AT_ANY_STAMP = enum.auto()
+    A_TURN_KEEPS_THE_STAMP = enum.auto()
     ANY_OFFER_CONCLUDES = enum.auto()
     OFFER_COUNTS_WITHOUT_ITS_CELLS = enum.auto()
     FINAL_VOTE_IS_NOT_READ = enum.auto()
@@ -75,7 +76,8 @@ def _new_holder(segment: Segment) -> Holder:
 class Terms:
     """With `failing`, only those nodes restart and only their links fail, however often.
 
-    `restarts` lose a node's disk, `crashes` keep it, and `power_losses` take the end of its log.
+    `restarts` lose a node's disk, `crashes` keep it, and `power_losses` take the end of its log. With
+    `turns`, either holder may yield, about that often.
     """
 
     def __init__(
@@ -88,12 +90,14 @@ class Terms:
         crashes: int = 0,
         power_losses: int = 0,
         rounds: int = 0,
+        turns: int = 0,
         failing: str | None = None,
         has_leader: bool = True,
         planted: Fault | None = None,
     ) -> None:
         self.segments, self.failing = parse(generations), failing
         self._last_round, self._has_leader, self._planted = 2 * rounds, has_leader, planted
+        self._last_turn_at = turns and packets + turns
         places = [(segment, node) for segment in self.segments for node in segment.holders]
         self.nodes = sorted({node for segment in self.segments for node in segment.members})
         self._holders = {node for _, node in places}
@@ -264,7 +268,9 @@ class Terms:
             yield from self._searches_for_a_base(state, segment, node)
         if node == segment.owner and holder.base and is_before and not (holder.has_won or holder.is_over):
             yield Step(self.begin, (segment, node, 0))
-        if node == segment.standby and not (holder.runs or holder.has_won or holder.is_over):
+        if (node == segment.standby or self._last_turn_at) and not (
+            holder.runs or holder.has_won or holder.is_over
+        ):
             for at in state.heard("yield", segment, other):
                 if at == stamps or (self._planted is Fault.YIELD_AT_ANY_STAMP and at[0][:2] == stamps[0][:2]):
                     yield Step(self.take_over, (segment, node))
@@ -357,6 +363,11 @@ class Terms:
         state.change(segment, node, runs=False, yielded_at=state.stamps(segment, node))
 
     def take_over(self, state: State, segment: Segment, node: str) -> None:
+        """A holder that may yield again raises the stamp, so that the other's yield serves only once."""
+        raises = self._last_turn_at and self._planted is not Fault.A_TURN_KEEPS_THE_STAMP
+        for register in segment.registers if raises else ():
+            stamp = (copy := state.copies[node, register]).stamp
+            state.copies[node, register] = copy._replace(stamp=stamp._replace(count=stamp.count + 1))
         state.change(segment, node, runs=True)
 
     def close(self, state: State, segment: Segment, node: str) -> None:
@@ -462,7 +473,9 @@ class Terms:
             elif state.give_ups and self.may_lose(node, node) and (segment, node) not in state.written_off:
                 yield Step(self.give_up, (node,))
             is_paired = holder.runs and not holder.has_won and not holder.closed_at
-            if node == segment.owner and is_paired and self.may_lose(node, node):
+            count = max(state.stamps(segment, node)).count
+            may_yield = count < self._last_turn_at if self._last_turn_at else node == segment.owner
+            if may_yield and is_paired and self.may_lose(node, node):
                 yield Step(self.give_way, (segment, node))
 
     def commit(self, state: State, generation: int) -> None:

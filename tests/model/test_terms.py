@@ -19,6 +19,7 @@ SEVERAL_GENERATIONS = [
     [
         pytest.param(LiveTerms("abx", rounds=1), id="pauses, votes and a return"),
         pytest.param(SafeTerms("abx", restarts=1), id="a restart"),
+        pytest.param(SafeTerms("abx", turns=1), id="holders that take turns"),
         pytest.param(SafeTerms("ab", restarts=1), id="no arbiter"),
         pytest.param(SafeTerms("a > b", restarts=1, give_ups=1), id="a recovery, and a holder that returns"),
         pytest.param(SafeTerms("abx > a", packets=1, failing="b"), id="a flip"),
@@ -40,6 +41,12 @@ def test_a_write_is_lost_only_in_a_reported_recovery(generations, failures):
 @pytest.mark.parametrize("loss", ["restarts", "give_ups"])
 def test_one_crash_beside_any_pauses_and_cuts_costs_no_shown_write(generations, loss):
     outcome = walk(SafeTerms(generations, packets=6, rounds=2, **{loss: 1}), range(100))
+    assert not outcome.violation, outcome
+
+
+@pytest.mark.parametrize("generations", ["abx", *SEVERAL_GENERATIONS])
+def test_holders_that_take_turns_lose_no_shown_write_to_one_crash(generations):
+    outcome = walk(SafeTerms(generations, packets=6, rounds=2, turns=4, restarts=1), range(100))
     assert not outcome.violation, outcome
 
 
@@ -90,6 +97,7 @@ PLANTED = {
     Fault.RETURN_WHEN_OVER: (FORK, "abx > c", {"rounds": 1}),
     Fault.NO_ASKING_WHEN_OVER: (STUCK, "abx > cdy", {"failing": "a"}),
     Fault.YIELD_AT_ANY_STAMP: (FORK, "abx", {}),
+    Fault.A_TURN_KEEPS_THE_STAMP: (FORK, "abx", {"turns": 2}),
     Fault.ANY_OFFER_CONCLUDES: (FORK, "abx > c", {}),
     Fault.OFFER_COUNTS_WITHOUT_ITS_CELLS: (FORK, "abx > c", {}),
     Fault.FINAL_VOTE_IS_NOT_READ: (FORK, "abx > c", {}),
