@@ -186,13 +186,16 @@ class Outages(Scene):
         self.has_failed = True
         super().cut(a, b)
 
+    def crash(self, switch):
+        self.crashed.add(switch)
+        self.orders.pop(switch, None)
+        self.kill(switch)
+        self.bring_up(switch)
+
     def fail(self, kind):
         name = self.rng.choice(sorted(self.fabric.switches))
         if kind == "crash":
-            self.crashed.add(name)
-            self.orders.pop(name, None)
-            self.kill(name)
-            self.bring_up(name)
+            self.crash(name)
             return
         neighbours = sorted(self.nodes[name]._generations[1].neighbours) if self.progress_at(name) else []
         for neighbour in neighbours if kind == "pause" else self.rng.sample(neighbours, bool(neighbours)):
