@@ -261,15 +261,30 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
 def _within_the_pace(situation: Situation, needs: dict[str, Need]) -> dict[str, Need]:
     """Leave out the paced deployments that have no turn.
 
-    Those whose routes are ordered go first, and those for which no drain waits go last.
+    Those whose routes are ordered go first, and those for which no drain waits go last. A mere return from a
+    detour leaves most turns unused.
     """
-    state, orders = situation.state, situation.memory.orders
-    if (turns := pace.free_turns(situation)) >= len(needs):
+    state, orders, policy = situation.state, situation.memory.orders, situation.policy
+    if not pace.is_busy(situation):
         return needs
     paced = [name for name, need in needs.items() if _is_paced(situation, name, need)]
-    riding = situation.memory.drain_plan.riding
+    turns, riding = pace.free_turns(situation), situation.memory.drain_plan.riding
     paced.sort(key=lambda name: (name not in orders, name in riding, not _is_awaited(state, name)))
-    waiting = set(paced[max(0, int(turns)) :])
+    waiting = set()
+    for name in paced:
+        current = state.current(name)
+        is_a_return = needs[name] is Need.CHANGE and not (
+            _is_awaited(state, name) or (current and current.ride)
+        )
+        unused = (
+            policy.paced_generations - policy.paced_returns
+            if is_a_return and not situation.memory.awaiting_rest
+            else 0
+        )
+        if turns > max(0, unused):
+            turns -= 1
+        else:
+            waiting.add(name)
     return {name: need for name, need in needs.items() if name not in waiting}
 
 

@@ -23,6 +23,7 @@ from tasuki.rollout.background.shortening import Shortening, find_shorter, relea
 from tasuki.rollout.background.wanted_moves import (
     down_switches,
     facts_of_a_move,
+    is_overtaken,
     may_try_moving,
     move_ahead_of_target,
     stuck_if_it_fails,
@@ -324,6 +325,8 @@ class Upkeep:
         self, deployment: Deployment, move: Move, why: str, new: Compiled, *, may_wait: bool = True
     ) -> Procedure[State | Refusal]:
         def decide(situation: Situation, placement: Placement) -> State | Refusal:
+            if is_overtaken(situation, deployment.id, move):
+                raise ConflictError(f"{deployment.name} was edited while it was being placed again.")
             return intent.rearrange(situation, move.old, new.build, placement, why)
 
         if reasons := intent.lowers_the_mtu(move.old, new.build, self._now().fabric.mtu_bytes):

@@ -9,6 +9,7 @@ from tasuki.rollout.model.plans import plans_of, unsettled_deployments, users_of
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
+from tasuki.rollout.routing.drain_plan import flips_before_it_moves
 from tasuki.rollout.view.misfits import misfits
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
@@ -85,12 +86,22 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
             afresh = _cannot_flip(situation, deployment, old)
         else:
             afresh = _holds_up_a_drain(situation, deployment, old)
+        if unusable <= state.requested() and flips_before_it_moves(state, deployment, old):
+            unusable = frozenset()
         if in_the_way.of(old):
             unusable |= in_the_way.full_switches
         if unusable or afresh or in_the_way.of(old):
             yield Move(old, avoid | unusable | down_switches(situation), successor, afresh=afresh)
     if _is_stalled(situation, deployment) and (ahead := move_ahead_of_target(situation, deployment)):
         yield ahead
+
+
+def is_overtaken(situation: Situation, name: str, move: Move) -> bool:
+    """Say whether an edit has come since a drain's move was begun. The move would only hold the edit back."""
+    deployment = situation.state.deployments.get(name)
+    if deployment is None or move.successor or deployment.paused or deployment.target == move.old.serial:
+        return False
+    return move.old.switches.isdisjoint(situation.observed.down)
 
 
 def down_switches(situation: Situation) -> set[str]:

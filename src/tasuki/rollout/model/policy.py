@@ -36,6 +36,8 @@ class Policy:
     """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
     paced_generations: int = 6
     """No paced generation is laid while this many generations are under way."""
+    paced_returns: int = 2
+    """The lower limit for a return from a detour, which nobody waits for."""
     longest_turn_s: float = 2.0
     """A generation that is slower than this waits for something, and no longer keeps paced work back."""
 

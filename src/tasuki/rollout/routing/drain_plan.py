@@ -15,9 +15,10 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from itertools import filterfalse, islice
 
-from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.plans import Plan, plans_of, unsettled
 from tasuki.rollout.model.room import releases_by_host
+from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import pace
 from tasuki.rollout.view.jobs import Procedure
 from tasuki.rollout.view.memory import DrainPlan
@@ -66,15 +67,23 @@ def _is_obstructed(situation: Situation) -> bool:
 def _only_crossing(situation: Situation, leaving: frozenset[str]) -> Iterator[str]:
     """Yield the deployments to detour. They wait until all moves, which take longer, are placed."""
     plans = list(map(plans_of(situation.state).__getitem__, situation.state.deployments))
-    if not any(_must_move(plan, leaving) for plan in plans):
+    if not any(_must_move(situation.state, plan, leaving) for plan in plans):
         for plan in plans:
             crosses = plan.generations and not leaving.isdisjoint(plan.generations[-1].routing.lasting)
             if crosses and plan.coming is plan.serving and plan.deployment.id not in situation.state.resting:
                 yield plan.deployment.id
 
 
-def _must_move(plan: Plan, leaving: frozenset[str]) -> bool:
-    return plan.coming is not None and not leaving.isdisjoint(plan.coming.switches)
+def _must_move(state: State, plan: Plan, leaving: frozenset[str]) -> bool:
+    if plan.coming is None or leaving.isdisjoint(plan.coming.switches):
+        return False
+    return not flips_before_it_moves(state, plan.deployment, plan.coming)
+
+
+def flips_before_it_moves(state: State, deployment: Deployment, release: Release) -> bool:
+    """Say whether a new version's routes are being installed. A move now would cost it another outage."""
+    pending = state.pending(deployment.id)
+    return pending is not None and pending.release == release.serial and state.awaits_flip(deployment)
 
 
 def to_keep_off(situation: Situation, deployment: str, release: Release) -> frozenset[str]:

@@ -36,5 +36,7 @@ def free_turns(situation: Situation) -> float:
 
 
 def is_awaited_by_its_tenant(state: State, deployment: Deployment) -> bool:
-    """Say whether a deployment is to start, to end or to get another version. A move is none of those."""
-    return deployment.target is None or deployment.is_interrupted or state.awaits_flip(deployment)
+    """Say whether a deployment is to start, to end or to get another version, even if a move goes first."""
+    if deployment.target is None or deployment.serving is None or deployment.is_interrupted:
+        return True
+    return not deployment.paused and state.releases[deployment.serving].version != deployment.version
