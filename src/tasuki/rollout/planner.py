@@ -21,10 +21,9 @@ from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import deadlines, restoring, stopping
 from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, pace, routes
-from tasuki.rollout.routing.flips import has_lost_a_part
 from tasuki.rollout.routing.harms import NO_ROUTES, gives_paths_back
+from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.routing.router import Router
-from tasuki.rollout.routing.routes import Need
 from tasuki.rollout.routing.schedule import Schedule
 from tasuki.rollout.routing.sweeps import sweep
 from tasuki.rollout.view import clock, giving_up
@@ -242,7 +241,7 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
     ready: dict[str, Need] = {}
     needs = yield from _needs(situation)
     situation.memory.put_off = set(needs)
-    needs = _within_the_pace(situation, needs)
+    needs = pace.with_a_turn(situation, needs)
     for name, need in sorted(needs.items(), key=lambda each: not _is_awaited(state, each[0])):
         is_pressing = need is Need.DRAIN or _is_awaited(state, name)
         most = policy.renewals_in_a_step if is_pressing else policy.unawaited_renewals_in_a_step
@@ -256,44 +255,6 @@ def _needs_with_routes_at_hand(situation: Situation, *, only_flips: bool) -> Pro
         else:
             ready[name] = need
     return ready
-
-
-def _within_the_pace(situation: Situation, needs: dict[str, Need]) -> dict[str, Need]:
-    """Leave out the paced deployments that have no turn.
-
-    Those whose routes are ordered go first, and those for which no drain waits go last. A mere return from a
-    detour leaves most turns unused.
-    """
-    state, orders, policy = situation.state, situation.memory.orders, situation.policy
-    if not pace.is_busy(situation):
-        return needs
-    paced = [name for name, need in needs.items() if _is_paced(situation, name, need)]
-    turns, riding = pace.free_turns(situation), situation.memory.drain_plan.riding
-    paced.sort(key=lambda name: (name not in orders, name in riding, not _is_awaited(state, name)))
-    waiting = set()
-    for name in paced:
-        current = state.current(name)
-        is_a_return = needs[name] is Need.CHANGE and not (
-            _is_awaited(state, name) or (current and current.ride)
-        )
-        unused = (
-            policy.paced_generations - policy.paced_returns
-            if is_a_return and not situation.memory.awaiting_rest
-            else 0
-        )
-        if turns > max(0, unused):
-            turns -= 1
-        else:
-            waiting.add(name)
-    return {name: need for name, need in needs.items() if name not in waiting}
-
-
-def _is_paced(situation: Situation, name: str, need: Need) -> bool:
-    """Routes that have lost a part are not paced: they lack a backup, or a switch waits for them to go."""
-    state, current = situation.state, situation.state.current(name)
-    if need is Need.REPAIR or pace.is_awaited_by_its_tenant(state, state.deployments[name]):
-        return False
-    return current is not None and not has_lost_a_part(situation, current)
 
 
 def _is_awaited(state: State, name: str) -> bool:

@@ -4,7 +4,6 @@ An edit, a drain, a repair, a deletion and an undo all come down to this. `need_
 `flips.py` for which release, `router.py` works out the routes, and `harms.py` says what they would cost.
 """
 
-import enum
 from collections.abc import Mapping
 from dataclasses import replace
 
@@ -21,24 +20,13 @@ from tasuki.rollout.model.vni_transfers import note_owner
 from tasuki.rollout.routing import buffering, custody, drain_plan, rest, riding_out, schedule, standbys
 from tasuki.rollout.routing.flips import awaits_a_copy, counted_on, has_lost_a_part, release_to_run
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, needless_harm, newly_stranded, worsened_links
+from tasuki.rollout.routing.needs import Need
 from tasuki.rollout.routing.phases import note_detour
 from tasuki.rollout.routing.router import Router, route_job, usual_nodes
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.rollout.view.jobs import ForSlice, Procedure
 from tasuki.rollout.view.misfits import is_outdated
 from tasuki.rollout.view.situation import Situation, in_words
-
-
-class Need(enum.Enum):
-    """Why a deployment needs new routes."""
-
-    REPAIR = "packets are being lost or buffered, or are on backups"
-    CHANGE = "its routes are not those that it would get now"
-    FLIP = "its routes are fine, and another release is ready to take over"
-    DRAIN = "its routes are fine, and cross switches that will leave once their copies have moved"
-    SCHEDULE = (
-        "its routes are fine, and may be in the way of a rollout that its reserved or scheduled ones are not"
-    )
 
 
 def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None:
