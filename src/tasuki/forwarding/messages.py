@@ -330,6 +330,10 @@ class Broken(_OnAStream, frozen=True):
     is_past_the_arbiter: bool = False
 
 
+class Watch(_OnAStream, frozen=True):
+    """A switch on this stream is to leave. Asks the end for its `Status` whenever `is_covered` changes."""
+
+
 class Goodbye(_Message, frozen=True):
     """Nothing more follows on this session. A node that is about to end says so, and is answered alike.
 
@@ -337,7 +341,7 @@ class Goodbye(_Message, frozen=True):
     """
 
 
-StreamMessage = Writes | Receipt | Status | Grant | Broken
+StreamMessage = Writes | Receipt | Status | Grant | Broken | Watch
 InBand = Close | Flush | Waited | Barrier | Passed | Silence | Vacated
 """These follow the packets on one edge."""
 AboutALink = Bind | Unbind | Recall | Invite | Rebind | Suspend | Suspended | Confirm

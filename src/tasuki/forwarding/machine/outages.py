@@ -41,7 +41,9 @@ class Outages:
             if generation is None or generation.order == orders.get(number, 0):
                 continue
             generation.order = orders.get(number, 0)
-            if not generation.order:
+            if generation.order:
+                self._custody.watch(generation)
+            else:
                 self._return_to(generation)
             self._closing.examine(generation.vertices)
             self._closing.changed = True

@@ -21,7 +21,7 @@ from tasuki.forwarding.machine.custody.transfers import End, Transfers
 from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, Grant, Receipt, Status, StreamMessage, Writes
+from tasuki.forwarding.messages import Broken, Grant, Receipt, Status, StreamMessage, Watch, Writes
 from tasuki.forwarding.node import Phase, Progress
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import RESTORED, Holding
@@ -177,7 +177,9 @@ class Custody:
         if isinstance(message, Receipt):
             slowest = min(message.bytes_per_s, self._traffic.links.bytes_per_s(neighbour))
             message = msgspec.structs.replace(message, bytes_per_s=slowest)
-        if isinstance(station, End):
+        if isinstance(message, Watch):
+            self._receive_watch(station, message)
+        elif isinstance(station, End):
             self._receive_at_end(share, station, message)
             self._review_all()  # A holder that must stop does so before another packet can run.
         elif isinstance(station, Voter):
@@ -186,6 +188,15 @@ class Custody:
             station.take(message)
             if isinstance(message, Writes | Receipt):
                 self.offload.offload_relay(station, goes_back=message.goes_back)
+
+    def _receive_watch(self, station: End | Relay, watch: Watch) -> None:
+        """It may come from a relay, and so says nothing of the far end."""
+        if isinstance(station, End):
+            station.is_watched = True
+            station.ping()
+            self.review(station.generation)
+        else:
+            station.send(watch)
 
     def _receive_at_arbiter(self, voter: Voter, message: StreamMessage) -> None:
         self.offload.reclaim(voter.generation.routes.deployment)
@@ -271,15 +282,24 @@ class Custody:
 
     # Planned outages: see `outages.py`
 
+    def watch(self, generation: Generation) -> None:
+        """Have the holders say whether they are covered. Most never need to."""
+        for station in dict.fromkeys(self._share_of(generation).stations.values()):
+            if not station.vertex.closed:
+                station.watch()
+
+    def _share_of(self, generation: Generation) -> _Share:
+        return self._shares.get(generation.number) or _Share(generation)
+
     def are_covered(self, generation: Generation) -> bool:
         """Say whether each register with a member or a stream here is paired, over two whole streams."""
-        share = self._shares.get(generation.number) or _Share(generation)
+        share = self._share_of(generation)
         in_use = (each for each in share.stations.values() if each.vertex.is_open)
         stations = (_holder_at(share, each) if isinstance(each, End) else each for each in in_use)
         return all(each and each.are_both_covered for each in stations)
 
     def may_seal(self, generation: Generation) -> bool:
-        share = self._shares.get(generation.number) or _Share(generation)
+        share = self._share_of(generation)
         holders = (holder for holder in share.holders if holder.role is not Role.OVER)
         return self.are_covered(generation) and all(
             each.follows_a_runner and not each.pair.wants_to_run for each in holders
@@ -289,7 +309,7 @@ class Custody:
         """Break a generation's streams. Its members keep their cells, standings and votes."""
         self.reclaim(generation)
         self.offload.reclaim_relays(generation.number)
-        share = self._shares.get(generation.number) or _Share(generation)
+        share = self._share_of(generation)
         for station in dict.fromkeys(share.stations.values()):
             station.mute()
             generation.is_mending |= station.vertex.is_open
@@ -299,7 +319,7 @@ class Custody:
         self.review(generation)
 
     def resume(self, generation: Generation) -> None:
-        share = self._shares.get(generation.number) or _Share(generation)
+        share = self._share_of(generation)
         for station in share.stations.values():
             station.is_muted = False
         for end in share.ends:
@@ -307,7 +327,7 @@ class Custody:
         self.review(generation)
 
     def has_mended(self, generation: Generation) -> bool:
-        share = self._shares.get(generation.number) or _Share(generation)
+        share = self._share_of(generation)
         are_in_place = all(holder.is_in_place for holder in share.holders)
         return not generation.is_sealed and are_in_place and self.are_covered(generation)
 

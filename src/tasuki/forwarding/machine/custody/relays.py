@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tasuki.forwarding.fast_path import Way
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, Status, StreamMessage
+from tasuki.forwarding.messages import Broken, Status, StreamMessage, Watch
 
 Address = tuple[str, int, bool]
 """The neighbour that a message comes from, its tag, and whether it goes back."""
@@ -52,6 +52,10 @@ class Station:
         if not self.is_muted:
             self._traffic.send(neighbour, replace(message, tag=tag))
 
+    def watch(self) -> None:
+        for goes_back in self._ways:
+            self.send(Watch(0, self.generation.number, goes_back))
+
     def mute(self) -> None:
         """Break the stream. The station then acts as one that this node has lost."""
         for goes_back in self._ways:
@@ -69,6 +73,10 @@ class Relay(Station):
     def are_both_covered(self) -> bool:
         """Whether the holders at its two ends have last said that they could do without it."""
         return all(self._is_covered.values())
+
+    def watch(self) -> None:
+        self._is_covered = dict.fromkeys(self._is_covered, False)
+        super().watch()
 
     def take(self, message: StreamMessage) -> None:
         if isinstance(message, Status | Broken):

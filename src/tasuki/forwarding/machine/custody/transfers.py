@@ -47,6 +47,7 @@ class End(Station):
         self.offered: dict[str, Stamp] = dict.fromkeys(copies, UNUSED)
         # Whether the far end subscribes to this end, and this end to the far end.
         self.is_subscribed = self.has_subscribed = False
+        self.is_watched = False
         self._fetches = self._answered = 0
         self._last_sent: object = None
 
@@ -129,7 +130,8 @@ class End(Station):
             needs_nothing=needs_nothing,
             pair=pair,
         )
-        gist = replace(status, offers={}), [offer.standings for offer in offers.values()]
+        heeded = replace(pair, is_covered=False) if pair and not self.is_watched else pair
+        gist = replace(status, offers={}, pair=heeded), [offer.standings for offer in offers.values()]
         if gist != self._last_sent:
             self._last_sent = gist
             self.send(replace(status, is_ping=self.is_broken))
