@@ -140,6 +140,7 @@ One that is *superseded in part* says at its top by what.
 - [When a node wakes up](decisions/batching.md)
 - [The batch interval follows the packet rate](decisions/batch-interval.md)
 - [Shared rings, and runs of one tag](decisions/shared-rings.md)
+- [A node's weight follows the time that it takes](decisions/weighing-nodes.md)
 - [Taking Python off the packet's path](decisions/datapath.md)
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
@@ -197,6 +198,7 @@ One that is *superseded in part* says at its top by what.
 - [A pulse for a starved leader](decisions/a-pulse-for-a-starved-leader.md)
 - [The cost of a generation](decisions/the-cost-of-a-generation.md)
 - [Replace a leader sooner if its whole machine is silent](decisions/a-leader-whose-machine-is-silent.md)
+- [A quick takeover](decisions/a-quick-takeover.md)
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 - [Link a switch's segments into one program for a stock switch](decisions/linking-for-stock-switches.md)
 
@@ -217,6 +219,7 @@ One that is *superseded in part* says at its top by what.
 - [Kestrel after the registers' protocol was replaced](runs/kestrel-after-the-new-register-protocol.md)
 - [Kestrel under its real load](runs/line-rate.md)
 - [Three million packets a second](runs/three-million-packets.md)
+- [Where the time goes at three million packets a second](runs/where-the-time-goes-at-three-million.md)
 - [Killing each operation at every step](runs/killing-each-operation.md)
 - [Measuring with real TCP](runs/measuring-with-real-tcp.md)
 - [Tightening the checks that `waiting` had loosened](runs/tightening-the-checks-of-waiting.md)

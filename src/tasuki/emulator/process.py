@@ -6,12 +6,13 @@ import gc
 import os
 import signal
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 import uvloop
 
 from tasuki.emulator.device import Device, P4RuntimeServer, use_one_heap
+from tasuki.emulator.engine import weigh_by_cpu_use
 from tasuki.emulator.hangs import dying_if_hung
 from tasuki.emulator.loader import Loader, own_loader
 from tasuki.emulator.node import FENCE_S
@@ -39,6 +40,7 @@ def run_switch(
     boot: str | None = None,
     loader: Loader | None = None,
     disk: Path | None = None,
+    new_device: Callable[..., Device] = Device,
 ) -> None:
     """Runs a switch, which starts empty, until it is killed, hangs or is told to leave.
 
@@ -52,7 +54,9 @@ def run_switch(
         raise NotFoundError(f"The fabric has no switch named {name}.")
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     use_one_heap()
-    uvloop.run(_serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader, disk))
+    uvloop.run(
+        _serve_for_ever(name, fabric, directory, fence_s, exact_timing, boot, loader, disk, new_device)
+    )
 
 
 def run_endpoint(
@@ -83,10 +87,11 @@ async def serving(
     boot: str | None = None,
     loader: Loader | None = None,
     disk: Path | None = None,
+    new_device: Callable[..., Device] = Device,
 ) -> AsyncIterator[Device]:
     """One node, in the running event loop."""
     with contextlib.ExitStack() as stack:
-        device = Device(
+        device = new_device(
             name,
             fabric,
             directory,
@@ -131,7 +136,9 @@ async def _serve_for_ever(
     boot: str | None,
     loader: Loader | None = None,
     disk: Path | None = None,
+    new_device: Callable[..., Device] = Device,
 ) -> None:
+    weigh_by_cpu_use()
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     async with serving(
         name,
@@ -142,6 +149,7 @@ async def _serve_for_ever(
         boot=boot,
         loader=loader,
         disk=disk,
+        new_device=new_device,
     ) as device:
         with dying_if_hung(device.node.exclusive):
             told_to_leave = asyncio.Event()

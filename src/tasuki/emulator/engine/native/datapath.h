@@ -6,6 +6,7 @@
  *   sending.c    what goes over a link, and when
  *   outboxes.h   what waits for a link
  *   shared_rings.h  memory that carries a link's packets within a machine
+ *   weight.c     the node's share of a machine that is short of cores
  *   hosts.c      datagrams from and to hosts: batching and policing
  *   streams.h    register writes, receipts and gates, while they are steady
  *
