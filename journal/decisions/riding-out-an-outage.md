@@ -191,6 +191,9 @@ Some 60,000 outages were drawn on ten graphs. They found three faults that the m
 The model's planted faults are mutants in `tests/forwarding/test_outages.py`, but for these. The real barrier has a test of its own for the time-out, and the leader checks paths.
 "A returned hop as a last resort" survived 480 schedules: a real group prefers the hop that it is using, which the model's forgets. A member that forgets its cells is noticed only beside a second failure, so that is left to `members.py`.
 
+At first the holders always said whether both their streams were whole. That added a few messages to every failure, which changed the simulator's draws: register seed 419 then met the known
+[lateness of packets with several passes](../bugs/registers/packets-with-several-passes-are-late.md), after a single kill and with no outage. That bug is not mended. The holders now say it only once a switch has asked, by `watch`.
+
 ### What is left
 
 - If flows reach the standby while no entry of the owner is leaving, the owner yields as after a failure, and may reorder them at the port. The leader must not order such an outage.

@@ -41,10 +41,9 @@ class Outages:
             if generation is None or generation.order == orders.get(number, 0):
                 continue
             generation.order = orders.get(number, 0)
-            if generation.order:
-                self._custody.watch(generation)
-            else:
+            if not generation.order:
                 self._return_to(generation)
+            self._custody.watch(generation)
             self._closing.examine(generation.vertices)
             self._closing.changed = True
         self._ordered = dict.fromkeys(orders)
