@@ -43,6 +43,7 @@ class Outages:
             generation.order = orders.get(number, 0)
             if not generation.order:
                 self._return_to(generation)
+            self._custody.watch(generation)
             self._closing.examine(generation.vertices)
             self._closing.changed = True
         self._ordered = dict.fromkeys(orders)
