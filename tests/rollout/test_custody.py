@@ -9,7 +9,7 @@ from msgspec import structs
 from tasuki.control import recovery
 from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import AdminState, State, Totals, maintenance_progress, reconciler
+from tasuki.rollout import AdminState, Policy, State, Totals, maintenance_progress, reconciler
 from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.counts.counters import last_known
 from tasuki.rollout.model.totals import add_to_totals
@@ -240,7 +240,8 @@ def test_a_standby_that_no_packet_can_reach_does_not_replace_an_owner_that_is_cu
 
 
 def test_a_crash_loses_only_the_latest_writes_just_as_the_standby_is_reprogrammed():
-    cluster = slow_cluster("xY", reprogram_ms=2000)
+    """The register gets a detour. `test_riding_out_registers.py` pauses a holder during a ride."""
+    cluster = slow_cluster("xY", reprogram_ms=2000, policy=Policy(rides_out_with_registers=False))
     cluster.wait(1)
     busy, owner = holders(cluster, "a:r1")
     seen = cluster.promises.seen["a:r1"]

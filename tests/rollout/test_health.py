@@ -19,14 +19,15 @@ def deployed(segments: str = "x", **options) -> Scenario:
     return cluster
 
 
-def test_a_first_version_is_down_until_it_serves_and_an_edit_leaves_it_healthy():
+def test_a_first_version_is_down_until_it_serves_and_an_edit_degrades_it_only_while_it_rides():
     cluster = Scenario()
     cluster.submit("a", "Xy")
     assert verdict(cluster) == ("down", {"not_serving"})
     cluster.settle()
     cluster.submit("a", "Zw")
     while cluster.deployment("a").live_version == 1 or len(cluster.leader.state.generations) > 1:
-        assert verdict(cluster) == ("healthy", set())
+        is_riding = cluster.leader.state.current("a").absences
+        assert verdict(cluster) == (("degraded", {"on_backups"}) if is_riding else ("healthy", set()))
         cluster.tick(cluster.send_packets)
 
 

@@ -8,7 +8,7 @@ from msgspec import structs
 
 from tasuki.fabric import Fabric, StageUse
 from tasuki.place import SramLedger
-from tasuki.rollout import AdminState, Totals
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Policy, Totals
 from tasuki.rollout.routing import standbys
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, observed_with
@@ -24,8 +24,8 @@ def three_hosts() -> Fabric:
     return fabric("wd9 de9 wg9 ge9 wh9 he9", "dgh", from_rack="w", to_rack="e")
 
 
-def counting_on(made: Fabric) -> Scenario:
-    cluster = Scenario(made)
+def counting_on(made: Fabric, policy: Policy = DEFAULT_POLICY) -> Scenario:
+    cluster = Scenario(made, policy)
     cluster.deploy("a", "X", blocks=1, pps=1)
     return cluster
 
@@ -57,7 +57,8 @@ def expect_no_shown_write_lost(cluster: Scenario) -> None:
 
 
 def amid_anothers_rollout() -> Scenario:
-    cluster = counting_on(three_hosts())
+    """The register gets a detour, as it does wherever it cannot ride the outage out."""
+    cluster = counting_on(three_hosts(), Policy(rides_out_with_registers=False))
     copies = set(holders(cluster))
     assert cluster.submit("b", "x", blocks=1, pps=1) is None
     never_alone_until(

@@ -103,3 +103,18 @@ def test_a_holder_stays_unless_the_other_two_members_are_as_far_apart_as_the_hol
     load(cluster, standby)
     cluster.until(lambda: cluster.situation.admin_state(standby) is AdminState.REPROGRAMMING)
     assert standby not in routes(cluster).members
+
+
+@pytest.mark.parametrize("seconds", [3, 15])
+@pytest.mark.parametrize(("out", "paused"), [("owner", "standby"), ("standby", "owner")])
+def test_a_pause_of_the_holder_that_is_left_costs_time_and_only_the_packets_of_its_first_second(
+    out, paused, seconds
+):
+    cluster = with_a_register()
+    switch, victim = member(cluster, out), member(cluster, paused)
+    load(cluster, switch)
+    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.fail_node(victim, "pause", seconds)
+    failed_s = cluster.now_s
+    expect_one_history(cluster, nodes_failed=True)
+    assert all(each.delivered or abs(each.sent_s - failed_s) <= 1.01 for each in cluster.promises.packets)
