@@ -203,6 +203,7 @@ One that is *superseded in part* says at its top by what.
 - [A quick takeover](decisions/a-quick-takeover.md)
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 - [Link a switch's segments into one program for a stock switch](decisions/linking-for-stock-switches.md)
+- [Drive a stock switch as a cache of the packet loop](decisions/driving-stock-switches.md)
 
 ## Runs
 

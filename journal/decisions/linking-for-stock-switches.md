@@ -3,7 +3,7 @@
 ## The problem
 
 Tasuki drives only its own emulator, so nobody with a BMv2 lab can use it. A stock switch runs one program, and a switch of Tasuki's
-holds segments of several tenants. The first step is therefore a linker. **Only the linker exists: nothing drives such switches yet.**
+holds segments of several tenants. The first step is therefore a linker. This entry has its first design. [Driving the switches](driving-stock-switches.md) changed the frame, the base, the tables and the state.
 
 ## The design
 
@@ -52,12 +52,3 @@ The other 9 real programs have clones, multicast or further passes. They are ref
 `tests/stock` repeats a part of this, and runs the three examples on all three kinds of switch. It failed for each of ten faults that were put into the glue.
 
 Not run: packets through chains that fork, real links, and any load.
-
-## Next steps
-
-1. Charge the tag's 14 bytes to the budget and the MTU. Placement still counts 2, and charges nothing for the base's tables.
-2. Turn routes into the base's rows, and write them and the segments' rows by P4Runtime. `tests/support/stock.py` does so for a line of switches.
-3. An agent for each switch: Tasuki's own node, with the stock switch as its datapath. It closes a generation by markers, which the base already passes.
-4. Links that pad frames to 60 bytes. The header's `spare` byte is kept for the padding's length.
-5. Leave out clones and multicast where no session or group exists, which may admit more of the real programs.
-6. Banks for writes, counters of bytes, digests, and the hand-over of registers.

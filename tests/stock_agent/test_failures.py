@@ -87,6 +87,7 @@ def test_a_switch_that_stalls_or_loses_its_cables_is_found_although_its_agent_ru
 
 
 @pytest.mark.parametrize("fault", [restart_the_switch, kill_the_agent])
-def test_the_loss_of_a_register_is_reported_and_its_tenant_comes_back(rig, fault):
+def test_the_loss_of_registers_and_counts_is_reported_and_the_tenant_comes_back(rig, fault):
     assert outlast(rig, fault, "owner")[1]
+    assert rig.client.counters(NAME).losses
     eventually(lambda: rig.client.deployment(NAME).state == "live")

@@ -14,7 +14,7 @@ from tasuki.cluster import running_cluster
 from tasuki.cluster.stock_lab import with_stock_switches
 from tasuki.errors import InputError
 from tasuki.fabric import dump_fabric
-from tests.stock_agent.numbering import CELL, FRAME, NAME, P4INFO, Numbering, host
+from tests.stock_agent.numbering import CELL, FRAME, KNOWN, NAME, P4INFO, Numbering, host
 from tests.support import externs
 from tests.support.cluster import FABRIC
 from tests.support.p4runtime import MODIFY, Controller, connected, number
@@ -61,6 +61,22 @@ def test_a_controller_gets_packet_ins_and_digests_and_writes_rows_and_cells(rig,
     assert tenant.counts()["ingress.hits"] == [(2, 2 * FRAME.size)]
 
 
+def test_a_controller_that_sets_the_same_pipeline_again_finds_the_register_and_the_counters_empty(
+    rig, tmp_path
+):
+    tenant = Numbering(rig)
+    controller = rig.stack.enter_context(Controller(rig.stack.enter_context(connected(tmp_path, NAME))))
+    controller.bid(1)
+    with tenant.sending():
+        controller.set_pipeline(p4info=P4INFO, p4_device_config=rig.client.program_json(NAME))
+        rig.client.write(NAME, insert=[host(KNOWN)])
+    eventually(lambda: tenant.arrivals[-1][0] == tenant.sent - 1)
+    numbers = [number for _, number in tenant.arrivals]
+    before, after = numbers.index(0, 1), numbers[-1] + 1
+    assert numbers == [*range(before), *range(after)]
+    assert tenant.counts()["ingress.hits"] == [(after, after * FRAME.size)]
+
+
 def test_no_packet_meets_half_a_write_through_edits_drains_and_crashes(new_lab, tmp_path):
     with short_folder() as folder, ThreadPoolExecutor(3) as pool:
         fabric = with_stock_switches(faults.FABRIC, folder)
@@ -91,12 +107,15 @@ def test_a_planned_stop_keeps_registers_and_counters(rig, tmp_path):
     tenant.await_that_all_is_accounted_for()
     rig.client.stop_cluster()
     rig.cluster.signal(signal.SIGKILL, *rig.fabric.switches)
+    eventually(
+        lambda: sum("has restarted" in each.message for each in rig.client.events()) == len(FABRIC.switches)
+    )
     rig.client.start_cluster()
     eventually(lambda: rig.client.deployment(NAME).state == "live")
     with tenant.sending():
         tenant.await_more()
     tenant.await_that_all_is_accounted_for()
-    assert sorted(number for _, number in tenant.arrivals) == list(range(len(tenant.arrivals)))
+    assert [number for _, number in tenant.arrivals] == list(range(len(tenant.arrivals)))
     assert tenant.counts()["ingress.hits"] == [(len(tenant.arrivals), len(tenant.arrivals) * FRAME.size)]
 
 

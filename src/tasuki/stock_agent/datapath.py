@@ -15,6 +15,7 @@ import contextlib
 import math
 import os
 import secrets
+import select
 import time
 from dataclasses import dataclass, field
 
@@ -29,7 +30,7 @@ from tasuki.stock import HEADER_BYTES, Kind, LinkHeader, Order
 from tasuki.stock_agent.loop import StockLoop
 from tasuki.stock_agent.switch import Switch
 
-_COUNT_EVERY_S, _COUNTERS_EVERY_S = 0.25, 5.0
+_COUNT_EVERY_S = 0.25
 _MARKERS, _NUMBER_BYTES = 1 << 32, 4
 _NEAR = 1 << 20
 """An agent's markers start at a random number, so those of an earlier process are not this near."""
@@ -53,6 +54,7 @@ class _Session:
     probed_s: float | None = None
     is_silent: bool = False
     is_stopped: bool = False
+    awaits_room: bool = False
     has_ended: bool = False
 
     @property
@@ -81,16 +83,19 @@ class StockDatapath(SwitchDatapath):
         self._watched: set[int] = set()
         self._upcalls: list[tuple[int, int, bytes]] = []
         self._marker = secrets.randbelow(_MARKERS)
-        self._counted_s = self._counters_fetched_s = 0.0
+        self._counted_s = 0.0
         self._next_tick = self._events.call_later(TICK_S, self._tick)
-        self._events.add_reader(switch.fileno(), switch.exchange)
+        # uvloop would stop watching a socket that is reset, and tell nobody.
+        self._sockets = select.epoll()
+        self._sockets.register(switch.fileno(), select.EPOLLIN)
+        self._events.add_reader(self._sockets.fileno(), self.poll)
 
     def doorbell(self) -> int:
         return self._bell
 
     def stop(self) -> None:
         self._next_tick.cancel()
-        self._events.remove_reader(self._switch.fileno())
+        self._events.remove_reader(self._sockets.fileno())
 
     def lock(self) -> None:
         self._loop.begin_turn()
@@ -120,8 +125,14 @@ class StockDatapath(SwitchDatapath):
         return upcalls
 
     def poll(self) -> None:
+        ready = dict(self._sockets.poll(0))
+        if self._switch.fileno() in ready:
+            self._switch.exchange()
         for session in self._sessions.values():
-            self._read(session)
+            if session.socket in ready:
+                self._read(session)
+                self._send(session)
+                self._ring()
 
     def is_behind(self) -> bool:
         return False
@@ -135,14 +146,13 @@ class StockDatapath(SwitchDatapath):
 
     def set_session(self, link: int, socket: int, /) -> None:
         if ended := self._sessions.pop(link, None):
-            self._events.remove_reader(ended.socket)
-            self._events.remove_writer(ended.socket)
+            self._sockets.unregister(ended.socket)
             self._loop.set_usable(link, False)
             self._loop.settle()
         self._discard_arrivals(link)
         if socket >= 0:
-            self._sessions[link] = session = _Session(socket)
-            self._events.add_reader(socket, self._read, session)
+            self._sessions[link] = _Session(socket)
+            self._sockets.register(socket, select.EPOLLIN)
             self._loop.set_usable(link, True)
 
     def set_attention(self, link: int, watched: bool, _tapped: bool, /) -> None:
@@ -240,21 +250,16 @@ class StockDatapath(SwitchDatapath):
         session.unread += data
         session.read_bytes += len(data)
         session.has_ended |= not data
-        self._ring()
 
     def _send(self, session: _Session) -> None:
         """A session that has died is found so when it is read."""
         with contextlib.suppress(OSError):
-            size_bytes = os.write(session.socket, session.unsent)
+            size_bytes = os.write(session.socket, session.unsent) if session.unsent else 0
             session.sent_bytes += size_bytes
             del session.unsent[:size_bytes]
-        if session.unsent:
-            self._events.add_writer(session.socket, self._send_more, session)
-
-    def _send_more(self, session: _Session) -> None:
-        self._events.remove_writer(session.socket)
-        self._send(session)
-        self._ring()
+        if session.awaits_room != bool(session.unsent):
+            session.awaits_room = bool(session.unsent)
+            self._sockets.modify(session.socket, select.EPOLLIN | select.EPOLLOUT * session.awaits_room)
 
     # What neighbours send
 
@@ -339,9 +344,5 @@ class StockDatapath(SwitchDatapath):
             for link in self._watched | self._loop.busy_links:
                 self.probe(link)
             self._loop.busy_links.clear()
-        if are_counters_due := now_s > self._counters_fetched_s + _COUNTERS_EVERY_S:
-            self._counters_fetched_s = now_s
         for segment in self._loop.running_segments:
             segment.fetch_digests()
-            if are_counters_due:
-                segment.fetch_counts()

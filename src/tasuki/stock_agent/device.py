@@ -16,6 +16,7 @@ from tasuki.emulator.datapath import Datapath
 from tasuki.emulator.device import Device
 from tasuki.emulator.device.tables import FittingPipeline, Tables
 from tasuki.emulator.device.worker import in_worker
+from tasuki.emulator.engine.kept_counters import CounterMemory
 from tasuki.emulator.node import Node
 from tasuki.entries.banks import load_bank
 from tasuki.errors import UnsupportedError
@@ -157,6 +158,10 @@ class AgentDevice(Device):
         self._coming, self._twins = {}, {twin: each for twin, each in self._twins.items() if each in in_use}
         for replica in unused:
             replica.unload()
+
+    def _counter_memory(self, segment: str) -> Callable[[str], CounterMemory]:
+        """The counts lag the switch's. So they end with the process, and the leader reports their loss."""
+        return lambda _: CounterMemory()
 
     def _runner(self, binding: Binding, cells: Mapping[str, engine.Cells]) -> Any:
         twin = super()._runner(binding, cells)

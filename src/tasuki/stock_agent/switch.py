@@ -11,6 +11,7 @@ import structlog
 from finsy.proto import p4i, p4r, p4r_grpc
 
 from tasuki import p4, stock
+from tasuki.emulator.engine import note_progress
 from tasuki.errors import InputError
 from tasuki.fabric import StockSwitch
 from tasuki.stock import HEADER_BYTES, LinkHeader, Order
@@ -184,6 +185,7 @@ class Switch:
                 while missing.difference(self._answers) and (left_s := again_s - time.monotonic()) > 0:
                     self.exchange(left_s)
             self._unsettled = 0
+            note_progress()
         return self._answers
 
     def store(self, at: int, word: int) -> None:

@@ -37,6 +37,7 @@ from tasuki.emulator.device.routes import (
 from tasuki.emulator.device.tables import FittingPipeline, Tables, check_pipeline, compile_pipeline
 from tasuki.emulator.device.worker import OneAtATime, in_worker
 from tasuki.emulator.engine import set_clock_origin
+from tasuki.emulator.engine.kept_counters import CounterMemory
 from tasuki.emulator.loader import Loader
 from tasuki.emulator.node import CATCH_UP_S, EXACT_CATCH_UP_S, Node
 from tasuki.emulator.node.cpu_ports import Bequest, SavedSenders
@@ -437,12 +438,14 @@ class Device:
                 tables.check_binding(binding)
         check_room(self.name, self._model, held.values(), tables.stages)
 
+    def _counter_memory(self, segment: str) -> Callable[[str], CounterMemory]:
+        return functools.partial(self.counts.counter, self.tables.pipeline.number, segment)
+
     def _runner(self, binding: Binding, cells: Mapping[str, engine.Cells]) -> engine.Runner:
         self._idle_counters.pop(binding.segment, None)
         bank = self.tables.banks[BankKey(binding.segment, binding.bank)]
         segment = self.tables.segments[binding.segment].engine
-        pipeline = self.tables.pipeline.number
-        segment.counter_memory = functools.partial(self.counts.counter, pipeline, binding.segment)
+        segment.counter_memory = self._counter_memory(binding.segment)
         signed = {register.name for register in binding.registers if register.is_signed}
         replica = self.replicas.of(binding, segment, bank.engine)
         return segment.bind(replica, cells, binding.counter_epoch, signed)

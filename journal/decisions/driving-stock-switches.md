@@ -1,0 +1,82 @@
+# Drive a stock switch as a cache of the packet loop
+
+## The problem
+
+[The linker](linking-for-stock-switches.md) could make a program for `simple_switch_grpc`, but nothing drove such a switch. Tasuki's forwarding protocol needs more than
+a stock switch has: messages in order with packets, holds while a register moves, buffers, and rows with ranges of revisions.
+A prototype ran edits and drains by mirroring whole generations into tables, and holding packets at the edge. It needed three messages of its own, read the machine's
+private state, ignored writes and counters, and once left a tenant down for good after its register's owner was killed.
+
+## The design
+
+An agent runs the ordinary `Device`, `Node` and `NodeMachine`. Its packet loop is the reference `PacketLoop`, of which **the switch is a cache**: it takes over an entry whose
+rule only runs or forwards, and gives every other packet to the agent. So holds, buffers, resumed packets and hand-overs are the machine's as ever.
+No message and no state of the forwarding protocol changed, and the leader knows only that such a fabric [rides out](../../src/tasuki/rollout/draining/boarding.py) no outage.
+That is why no new model was written.
+
+| what had to be true | how |
+|---|---|
+| A packet that went by the agent is not overtaken. | The switch numbers such packets for each tag, and opens an entry only if the order names the last number. |
+| A message follows the packets before it. | It waits for a marker on the cable. Probes are markers too, so they test the cable and the switch. |
+| A packet follows the `commit` before it. | One that no rule expects waits at the agent until the session is behind a later marker. |
+| One revision for each packet | The link header has the revision, and each table gets two more keys: the replica, and a range of revisions. |
+| Counts and cells are final at a close. | A frame goes through every egress queue first. |
+| Hand-overs, reports and queries need no change. | The agent copies the switch's state into the engine's own cells, counters and rings. |
+
+## The options
+
+| question | option | outcome |
+|---|---|---|
+| where packets wait | at the edge | The prototype's. It deadlocked with resumed packets, and could not buffer. |
+| | at the agent, by packet-in | Chosen. |
+| which parser runs | the sender names the slot | The linker's first design. A parsed packet cannot be given back untouched, since its carried headers are gone. |
+| | the parser reads a register | Built first. **BMv2 loads parsers before registers**, so the JSON is invalid. It still answers the load with OK, and crashes on the first packet. |
+| | look up, and resubmit | Chosen. BMv2 takes a resubmitted packet next, so it stays in order. Relays make one pass. |
+| writes | each segment linked twice, and a flip for each batch | Not built. The leader's feeds assume that any revision from a floor can be looked up, so it needed another leader. |
+| | ranges of revisions in the key | Chosen. Every table becomes a linear search, and takes a second lookup. |
+| state | P4Runtime's registers and counters | A message for each cell: 0.4 s for the firewall's 131,072, in the prototype. Older switches lack registers, and bytes include the tag. |
+| | one array of 4,096-bit words, read by frames | Chosen. Those cells are 32 frames, at 0.4 ms each with grpcio. Bytes are exact. |
+| calls to the switch | asynchronous | Not built. The machine closes an entry in the turn in which it released that entry's packets, so every such step would need a wait. |
+| | blocking | Chosen. A stalled switch silences its agent, which is what the neighbours should see. A backlog goes 2 KB a turn, so that probes are answered. |
+| fabrics with both kinds of switch | | Not built, and refused. Every drain and detour would have to know which switches a deployment may cross. |
+
+## What cost processor time
+
+The examples' 32 switches and their agents, on three shared cores, by the processes' own clocks over 4 s. Each figure is from one run.
+
+| | packets a second | switches | agents |
+|---|---|---|---|
+| every link of a route probed four times a second | 200 | 0.88 cores | 1.62 |
+| only links that have carried packets | 300 | 0.97 | 1.60 |
+| the stream on `h2` with no thread, instead of grpcio | 300 | 0.77 | 0.87 |
+
+With grpcio, two thirds of an agent's time was in its threads. On those three cores that starved the loaders, and an edit of tables took 21 s instead of 2.
+
+## Wrong guesses
+
+- That losing a link costs about 1.3 s of packets. With a full machine the fence time is four times as long, and 475 packets of 100 a second were lost.
+  Now a silent link's packets go to the agent, as they wait in an outbox on the emulator. Such faults then lost 11 to 62.
+- That a `ping` could skip the cable. The leader then took a cut link for a good one.
+- That 170 packets were lost uncounted after a pause. The test's own socket had overflowed, when the buffered ones came at once.
+- That uvloop reports a socket that has been reset. It stops watching it, and the next `add_writer` raises. The first run with faults found that, and the agent now has its own `epoll`.
+- That the agent could keep its counters beyond a crash, as a switch does. They lag the switch's, so the leader took stale counts for final.
+
+## Results
+
+The 16 real programs were submitted with two sets of entries each, to a lab of 14 switches. Six are refused. One of the other ten has no recorded packets.
+The nine had up to four segments, and none of their 4,055 packets differed from what the unsplit program had made of it.
+
+`benchmarks.stock` runs the three examples and a writer on 32 switches.
+
+| run | cores | packets | lost | uncounted | mixed | tenants that stayed down |
+|---|---|---|---|---|---|---|
+| 15 edits, 71 writes, a drain, and 15 kills or pauses of switches, agents and the leader | 3 | 19,236 | 733 | 0 | 0 | 0 |
+
+One register's owner was among those killed, and its loss was reported.
+
+## Left to do
+
+- A drop in a switch's queue is counted only when its generation closes. Markers could carry each link's counts.
+- Multicast and clones, by BMv2's replication engine. Five of the 16 real programs are refused for multicast alone.
+- `tasuki fabric import` does not read addresses and ports from a lab's file.
+- Links that pad short frames. The header has no byte left for the padding's length.
