@@ -42,8 +42,8 @@ NEVER_RETURNS = "the flows do not return to their first hops"
 FORK = "a write that was shown has been lost"
 
 RACKS = {"i": "west", "o": "east"}
-_FLOWS = (0, 1, 256, 1024)
-"""Two for each of an ingress's two groups."""
+FLOWS = (0, 1, 256, 1024)
+"""Two for an ingress's second group, and two for its first."""
 
 
 def node_of(entry):
@@ -243,8 +243,11 @@ class Outages(Scene):
 
     def traffic(self, packets):
         for _ in range(packets):
-            self.send("west", VNI, frame(self.rng.choice(_FLOWS), self.sent))
-            self.sent += 1
+            self.send_of(self.rng.choice(FLOWS))
+
+    def send_of(self, flow):
+        self.send("west", VNI, frame(flow, self.sent))
+        self.sent += 1
 
     def _require_calm(self, progress):
         troubles = (

@@ -338,8 +338,6 @@ def seals_whatever_the_holders_say(patch):
 
 MUTANTS = [
     (lets_barriers_pass_the_gate, "the holders", "nothing", outages.REORDERED),
-    (passes_packets_on_as_after_a_failure, "the holders", "nothing", outages.REORDERED),
-    (tires_without_quiescing, "the holders", "nothing", outages.REORDERED),
     (does_not_break_its_streams, "members and streams", "nothing", outages.LOST),
     (seals_whatever_the_holders_say, "members and streams", "nothing", outages.LOST),
     (has_no_barrier, "a bypass", "nothing", outages.REORDERED),
@@ -364,3 +362,32 @@ MUTANTS = [
 def test_each_broken_rule_is_noticed(monkeypatch, mutate, case, besides, promise):
     mutate(monkeypatch)
     assert any(promise in play(case, besides, seed).broken for seed in range(300))
+
+
+def tires_at_once(patch):
+    patch.setattr(switchover, "MOST_TURNS", 1)
+
+
+@pytest.mark.parametrize(
+    ("mutate", "is_in_order"),
+    [
+        (lambda _: None, True),
+        (tires_at_once, True),
+        (passes_packets_on_as_after_a_failure, False),
+        (tires_without_quiescing, False),
+    ],
+)
+def test_a_flow_that_is_still_at_a_slow_owner_keeps_its_order_when_another_has_left(
+    monkeypatch, mutate, is_in_order
+):
+    mutate(monkeypatch)
+    scene, (by_b, _, by_a, _) = Outages(TO_EITHER_HOLDER, streams=STREAMS), outages.FLOWS
+    scene.order("p")
+    for flows, slow in (((), ()), ((by_b,), ("e",)), ((by_a,), ("e",)), ((by_b,), ("e",))):
+        for flow in flows:
+            scene.send_of(flow)
+        while links := [link for link in scene.busy_links() if link != ("p", "c") and link[0] not in slow]:
+            scene.step(*links[0])
+    scene.rest()
+    assert len(scene.delivered) == 3
+    assert (outages.REORDERED not in scene.broken) == is_in_order
