@@ -30,6 +30,7 @@ One that is *superseded in part* says at its top by what.
 - [Packing stages, and proving optima](decisions/packing-stages.md)
 - [Starting an edit from the last split](decisions/edits-from-the-last-split.md)
 - [Compiling an edit](decisions/compiling-an-edit.md)
+- [Trying an edit's segments side by side](decisions/trials-side-by-side.md)
 - [Drafts](decisions/drafts.md)
 - [Fitting freeRtr](decisions/fitting-freertr.md)
 - [A second generator, as a guard against overfitting](decisions/a-second-generator.md)
@@ -72,6 +73,7 @@ One that is *superseded in part* says at its top by what.
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
+- [Owners of deployments](decisions/owners-of-deployments.md), *designed, and not built*
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
