@@ -228,7 +228,7 @@ class Custody:
             end.take_status(message)
         elif isinstance(message, Receipt):
             is_steady = holder is not None and self._take_receipt(holder, message)
-        else:
+        elif isinstance(message, Writes):
             self.account()
             is_steady = end.take_writes(message) and holder is not None and self._follows_steadily(holder)
         if is_steady and holder:
