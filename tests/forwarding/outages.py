@@ -42,8 +42,8 @@ NEVER_RETURNS = "the flows do not return to their first hops"
 FORK = "a write that was shown has been lost"
 
 RACKS = {"i": "west", "o": "east"}
-_FLOWS = (0, 1, 256, 1024)
-"""Two for each of an ingress's two groups."""
+FLOWS = (0, 1, 256, 1024)
+"""Two for an ingress's second group, and two for its first."""
 
 
 def node_of(entry):
@@ -171,7 +171,9 @@ class Outages(Scene):
             self.release(switch)
 
     def _is_whole(self, switch):
-        return switch not in "".join(self.streams)
+        """A register's switches leave one at a time."""
+        others = set("".join(self.streams)) - {switch} if switch in "".join(self.streams) else ()
+        return not any((progress := self.progress_at(name)) and progress.is_mending for name in others)
 
     def supersede(self):
         """Commits a generation that no node has. Each hears of it in its own time."""
@@ -184,13 +186,16 @@ class Outages(Scene):
         self.has_failed = True
         super().cut(a, b)
 
+    def crash(self, switch):
+        self.crashed.add(switch)
+        self.orders.pop(switch, None)
+        self.kill(switch)
+        self.bring_up(switch)
+
     def fail(self, kind):
         name = self.rng.choice(sorted(self.fabric.switches))
         if kind == "crash":
-            self.crashed.add(name)
-            self.orders.pop(name, None)
-            self.kill(name)
-            self.bring_up(name)
+            self.crash(name)
             return
         neighbours = sorted(self.nodes[name]._generations[1].neighbours) if self.progress_at(name) else []
         for neighbour in neighbours if kind == "pause" else self.rng.sample(neighbours, bool(neighbours)):
@@ -238,11 +243,20 @@ class Outages(Scene):
 
     def traffic(self, packets):
         for _ in range(packets):
-            self.send("west", VNI, frame(self.rng.choice(_FLOWS), self.sent))
-            self.sent += 1
+            self.send_of(self.rng.choice(FLOWS))
+
+    def send_of(self, flow):
+        self.send("west", VNI, frame(flow, self.sent))
+        self.sent += 1
 
     def _require_calm(self, progress):
-        troubles = progress.cut, progress.severed, progress.restored, progress.lacking
+        troubles = (
+            progress.cut,
+            progress.severed,
+            progress.restored,
+            progress.lacking,
+            progress.took_over - progress.stands_in,
+        )
         self._require(not any(troubles), FALSE_ALARM)
         self._require(not progress.buffered, STALLED)
 
@@ -298,7 +312,10 @@ class Outages(Scene):
 
     def _require_return(self):
         progress = self.progress(1).values()
-        self._require(not any(each.away or each.down or each.left_for for each in progress), NEVER_RETURNS)
+        self._require(
+            not any(each.away or each.down or each.left_for or each.is_mending for each in progress),
+            NEVER_RETURNS,
+        )
         lost = [packets for each in progress for packets in each.restored.values()]  # At both ends of a link.
         self._require(sum(lost) == 2 * sum(each.balance for each in progress), MISCOUNTED)
         self._require(min(lost, default=0) >= 0, MISCOUNTED)
