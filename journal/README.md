@@ -73,6 +73,7 @@ One that is *superseded in part* says at its top by what.
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
+- [Owners of deployments](decisions/owners-of-deployments.md), *designed, and not built*
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
@@ -202,6 +203,7 @@ One that is *superseded in part* says at its top by what.
 - [A quick takeover](decisions/a-quick-takeover.md)
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 - [Link a switch's segments into one program for a stock switch](decisions/linking-for-stock-switches.md)
+- [Drive a stock switch as a cache of the packet loop](decisions/driving-stock-switches.md)
 
 ## Runs
 
