@@ -77,6 +77,7 @@ One that is *superseded in part* says at its top by what.
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
+- [Who rides out an outage, and when the switch returns](decisions/who-rides-out-an-outage.md)
 - [Riding out an outage on the backups](decisions/riding-out-an-outage.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
 - [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md)

@@ -14,7 +14,7 @@ so the drain added about 10 cores of Python to a machine that had about 10 to sp
 | **The window, only while the racks count more than 300,000 packets a second** | Chosen. |
 | The same, by the declared rate | `kestrel` declares 3 Mpps even when nothing is sent. |
 
-A generation is under way from when it is laid until the one before it has closed, and for 2 s at most, so a silent rack cannot stop a drain. The window is 6.
+A generation is under way from when it is laid until the one before it has closed, and for 2 s at most, so a silent rack cannot stop a drain. The window is 6, and 2 for a mere return from a detour.
 Moves' flips, the detours that their loads need, detours ahead of a drain and returns from detours wait for a turn. Repairs and tenants' edits do not wait, but they take turns from the others.
 
 A wrong guess: pacing the renewals alone is not enough. A claim lays the detours of all that cross its switches in one step, so claims are cut into portions too.

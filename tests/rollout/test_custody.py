@@ -240,8 +240,7 @@ def test_a_standby_that_no_packet_can_reach_does_not_replace_an_owner_that_is_cu
 
 
 def test_a_crash_loses_only_the_latest_writes_just_as_the_standby_is_reprogrammed():
-    """The register gets a detour. `test_riding_out_registers.py` pauses a holder during a ride."""
-    cluster = slow_cluster("xY", reprogram_ms=2000, policy=Policy(rides_out_with_registers=False))
+    cluster = slow_cluster("xY", reprogram_ms=2000)
     cluster.wait(1)
     busy, owner = holders(cluster, "a:r1")
     seen = cluster.promises.seen["a:r1"]
@@ -263,7 +262,8 @@ def test_cells_outlast_the_loss_of_every_link_of_both_their_holders():
 
 @pytest.mark.parametrize("seconds", [3, 15])
 def test_cells_outlast_a_pause_of_their_owner_while_its_standby_is_reprogrammed(seconds):
-    cluster = slow_cluster("xY", reprogram_ms=2000)
+    """The register gets a detour. `test_riding_out_registers.py` pauses a holder during a ride."""
+    cluster = slow_cluster("xY", reprogram_ms=2000, policy=Policy(rides_out_with_registers=False))
     cluster.wait(1)
     busy, owner = holders(cluster, "a:r1")
     reprogram(cluster, busy)

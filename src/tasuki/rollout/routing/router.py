@@ -289,7 +289,8 @@ class Router:
             )
             routing = yield from self._route(situation, job)
             routing = replace(routing, warnings=tuple(dict.fromkeys((*routing.warnings, *unrouted))))
-        if job.spare_sram and (awaited := custody.awaited_standbys(situation, current, routing)):
+        needs_standbys = job.spare_sram and release.chain.service.copies > 1
+        if needs_standbys and (awaited := custody.awaited_standbys(situation, current, routing)):
             why = custody.lacking_a_standby(routing, awaited)
             rows = zip(release.chain.segments, job.hosts, strict=True)
             hosts = tuple(() if any(r.id in awaited for r in each.registers) else row for each, row in rows)

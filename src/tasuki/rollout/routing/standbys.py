@@ -33,10 +33,12 @@ Blocks = Mapping[str, int]
 def spare_sram(situation: Situation, release: Release, loading: Collection[str] = ()) -> SpareSram | None:
     """Find the room for a release's cells, once some switches have done `loading`.
 
-    Return None if the release is to have no standby.
+    Return None if the release is to have no standby. With `copies: 1`, only a spare copy is a standby, and
+    its arbiter needs room too.
     """
-    chain, state = release.chain, situation.state
-    if chain.service.copies == 1 or not chain.stateful_segments:
+    chain, state, copies = release.chain, situation.state, release.placement.copies
+    wants_standbys = chain.service.copies > 1
+    if not any(wants_standbys or len(copies[index]) > 1 for index in chain.stateful_segments):
         return None
     free = dict(_beside_the_pipelines(situation.network, situation.observed.sram_blocks))
     for switch in loading:
@@ -49,10 +51,13 @@ def spare_sram(situation: Situation, release: Release, loading: Collection[str] 
     own = {register.id for register in release.build.registers}
     # A switch that is overdrawn has got another pipeline since, and no longer has those cells.
     keeping = (each for each in kept.keys() & short.keys() if short[each] >= 0 and own & kept[each].keys())
+    kept_blocks = {each: {r: kept[each][r] for r in own & kept[each].keys()} for each in keeping}
+    if not wants_standbys:
+        return SpareSram(short, kept_blocks, is_for_standbys=False)
     own_racks, racks = _own_racks(release), _racks_to_stand_by(situation, release)
     return SpareSram(
         free_blocks=short,
-        kept_blocks={each: {r: kept[each][r] for r in own & kept[each].keys()} for each in keeping},
+        kept_blocks=kept_blocks,
         racks=tuple(sorted(racks)),
         ending_racks=tuple(sorted(rack for rack in own_racks - racks if _may_be_kept(situation, rack))),
     )
