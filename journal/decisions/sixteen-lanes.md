@@ -89,3 +89,18 @@ A hop that only forwards is at its roofline. Copying 260 bytes between cold ring
 Compiling only busy segments left a heavy tenant on bytecode for 2 to 3 s after each start and each edit, since a switch looks only when it reports. With one tenant of `medium` at
 700,000 packets a second, the interpreter then took a whole core more, which was a third of all the datapaths' time, just when the machine had least to spare.
 Since a machine has one loader, a segment costs 14 ms and no fork. So it is now compiled as soon as routes with much demand name it. Nothing waits for that.
+
+## Full tables
+
+With `--flows 200000 --fill 1000`, four tenants of `medium` took 6.1 µs a packet, of which lookups in indexes were seven tenths. At 3 Mpps that is 18 cores.
+Of the 15 lanes that run an average lookup, only 7 have different keys. Batches of 512, with both builds sharing one core of a busy machine, twice each:
+
+| | µs a packet | |
+|---|---|---|
+| before | 6.04 to 6.36 | |
+| one search for each distinct key, found by a loop over them | 6.00, 6.08 | The loop's mispredictions cost what it saved. |
+| **the same, found by comparing all pairs with no branch**, kept | 4.88, 4.99 | |
+| a cache of 256 or 1,024 keys for each table, in its place | 4.84 to 5.11 | No gain, although two thirds or four fifths of the runs then searched nothing. |
+
+The cache shows what the limit is. Each of 250 lookups waits for the one before, and then for memory, since a segment's tables do not fit the second cache. A cached key costs a line of memory
+just as a bucket does. To go much further, more packets must be under way at once, or the hot rows must be packed into fewer lines.

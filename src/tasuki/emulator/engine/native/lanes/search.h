@@ -331,19 +331,52 @@ SPECIALISED void search_index(Search search, u32 lanes) {
     }
 }
 
-__attribute__((noinline)) static void look_up_in_any(const Table *table, Slot *slots, u32 lanes) {
-    u32 best[LANES];
+/* Gives each lane the first lane with the same key, which need not be one that runs. Returns those that `lanes` got.
+ *
+ * Most keys are a few bits of metadata, or fields that many flows share, so half of the lanes need no search. */
+static inline u32 find_equal_keys(const u64 *key, u32 lanes, u64 *first_like) {
+    Words firsts[PARTS], bits = {0};
+    EVERY_PART firsts[part] = spread(0);
+    _Pragma("GCC unroll 16") for (u32 lane = LANES; lane--;)
+        for (u32 part = lane / WORDS; part < PARTS; part++)
+            firsts[part] = choose(equal(PART(key), spread(key[lane])), spread(lane), firsts[part]);
+    EVERY_PART {
+        PART(first_like) = firsts[part];
+        bits |= choose(mask_of(lanes >> part * WORDS), spread(1) << firsts[part], spread(0));
+    }
+    u32 found = 0;
+    for (u32 i = 0; i < WORDS; i++)
+        found |= bits[i];
+    return found;
+}
+
+static inline void take_written_data(const Table *table, Slot *slots, u32 lanes, u32 searched, const u32 *best,
+                                     const u64 *first_like) {
     const u64 *data[LANES];
-    EVERY_LANE best[lane] = table->row_count;
+    LANES_IN(searched) data[lane] = row_of(table, best[lane]) + 2 * table->key_words;
+    find_written(table, slots, searched, best, data);
+    for (u32 i = 0; i < table->data_words; i++)
+        LANES_IN(lanes) slots[i][lane] = data[first_like[lane]][i];
+}
+
+__attribute__((noinline)) static void look_up_in_any(const Table *table, Slot *slots, u32 lanes) {
+    u32 best[LANES], searched = lanes;
+    Slot first_like;
+    EVERY_LANE best[lane] = table->row_count, first_like[lane] = lane;
     if (has_narrow_key(table))
-        search_index((Search){table, slots, best, true}, lanes);
+        search_index((Search){table, slots, best, true}, searched = find_equal_keys(slots[0], lanes, first_like));
     else
         search_index((Search){table, slots, best, false}, lanes);
-    LANES_IN(lanes) data[lane] = row_of(table, best[lane]) + 2 * table->key_words;
     if (table->written)
-        find_written(table, slots, lanes, best, data);
-    for (u32 i = 0; i < table->data_words; i++)
-        LANES_IN(lanes) slots[i][lane] = data[lane][i];
+        take_written_data(table, slots, lanes, searched, best, first_like);
+    else
+        for (u32 i = 0; i < table->data_words; i++) {
+            const u64 *data = table->rows + 2 * table->key_words + i, row_words = table->row_words;
+            Slot words;
+            _Pragma("GCC unroll 16") for (u32 lane = 0; lane < LANES; lane++)
+                words[lane] = data[best[first_like[lane]] * row_words];
+            EVERY_PART write_part(slots[i], part, lanes, PART(words));
+        }
 }
 
 __attribute__((noinline)) static void look_up_in_whole_rows(const Table *table, Slot *slots, u32 lanes) {
