@@ -273,6 +273,10 @@ class Pair(msgspec.Struct, frozen=True, array_like=True):
     its packets, begins once it has the stamp that the other has `yielded_at`. A holder that was left behind
     names the odd round that it has `caught_up_in`. With `closed_at`, a holder will run no packet again. A
     holder that `is_stuck` runs no packet and sends no receipt.
+
+    A holder `is_covered` while it is paired and both its streams are whole. It `takes_packets` if it has
+    entries that run them, and none is leaving. An owner that `takes_turns` holds its packets after it has
+    yielded, and `wants_to_run` them itself. See `machine/custody/switchover.py`.
     """
 
     round: int
@@ -284,6 +288,9 @@ class Pair(msgspec.Struct, frozen=True, array_like=True):
     yielded_at: Stamp | None
     closed_at: Stamp | None
     is_stuck: bool
+    is_covered: bool = False
+    takes_packets: bool = False
+    takes_turns: bool = False
 
 
 class Status(_OnAStream, frozen=True):
@@ -323,6 +330,10 @@ class Broken(_OnAStream, frozen=True):
     is_past_the_arbiter: bool = False
 
 
+class Watch(_OnAStream, frozen=True):
+    """A switch on this stream is to leave. Asks the end for its `Status` whenever `is_covered` changes."""
+
+
 class Goodbye(_Message, frozen=True):
     """Nothing more follows on this session. A node that is about to end says so, and is answered alike.
 
@@ -330,7 +341,7 @@ class Goodbye(_Message, frozen=True):
     """
 
 
-StreamMessage = Writes | Receipt | Status | Grant | Broken
+StreamMessage = Writes | Receipt | Status | Grant | Broken | Watch
 InBand = Close | Flush | Waited | Barrier | Passed | Silence | Vacated
 """These follow the packets on one edge."""
 AboutALink = Bind | Unbind | Recall | Invite | Rebind | Suspend | Suspended | Confirm

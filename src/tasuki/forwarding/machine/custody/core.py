@@ -16,11 +16,12 @@ from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.holder import Holder, Role
 from tasuki.forwarding.machine.custody.offload import Offload
 from tasuki.forwarding.machine.custody.relays import Address, Relay
+from tasuki.forwarding.machine.custody.switchover import Quiesce
 from tasuki.forwarding.machine.custody.transfers import End, Transfers
 from tasuki.forwarding.machine.custody.voter import Voter
 from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, Grant, Receipt, Status, StreamMessage, Writes
+from tasuki.forwarding.messages import Broken, Grant, Receipt, Status, StreamMessage, Watch, Writes
 from tasuki.forwarding.node import Phase, Progress
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import RESTORED, Holding
@@ -51,6 +52,7 @@ class Custody:
         self._to_review: dict[str, None] = {}
         self._to_ping: dict[End, None] = {}
         self._reported: dict[int, object] = {}
+        self.quiesce: Quiesce = lambda _, on_reply: on_reply()
 
     def _note_news(self) -> None:
         self._has_news = True
@@ -103,6 +105,7 @@ class Custody:
             sources=[*ends, *(end for end in hand_overs if any(copy.id in end.copies for copy in copies))],
             gates=self.gates,
             transfers=self._transfers,
+            quiesce=self.quiesce,
         )
         share.holders.append(holder)
         for copy in copies:
@@ -165,14 +168,18 @@ class Custody:
     def receive(self, neighbour: str, message: StreamMessage) -> None:
         share = self._shares.get(message.generation)
         station = share.stations.get((neighbour, message.tag, message.goes_back)) if share else None
-        if share is None or station is None:
+        if share is None or station is None or station.is_muted:
             if isinstance(message, Status) and message.is_ping:  # Silence would keep an arbiter from voting.
                 self._traffic.send(neighbour, Broken(message.tag, message.generation, not message.goes_back))
             return
+        if isinstance(message, Status) and (share.generation.order or share.generation.is_mending):
+            self._has_news = True
         if isinstance(message, Receipt):
             slowest = min(message.bytes_per_s, self._traffic.links.bytes_per_s(neighbour))
             message = msgspec.structs.replace(message, bytes_per_s=slowest)
-        if isinstance(station, End):
+        if isinstance(message, Watch):
+            self._receive_watch(station, message)
+        elif isinstance(station, End):
             self._receive_at_end(share, station, message)
             self._review_all()  # A holder that must stop does so before another packet can run.
         elif isinstance(station, Voter):
@@ -181,6 +188,15 @@ class Custody:
             station.take(message)
             if isinstance(message, Writes | Receipt):
                 self.offload.offload_relay(station, goes_back=message.goes_back)
+
+    def _receive_watch(self, station: End | Relay, watch: Watch) -> None:
+        """It may come from a relay, and so says nothing of the far end."""
+        if isinstance(station, End):
+            station.is_watched = True
+            station.ping()
+            self.review(station.generation)
+        else:
+            station.send(watch)
 
     def _receive_at_arbiter(self, voter: Voter, message: StreamMessage) -> None:
         self.offload.reclaim(voter.generation.routes.deployment)
@@ -212,7 +228,7 @@ class Custody:
             end.take_status(message)
         elif isinstance(message, Receipt):
             is_steady = holder is not None and self._take_receipt(holder, message)
-        else:
+        elif isinstance(message, Writes):
             self.account()
             is_steady = end.take_writes(message) and holder is not None and self._follows_steadily(holder)
         if is_steady and holder:
@@ -241,15 +257,18 @@ class Custody:
         return False
 
     def end_session(self, neighbour: str) -> None:
-        for number, share in self._shares.items():
-            if neighbour in self._traffic.generations[number].loading:
-                continue
-            for (sender, tag, goes_back), station in share.stations.items():
-                if sender == neighbour and isinstance(station, Relay):
-                    self.offload.reclaim_relays(number)
-                    station.lose(Broken(tag, number, goes_back))
-                elif sender == neighbour and isinstance(station, End):
-                    self._receive_at_end(share, station, Broken(tag, number, goes_back))
+        for share in self._shares.values():
+            if neighbour not in share.generation.loading:
+                self._break_streams(share, (neighbour,))
+
+    def _break_streams(self, share: _Share, neighbours: Collection[str]) -> None:
+        number = share.generation.number
+        for (sender, tag, goes_back), station in share.stations.items():
+            if sender in neighbours and isinstance(station, Relay):
+                self.offload.reclaim_relays(number)
+                station.lose(Broken(tag, number, goes_back))
+            elif sender in neighbours and isinstance(station, End):
+                self._receive_at_end(share, station, Broken(tag, number, goes_back))
 
     def retry(self) -> None:
         """Ask along each broken stream that is still of use."""
@@ -260,6 +279,57 @@ class Custody:
     def tick(self) -> None:
         self.account()
         self.gates.tick()
+
+    # Planned outages: see `outages.py`
+
+    def watch(self, generation: Generation) -> None:
+        """Have the holders say whether they are covered. Most never need to."""
+        for station in dict.fromkeys(self._share_of(generation).stations.values()):
+            if not station.vertex.closed:
+                station.watch()
+
+    def _share_of(self, generation: Generation) -> _Share:
+        return self._shares.get(generation.number) or _Share(generation)
+
+    def are_covered(self, generation: Generation) -> bool:
+        """Say whether each register with a member or a stream here is paired, over two whole streams."""
+        share = self._share_of(generation)
+        in_use = (each for each in share.stations.values() if each.vertex.is_open)
+        stations = (_holder_at(share, each) if isinstance(each, End) else each for each in in_use)
+        return all(each and each.are_both_covered for each in stations)
+
+    def may_seal(self, generation: Generation) -> bool:
+        share = self._share_of(generation)
+        holders = (holder for holder in share.holders if holder.role is not Role.OVER)
+        return self.are_covered(generation) and all(
+            each.follows_a_runner and not each.pair.wants_to_run for each in holders
+        )
+
+    def suspend(self, generation: Generation) -> None:
+        """Break a generation's streams. Its members keep their cells, standings and votes."""
+        self.reclaim(generation)
+        self.offload.reclaim_relays(generation.number)
+        share = self._share_of(generation)
+        for station in dict.fromkeys(share.stations.values()):
+            station.mute()
+            generation.is_mending |= station.vertex.is_open
+        self._break_streams(share, generation.neighbours)
+        for holder in share.holders:
+            holder.switchover.is_aside = True
+        self.review(generation)
+
+    def resume(self, generation: Generation) -> None:
+        share = self._share_of(generation)
+        for station in share.stations.values():
+            station.is_muted = False
+        for end in share.ends:
+            end.ping()
+        self.review(generation)
+
+    def has_mended(self, generation: Generation) -> bool:
+        share = self._share_of(generation)
+        are_in_place = all(holder.is_in_place for holder in share.holders)
+        return not generation.is_sealed and are_in_place and self.are_covered(generation)
 
     # Reviews
 
@@ -303,6 +373,9 @@ class Custody:
     def _act_on_review(self, share: _Share) -> None:
         for holder in share.holders:
             self._assign(holder)
+            if holder.role is Role.OVER and holder.switchover.is_aside:
+                for end in holder.ends:  # The other would take it for stuck, and never ask for the vote.
+                    end.mute()
             for end in holder.sources if holder.role is not Role.OVER and not holder.is_replaced else ():
                 if end in holder.ends or not holder.has_base:
                     registers = [copy.id for copy in holder.copies if copy.id in end.copies]
@@ -331,8 +404,10 @@ class Custody:
 
     def _assign(self, holder: Holder) -> None:
         """Have a holder's entries hold their packets until they are examined, if their duty has changed."""
-        holders_duty = holder.duty
+        holders_duty = holder.switchover.duty(holder.duty)
         for run in holder.runs:
+            if run.is_aside != holder.switchover.is_aside:
+                run.is_aside, self._stirred[run] = holder.switchover.is_aside, None
             duty = Duty.BUFFER if run.is_handed_on else holders_duty
             if run.is_open and run.duty is not duty:
                 run.duty = duty
@@ -369,7 +444,8 @@ class Custody:
         return replace(
             progress,
             took_over=registers(lambda holder: holder.is_running and not holder.is_owner),
-            lacking=registers(lambda holder: any(r.is_open and r.duty is Duty.BUFFER for r in holder.runs)),
+            lacking=registers(lambda holder: any(map(_lacks_its_cells, holder.runs))),
+            stands_in=registers(lambda holder: holder.stands_in),
             confirmed=registers(lambda holder: all(c.synced_in >= number for c in holder.copies)),
             unlogged=registers(lambda holder: any(copy.is_unlogged for copy in holder.copies)),
             recovered={copy.id: copy.recovered_in for copy in copies if copy.recovered_in},
@@ -425,6 +501,10 @@ class Custody:
 
     def _holder_of(self, run: Vertex) -> Holder:
         return self._shares[run.generation.number].holder_of[run.registers[0].id]
+
+
+def _lacks_its_cells(run: Vertex) -> bool:
+    return run.is_open and run.duty is Duty.BUFFER and not run.was_vacated
 
 
 def _holder_at(share: _Share, end: End) -> Holder | None:

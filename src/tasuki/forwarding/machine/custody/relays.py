@@ -5,6 +5,8 @@ generation, whose number is never reused, and a node that has restarted never ho
 They are lost only when a session ends. The nodes on both sides of it then send `Broken` to their ends of the
 stream, which ask again until they hear from each other. A node that has lost the stream answers with
 `Broken`.
+
+A switch that seals a generation for an outage breaks its streams in the same way, by *muting* them.
 """
 
 from msgspec.structs import replace
@@ -12,7 +14,7 @@ from msgspec.structs import replace
 from tasuki.forwarding.fast_path import Way
 from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
-from tasuki.forwarding.messages import Broken, StreamMessage
+from tasuki.forwarding.messages import Broken, Status, StreamMessage, Watch
 
 Address = tuple[str, int, bool]
 """The neighbour that a message comes from, its tag, and whether it goes back."""
@@ -24,6 +26,7 @@ class Station:
     def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
         self.vertex = vertex
         self.generation = vertex.generation
+        self.is_muted = False
         self._traffic = traffic
         # By whether a message goes back: the neighbour that it goes to, and the tag of the edge between.
         self._ways: dict[bool, tuple[str, int]] = {}
@@ -46,15 +49,39 @@ class Station:
 
     def send(self, message: StreamMessage) -> None:
         neighbour, tag = self._ways[message.goes_back]
-        self._traffic.send(neighbour, replace(message, tag=tag))
+        if not self.is_muted:
+            self._traffic.send(neighbour, replace(message, tag=tag))
+
+    def watch(self) -> None:
+        for goes_back in self._ways:
+            self.send(Watch(0, self.generation.number, goes_back))
+
+    def mute(self) -> None:
+        """Break the stream. The station then acts as one that this node has lost."""
+        for goes_back in self._ways:
+            self.send(Broken(0, self.generation.number, goes_back))
+        self.is_muted = True
 
 
 class Relay(Station):
     def __init__(self, vertex: Vertex, traffic: Traffic) -> None:
         super().__init__(vertex, traffic)
         self._told: set[bool] = set()
+        self._is_covered = {False: False, True: False}  # By whether that holder's messages go back.
+
+    @property
+    def are_both_covered(self) -> bool:
+        """Whether the holders at its two ends have last said that they could do without it."""
+        return all(self._is_covered.values())
+
+    def watch(self) -> None:
+        self._is_covered = dict.fromkeys(self._is_covered, False)
+        super().watch()
 
     def take(self, message: StreamMessage) -> None:
+        if isinstance(message, Status | Broken):
+            pair = message.pair if isinstance(message, Status) else None
+            self._is_covered[message.goes_back] = pair is not None and pair.is_covered
         if not isinstance(message, Broken):
             self._told.clear()
         self.send(message)
