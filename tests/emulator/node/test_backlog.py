@@ -105,6 +105,16 @@ def test_a_stalls_backlog_that_comes_faster_than_the_port_sends_costs_no_packet(
     assert (deepest_s > 3 * DEEP_QUEUE_S, shed) == (True, 0)
 
 
+@pytest.mark.parametrize(("mb_per_s", "stopped_from_mb"), [(10, 227), (100, 160), (300, 135)])
+def test_senders_are_stopped_the_sooner_the_faster_their_queue_grows(mb_per_s, stopped_from_mb):
+    backlog = Backlog()
+    for tenth in range(1, 1000):
+        heard = backlog.look({"large": tenth * mb_per_s * 100_000}, capacity_of(1e4, 1), tenth / 10)
+        if any(each.severity is Severity.FULL for each in heard):
+            break
+    assert stopped_from_mb <= tenth * mb_per_s / 10 <= stopped_from_mb + mb_per_s / 10
+
+
 def test_only_the_deployments_that_fill_a_links_memory_are_stopped():
     outbox = queue_of(FULL_BYTES / CAPACITY.bytes_per_s + 1)
     outbox.put("small", TENTH_OF_A_SECOND)

@@ -180,6 +180,25 @@ def test_a_limit_at_a_hundredth_of_the_demand_is_out_of_the_way_two_seconds_afte
     assert within.pps > 100_000
 
 
+def shed_share(full_steps, steps):
+    """A queue stands all the while, is judged no overload, and fills its memory in the `full_steps`."""
+    policer, shed = Policer("tenant", Rate(1, 1), Rate(1, 1)), 0.0
+    within, _ = policer.limits
+    for step in range(steps):
+        within.admitted_pps = min(within.pps or 1e5, 1e5)
+        within.has_shed, shed = within.admitted_pps < 1e5, shed + 1 - within.admitted_pps / 1e5
+        policer.step(LONG_OVERLOAD_S / 2, is_full=step in full_steps)
+    return shed / steps
+
+
+def test_a_backlog_that_fills_a_queue_for_a_moment_costs_only_that_moments_packets():
+    assert shed_share(range(3), 100) < 0.04
+
+
+def test_a_queue_that_is_full_again_and_again_is_limited_until_it_has_gone():
+    assert shed_share(range(0, 50, 10), 100) > 0.5
+
+
 def test_a_limit_returns_to_just_under_what_was_carried_once_the_queue_has_gone():
     limit, let_in_pps = Limit(admitted_pps=1e5), [1e5, 1e5]  # The first notice is a step old.
     for step in range(1, 12):

@@ -16,9 +16,12 @@ EXACT_CATCH_UP_S = 0.001  # The event loop's timers are no finer.
 QUEUE_S = 0.05
 _SMALLEST_QUEUE_BYTES = 1 << 14
 FULL_BYTES = 128 << 20
-"""From here on, the deployments with the longest queues are stopped where they enter."""
+"""From here on, the longest queues' deployments are stopped where they enter, if memory may run out."""
 MOST_QUEUED_BYTES = 2 * FULL_BYTES
-"""That leaves room for all that is on its way by then, so this is reached only if notices are lost."""
+"""This is reached only if notices are lost."""
+_STOPPING_S, _SAFE_BYTES = 0.75, MOST_QUEUED_BYTES * 7 // 8
+"""Memory may run out if an outbox would outgrow `_SAFE_BYTES` before its senders can be stopped."""
+_RECENT_LOOKS = 4
 LONG_QUEUE_S, DEEP_QUEUE_S = 0.5, 5.0
 """In the link's own time: the queues from which a deployment's excess is limited, and then all it sends."""
 GROWTH_WINDOW_S = 1.0
@@ -119,6 +122,7 @@ class Backlog:
         self._looked_at = -math.inf
         self._long: dict[str, _LongQueue] = {}
         self._trend: Trend | None = None
+        self._recent: deque[tuple[float, int]] = deque(maxlen=_RECENT_LOOKS)  # When, and how much waited.
 
     def is_due(self, now: float) -> bool:
         return now - self._looked_at >= _LOOK_EVERY_S
@@ -133,9 +137,10 @@ class Backlog:
             return []
         self._looked_at, total_bytes = now, sum(sizes_bytes.values())
         earlier, self._long, complaints = self._long, {}, self._for_a_slow_neighbour(sizes_bytes, link, now)
+        may_run_out = self._may_run_out(total_bytes, now)
         long_bytes = min(LONG_QUEUE_S * capacity.bytes_per_s, FULL_BYTES / 2)
         for deployment, size_bytes in sizes_bytes.items():
-            is_full = total_bytes > FULL_BYTES and size_bytes * len(sizes_bytes) >= total_bytes
+            is_full = may_run_out and size_bytes * len(sizes_bytes) >= total_bytes
             if size_bytes < long_bytes and not is_full:
                 continue
             owed_bytes = size_bytes + link.debt_bytes
@@ -154,6 +159,15 @@ class Backlog:
             if (growth := queue.steady_growth_bytes_per_s) >= capacity.bytes_per_s:
                 complaints.append(Complaint(deployment, Severity.FLOOD, growth + capacity.bytes_per_s))
         return complaints
+
+    def _may_run_out(self, total_bytes: int, now: float) -> bool:
+        """The backlog of a stall moves along its route in a lump, and fills each outbox for a moment."""
+        growth_bytes_per_s = math.inf
+        if self._recent:
+            then, earlier_bytes = self._recent[0]
+            growth_bytes_per_s = max(total_bytes - earlier_bytes, 0) / (now - then)
+        self._recent.append((now, total_bytes))
+        return total_bytes > max(FULL_BYTES, _SAFE_BYTES - growth_bytes_per_s * _STOPPING_S)
 
     def _for_a_slow_neighbour(
         self, sizes_bytes: Mapping[str, int], link: LinkState, now: float

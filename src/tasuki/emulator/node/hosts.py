@@ -141,7 +141,7 @@ class Hosts:
         for vni, routes in routes_by_vni.items():
             policer = self._policers[vni] = policer_of(routes, vni)
             if vni in earlier and earlier[vni].deployment == policer.deployment:
-                policer.limits = earlier[vni].limits
+                self._policers[vni] = earlier[vni].with_demand_of(policer)
             self._set_policer(vni)
         deployments = {vni: policer.deployment for vni, policer in self._policers.items()}
         if deployments != self._deployments and not self._has_left:

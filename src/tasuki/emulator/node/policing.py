@@ -6,9 +6,12 @@ the port's limit a little, and the limit rises again, ever faster, while no noti
 once, and so is every other deployment's excess if the node's whole machine is short of cores. Traffic within
 its demand is limited only if the node's queue has stood for long in spite of that, is deep and is not being
 worked off, or has no more memory. A port that floods a link is limited as soon as the link's queue is deep.
+
+A lack of memory is no proof of an overload, since a stall of a second can cause it. So unless that lack
+lasts, its limit goes as fast as it came, however long the backlog takes to be worked off.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from tasuki.emulator.datapath import Rate, TrafficClass
@@ -37,6 +40,7 @@ _LOWEST_SLASHED_PPS = 1
 _LIFTED_AFTER_STEPS = 20
 # After so many steps with no notice, a limit on traffic within demand is out of date, and rises fast.
 _QUIET_STEPS, _HURRIED_BY = 8, 1.5
+_ROOMY_STEPS = 2  # Likewise with no notice of full memory, for a limit that has had no other cause.
 _SHARE_OF_A_FLOOD = 0.6
 _UNLIMITED = Rate(1e18, 1e18)
 
@@ -72,7 +76,7 @@ class Limit:
         self.pps = min(lowered_pps, self.pps or lowered_pps)
         self._steps_raised = self._steps_unused = 0
 
-    def relax(self, *, is_quiet: bool = False) -> None:
+    def relax(self, *, is_hurried: bool = False) -> None:
         """Raises a limit that is in the way, and lifts one that has long been idle.
 
         A queue that has come and gone has carried all that was let in meanwhile, and no more could have been.
@@ -85,7 +89,7 @@ class Limit:
             self._overload_packets = self._overload_s = 0
         elif self.has_shed:
             self._steps_raised, self._steps_unused = self._steps_raised + 1, 0
-            self.pps *= _HURRIED_BY if is_quiet else 1 + _RAISED_BY * self._steps_raised**2
+            self.pps *= _HURRIED_BY if is_hurried else 1 + _RAISED_BY * self._steps_raised**2
         elif self._steps_unused < _LIFTED_AFTER_STEPS:
             self._steps_unused += 1
         else:
@@ -111,10 +115,16 @@ class Policer:
     limits: tuple[Limit, Limit] = field(default_factory=lambda: (Limit(), Limit()))
     mtu_bytes: int = 0
     _quiet_steps: int = 0
+    _steps_since_full: int = 0
+    _limited_steps: int = 0
+    _is_only_for_memory: bool = False  # Of the limit on traffic within demand.
 
     @property
     def is_limiting(self) -> bool:
         return any(limit.pps is not None for limit in self.limits)
+
+    def with_demand_of(self, other: "Policer") -> "Policer":
+        return replace(self, packets=other.packets, bytes_=other.bytes_, mtu_bytes=other.mtu_bytes)
 
     def heeds(self, heard: Heard) -> bool:
         """Says whether a step could move a limit."""
@@ -135,13 +145,24 @@ class Policer:
             beyond.lower(longest_s)
         else:
             beyond.relax()
-        if is_full or self._may_be_sending(flood_bytes_per_s):
+        self._limit_demand(stood_s, is_full=is_full, is_flood=self._may_be_sending(flood_bytes_per_s))
+        within.has_shed = beyond.has_shed = False
+
+    def _limit_demand(self, stood_s: float, *, is_full: bool, is_flood: bool) -> None:
+        within, _ = self.limits
+        self._steps_since_full = 0 if is_full else self._steps_since_full + 1
+        self._limited_steps = 0 if within.pps is None else self._limited_steps + 1
+        if is_flood or max(stood_s, is_full * self._limited_steps * STEP_S) >= LONG_OVERLOAD_S:
+            self._is_only_for_memory = False
+        elif within.pps is None:
+            self._is_only_for_memory = True
+        if is_full or is_flood:
             within.lower(share=_SLASHED_TO)
-        elif stood_s >= (LONG_OVERLOAD_S if within.pps is None else LASTING_OVERLOAD_S):
+        elif stood_s >= LASTING_OVERLOAD_S and not self._is_only_for_memory:
             within.lower(stood_s)
         else:
-            within.relax(is_quiet=self._quiet_steps > _QUIET_STEPS)
-        within.has_shed = beyond.has_shed = False
+            has_room_again = self._is_only_for_memory and self._steps_since_full > _ROOMY_STEPS
+            within.relax(is_hurried=has_room_again or self._quiet_steps > _QUIET_STEPS)
 
     def _may_be_sending(self, flood_bytes_per_s: float) -> bool:
         """A flood that comes faster than the port lets packets in is the backlog of a stall, and will end."""
