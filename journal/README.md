@@ -147,6 +147,7 @@ One that is *superseded in part* says at its top by what.
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
 - [Reading trains, and still counting every datagram](decisions/trains.md)
+- [A packet costs no more when the machine is behind](decisions/backlogs-stay-native.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
 - [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)
