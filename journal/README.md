@@ -77,7 +77,8 @@ One that is *superseded in part* says at its top by what.
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
-- [Riding out an outage on the backups](decisions/riding-out-an-outage.md), *modelled and not built*
+- [Who rides out an outage, and when the switch returns](decisions/who-rides-out-an-outage.md)
+- [Riding out an outage on the backups](decisions/riding-out-an-outage.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
 - [Written rows are whatever the entries differ by from the last file](decisions/writes-are-a-difference-from-the-file.md)
 - [Recording only the writes that a difference cannot show](decisions/recording-what-a-difference-cannot-show.md)
@@ -147,6 +148,7 @@ One that is *superseded in part* says at its top by what.
 - [Serving steady registers in the native thread](decisions/the-native-gate.md)
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
 - [Reading trains, and still counting every datagram](decisions/trains.md)
+- [A packet costs no more when the machine is behind](decisions/backlogs-stay-native.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
 - [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)
@@ -203,6 +205,7 @@ One that is *superseded in part* says at its top by what.
 - [A quick takeover](decisions/a-quick-takeover.md)
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 - [Link a switch's segments into one program for a stock switch](decisions/linking-for-stock-switches.md)
+- [Drive a stock switch as a cache of the packet loop](decisions/driving-stock-switches.md)
 
 ## Runs
 

@@ -9,7 +9,7 @@ from msgspec import structs
 from tasuki.control import recovery
 from tasuki.control.persistence import ledger, lineage, schema
 from tasuki.forwarding import Export, Phase
-from tasuki.rollout import AdminState, State, Totals, maintenance_progress, reconciler
+from tasuki.rollout import AdminState, Policy, State, Totals, maintenance_progress, reconciler
 from tasuki.rollout.counts.accounts import packet_counts
 from tasuki.rollout.counts.counters import last_known
 from tasuki.rollout.model.totals import add_to_totals
@@ -262,7 +262,8 @@ def test_cells_outlast_the_loss_of_every_link_of_both_their_holders():
 
 @pytest.mark.parametrize("seconds", [3, 15])
 def test_cells_outlast_a_pause_of_their_owner_while_its_standby_is_reprogrammed(seconds):
-    cluster = slow_cluster("xY", reprogram_ms=2000)
+    """The register gets a detour. `test_riding_out_registers.py` pauses a holder during a ride."""
+    cluster = slow_cluster("xY", reprogram_ms=2000, policy=Policy(rides_out_with_registers=False))
     cluster.wait(1)
     busy, owner = holders(cluster, "a:r1")
     reprogram(cluster, busy)

@@ -36,6 +36,8 @@ class Policy:
     """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
     paced_generations: int = 6
     """No paced generation is laid while this many generations are under way."""
+    paced_returns: int = 2
+    """The lower limit for a return from a detour, which nobody waits for."""
     longest_turn_s: float = 2.0
     """A generation that is slower than this waits for something, and no longer keeps paced work back."""
 
@@ -43,7 +45,8 @@ class Policy:
 
     rides_out_reprogramming: bool = True
     rides_out_drains: bool = True
-    """Without these, every deployment that crosses the switch gets a detour. They are for comparisons."""
+    rides_out_with_registers: bool = True
+    """Without these, the deployments concerned get detours. They are for comparisons."""
     fresh_backups_after_s: float = 3.0
     """A deployment that has been on its backups for this long gets new routes, with backups of their own."""
     flows_return_within_s: float = 0.6
