@@ -51,7 +51,7 @@ LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything w
 DRAIN_WITHIN_S = 60
 SAID_OFF_AFTER_S, GIVEN_UP_AFTER_S, AWAY_S = 15, 60, 100
 MOST_AT_ONCE = 80
-RIDE_VICTIMS = ("switch", "switch", "backup", "backup", "backup", "rack", "leader", "loader", "proxy")
+RIDE_VICTIMS = ("switch", "backup", "backup", "member", "member", "rack", "leader", "loader", "proxy")
 
 
 @dataclass(frozen=True)
@@ -384,9 +384,10 @@ class Saboteur:
             return
         generation, switch = found
         self.recorder.note("aim", victim=victim, step=step, switch=switch, rider=generation, at=time.time())
-        staying = sorted(set(generation["backups"] or generation["carrying"]) - {switch, *racks})
-        if victim in ("switch", "backup"):
-            self._fail("switch", how, [self.rng.choice(staying) if victim == "backup" else switch], hold_s)
+        members = rides.members_of(generation) if victim == "member" else ()
+        staying = sorted(set(members or generation["backups"] or generation["carrying"]) - {switch, *racks})
+        if victim in ("switch", "backup", "member"):
+            self._fail("switch", how, [switch if victim == "switch" else self.rng.choice(staying)], hold_s)
         elif victim == "rack":
             ends = [name for name in generation["carrying"] if name in racks]
             self._fail("endpoint", how, [self.rng.choice(ends or racks)], hold_s)

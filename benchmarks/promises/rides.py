@@ -33,7 +33,10 @@ def following(processes: Processes, recorder: Recorder) -> Iterator[Stages]:
 
 
 def await_step(stages: Stages, step: str, rng: random.Random, only: str = "") -> tuple[Note, str] | None:
-    """Return a generation that has just taken this step, and the switch that it does without."""
+    """Return a generation that has just taken this step, and the switch that it does without.
+
+    A register's member comes before any other switch.
+    """
 
     def absences() -> dict[tuple[int, str], bool]:
         pairs = ((g["number"], s, grant) for g in stages.generations for s, grant in g["absences"].items())
@@ -56,8 +59,13 @@ def await_step(stages: Stages, step: str, rng: random.Random, only: str = "") ->
         else:
             return None
     time.sleep(rng.uniform(0, _OUT_FOR_S) if step == "out" else 0)
-    number, switch = rng.choice(found)
+    number, switch = rng.choice([key for key in found if key[1] in members_of(riders[key[0]])] or found)
     return riders[number], switch
+
+
+def members_of(generation: Note) -> set[str]:
+    registers = generation["registers"].values()
+    return {each[role] for each in registers for role in ("owner", "standby", "arbiter") if each[role]}
 
 
 def loaders(processes: Processes) -> list[int]:
