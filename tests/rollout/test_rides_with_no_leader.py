@@ -1,0 +1,35 @@
+"""What one failure costs a deployment that is on its backups, while there is no leader."""
+
+import pytest
+
+from tasuki.rollout import AdminState
+from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.test_dead_links import send_across
+from tests.rollout.test_drains_end import kill_for_good
+from tests.rollout.test_maintenance import drain
+from tests.rollout.test_partitions import idle
+from tests.support.known_issues import expect_once_mended, known_issue
+
+
+@pytest.mark.parametrize(
+    "min_copies",
+    [2, pytest.param(1, marks=known_issue("A ride uses the backups up, and only a leader lays new ones."))],
+)
+def test_backups_cover_the_loss_of_any_host_once_a_drain_is_ready(min_copies):
+    cluster = Scenario(small_clos(pods=3, spines=3))
+    build = cluster.build("a", "x", min_copies=min_copies)
+    leaves = {switch for rack in cluster.fabric.endpoints.values() for switch in rack.switches}
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(leaves)))
+    cluster.settle()
+    [[drained, other]] = cluster.leader.state.current("a").hosts
+    assert drain(cluster, [drained]).state == "ready"
+    assert cluster.situation.admin_state(drained) is AdminState.DRAINED
+    with cluster.stalled():
+        kill_for_good(cluster, other)
+        idle(cluster, 2)
+        sent = send_across(cluster, 10)
+        idle(cluster, 10)
+        have_arrived = all(packet.delivered for packet in sent)
+    idle(cluster, 15)
+    assert all(packet.delivered for packet in sent)
+    expect_once_mended(have_arrived)
