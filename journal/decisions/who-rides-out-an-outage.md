@@ -37,6 +37,10 @@ All are from the model with instant nodes, once each, on a shared machine. The c
 The 600 tenants are those of `benchmarks.creep.scale --small --programs 600`, on 30 pods of 14 racks and 8 planes, with no background searches. That fabric still has idle switches, so few edits meet a bystander.
 Among 60 tenants, the drain of 80 went from 54 generations and 3.4 s to 47 and 2.4 s, when only the moves' loads were ridden out. With the drain ridden out too, and paced, 37 of 52 came before the last grant.
 
+On a real cluster of that `full-small`, on four saturated cores, 16 edits took 14.6 generations each without rides and 6.1 with them, and an edit of tables a median of 4.3 s against 2.4 s
+(`benchmarks.main_job --edits 16 --gap 3 --pps 3000`, once each). No packet was lost in either. In the model, two thirds of the detours that remain there are for two switches that go in one wave:
+a flow has no way round both, or a register has a part on each. To load them in turns would cost the edit a second outage.
+
 **A drain gets no cheaper in all.** Each deployment still needs one generation, and rides only put it after the grant. What is left before the grant are the deployments with a register's member on the switches, and the placing of all moves.
 
 ## What was wrong at first

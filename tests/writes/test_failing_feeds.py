@@ -9,7 +9,7 @@ from structlog.testing import capture_logs
 
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.forwarding.feeds import take_feed
-from tasuki.rollout import Stage, hosts_of
+from tasuki.rollout import Policy, Stage, hosts_of
 from tasuki.rollout.wishes import intent
 from tasuki.writes import feeding
 from tests.rollout.scenario import Scenario
@@ -51,8 +51,10 @@ def answer_of_a_switch_that_fails(feed):
     return answer
 
 
-def with_a_write_that_fails(*, is_slow: bool = False, earlier_writes: tuple[str, ...] = ()) -> Failing:
-    cluster = Failing()
+def with_a_write_that_fails(
+    *, is_slow: bool = False, earlier_writes: tuple[str, ...] = (), may_ride: bool = True
+) -> Failing:
+    cluster = Failing(policy=Policy(rides_out_reprogramming=may_ride))
     cluster.deploy("a", "xy")
     cluster.deploy("b", "z")
     for table in earlier_writes:
@@ -117,11 +119,12 @@ def test_a_drain_goes_ahead_once_the_deployment_is_deleted():
     cluster.until(lambda: progress_of(cluster, "m").state == "ready")
 
 
-def test_another_deployments_edit_goes_live_on_other_switches():
+@pytest.mark.parametrize("may_ride", [False, True])
+def test_another_deployments_edit_goes_live_on_other_switches(may_ride):
     """Its switches are already draining when the failure comes to be known."""
-    cluster = with_a_write_that_fails(is_slow=True)
+    cluster = with_a_write_that_fails(is_slow=True, may_ride=may_ride)
     assert cluster.submit("b", "w") is None
-    cluster.until(lambda: cluster.leader.state.pending("a"))
+    cluster.until(lambda: cluster.leader.state.pending("a") or cluster.leader.state.current("a").absences)
     cluster.is_slow = False
     cluster.until(lambda: cluster.deployment("b").live_version == 2, within_s=60)
 
