@@ -9,9 +9,10 @@ from tasuki.forwarding.machine import barriers, leaving
 from tasuki.forwarding.machine.core import NodeMachine
 from tasuki.forwarding.machine.custody import Custody, switchover
 from tasuki.forwarding.machine.custody.relays import Station
-from tasuki.forwarding.machine.generation import Generation, Recovery, Vertex
+from tasuki.forwarding.machine.generation import Generation, Recovery
 from tasuki.forwarding.machine.outages import Outages as OutagesOfANode
 from tasuki.forwarding.machine.rebinding import Rebinding
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.messages import Rebind, Unbind
 from tests.forwarding import outages

@@ -1,9 +1,10 @@
 """The state machine that every node runs. It does no I/O and reads no clock."""
 
 from tasuki.forwarding.machine.checks import check_routes
-from tasuki.forwarding.machine.core import Changed, HangUp, Invited, NodeMachine, Notice
+from tasuki.forwarding.machine.core import Changed, NodeMachine, Notice
 from tasuki.forwarding.machine.custody import Cells
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch, Outbox
+from tasuki.forwarding.machine.sessions import HangUp, Invited
 from tasuki.forwarding.machine.traffic import Delivery, Grown, MayGrow, Outgrown, Rewritten, TooBig
 
 __all__ = [

@@ -29,8 +29,9 @@ from itertools import count
 
 from tasuki.forwarding.entries import UNRUN, Hop
 from tasuki.forwarding.machine.custody import Custody
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS
 from tasuki.forwarding.messages import Barrier, BarrierReply, Passed
 

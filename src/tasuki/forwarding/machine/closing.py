@@ -8,9 +8,10 @@ from tasuki.forwarding.machine import silences
 from tasuki.forwarding.machine.barriers import Barriers
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.deliveries import Deliveries
-from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.leaving import Leaves
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.machine.waits import Waits, takes_over_a_hold
 from tasuki.forwarding.messages import (
     Barrier,

@@ -15,8 +15,9 @@ already, so their registers have gone on without them, and its whole backlog wou
 
 from tasuki.forwarding.entries import TO_STANDBY, Hop, Ingress
 from tasuki.forwarding.machine.closing import Closing
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import DeadEnd
 
 # After a cut, controllers have taken up to 2.3 s to reach all their nodes again.

@@ -22,8 +22,9 @@ from collections.abc import Callable, Collection, Iterator
 from typing import cast
 
 from tasuki.forwarding.entries import Deliver, Turn
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.messages import Ending, LastDelivery
 

@@ -8,8 +8,9 @@ silence has every link of the backups probed. If no way is left, the refusals re
 from collections.abc import Iterator
 
 from tasuki.forwarding.entries import Hop
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Doubt
 
 DOUBT_TICKS = 60

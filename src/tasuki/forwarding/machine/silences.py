@@ -6,8 +6,8 @@ overtaken. So a stream's relay passes on that its source is silent. The arbiter 
 """
 
 from tasuki.forwarding.entries import Forward, Import, Purpose
-from tasuki.forwarding.machine.generation import Duty, Vertex
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import Silence
 
 

@@ -19,8 +19,9 @@ time-out decides only how many packets are lost: `marks.py` keeps late packets f
 from typing import cast
 
 from tasuki.forwarding.entries import UNRUN, Hop, Run
-from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import NoRoute
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 
 PATIENCE_TICKS = 40
 """Twice what a silent neighbour gets before it is fenced."""

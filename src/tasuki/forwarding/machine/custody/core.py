@@ -19,8 +19,9 @@ from tasuki.forwarding.machine.custody.relays import Address, Relay
 from tasuki.forwarding.machine.custody.switchover import Quiesce
 from tasuki.forwarding.machine.custody.transfers import End, Transfers
 from tasuki.forwarding.machine.custody.voter import Voter
-from tasuki.forwarding.machine.generation import Duty, Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import Broken, Grant, Receipt, Status, StreamMessage, Watch, Writes
 from tasuki.forwarding.node import Phase, Progress
 from tasuki.forwarding.snapshots import OrderId

@@ -13,9 +13,9 @@ being run.
 from collections.abc import Callable, Sequence
 
 from tasuki.forwarding.fast_path import Reclaimed
-from tasuki.forwarding.machine.generation import Digests, Gate, Lot, Vertex
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Digests, Gate, Lot, Vertex
 from tasuki.forwarding.node import DIGEST_SWITCH_FAILURE
 from tasuki.forwarding.terms import Stamp
 

@@ -28,8 +28,9 @@ from tasuki.forwarding.machine.custody.copies import Copy, advance_together, hav
 from tasuki.forwarding.machine.custody.gates import Gates
 from tasuki.forwarding.machine.custody.switchover import Quiesce, Switchover
 from tasuki.forwarding.machine.custody.transfers import End, Reach, Transfers
-from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.vertex import Duty, Gate, Vertex
 from tasuki.forwarding.messages import Pair, Receipt, Update
 from tasuki.forwarding.snapshots import OrderId
 from tasuki.forwarding.terms import UNUSED, Conclusion, ReplicaSet, Stamp, Standing, Vote, concluded

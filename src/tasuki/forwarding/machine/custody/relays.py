@@ -12,8 +12,8 @@ A switch that seals a generation for an outage breaks its streams in the same wa
 from msgspec.structs import replace
 
 from tasuki.forwarding.fast_path import Way
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Broken, Status, StreamMessage, Watch
 
 Address = tuple[str, int, bool]

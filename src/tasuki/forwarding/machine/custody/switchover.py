@@ -21,7 +21,7 @@ from functools import partial
 from typing import cast
 
 from tasuki.forwarding.entries import TO_STANDBY, Run
-from tasuki.forwarding.machine.generation import Duty, Vertex
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.messages import Pair
 
 MOST_TURNS = 32

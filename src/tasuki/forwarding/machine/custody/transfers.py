@@ -17,8 +17,8 @@ from msgspec.structs import replace
 from tasuki.forwarding.entries import Export, Import, Purpose
 from tasuki.forwarding.machine.custody.copies import Copy, apply_together
 from tasuki.forwarding.machine.custody.relays import Station
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Broken, Offer, Pair, Status, Update, Writes
 from tasuki.forwarding.terms import UNUSED, Stamp
 

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from tasuki.forwarding.fast_path import Reclaimed, SteadyHolder
 from tasuki.forwarding.machine.custody.copies import Copy, apply_together, have_one_user, log_of
 from tasuki.forwarding.machine.custody.relays import Relay
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.traffic import Traffic
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Broken, Grant, Pair, Receipt, Status, StreamMessage, Writes
 from tasuki.forwarding.terms import Stamp, Standing, Vote
 

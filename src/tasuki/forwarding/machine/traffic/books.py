@@ -3,9 +3,9 @@
 from collections import Counter, defaultdict
 from collections.abc import Container, Mapping
 
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
 from tasuki.forwarding.machine.traffic.links import Links
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.node import LATE
 from tasuki.forwarding.packets import Event, Loop
 

@@ -11,8 +11,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.vertex import Vertex
 
 MOST_BUFFERED_BYTES = 128 << 20
 TURN_BYTES = 2 << 20

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 from tasuki.forwarding.cpu_port import Origin, PacketsIn
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN, Ingress, Run
-from tasuki.forwarding.machine.generation import Duty, Gate, Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.outboxes import Outboxes
 from tasuki.forwarding.machine.traffic.books import Books
@@ -23,6 +23,7 @@ from tasuki.forwarding.machine.traffic.rules import (
     Rules,
 )
 from tasuki.forwarding.machine.traffic.samples import Samples
+from tasuki.forwarding.machine.vertex import Duty, Gate, Vertex
 from tasuki.forwarding.packets import (
     DEFERRED_OUTLET,
     GATE_OUTLETS,

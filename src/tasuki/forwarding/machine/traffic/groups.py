@@ -6,13 +6,13 @@ from itertools import chain, groupby
 from operator import attrgetter
 
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.notices import Outgrown
 from tasuki.forwarding.machine.traffic.rules import Rules
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Waited
 from tasuki.forwarding.packets import Exit, Loop
 

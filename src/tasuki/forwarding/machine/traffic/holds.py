@@ -5,11 +5,11 @@ from collections import Counter, deque
 from collections.abc import Callable, Mapping
 
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN
-from tasuki.forwarding.machine.generation import Duty, Vertex
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES, NoRoute, PacketBuffer, has_room
 from tasuki.forwarding.machine.traffic.rules import Rules
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, Loop
 
 MOST_HELD_BYTES = 256 << 20

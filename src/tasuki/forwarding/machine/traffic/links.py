@@ -3,9 +3,10 @@
 import math
 from collections.abc import Container, Mapping
 
-from tasuki.forwarding.machine.generation import Generation, Vertex
+from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
 from tasuki.forwarding.machine.outboxes import NO_GENERATION, Outboxes, Sender
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.messages import Commit, LastDelivery, Message, Ping, Pong, StreamMessage
 from tasuki.forwarding.packets import RELEASED
 

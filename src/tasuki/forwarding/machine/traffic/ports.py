@@ -13,13 +13,13 @@ from dataclasses import replace
 
 from tasuki.forwarding.cpu_port import Origin, fit_packet_outs
 from tasuki.forwarding.entries import UNRUN, Ingress
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
 from tasuki.forwarding.machine.traffic.books import Books
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.machine.traffic.strays import Allowance, Strays
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.marks import NO_MARK
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import EXCESS, Loop, origin, record, split_records, vxlan_header

@@ -5,10 +5,10 @@ from collections.abc import Mapping
 from tasuki.fabric import Port
 from tasuki.forwarding.entries import TO_STANDBY, Arbiter, Deliver, Export, Import, Ingress, Run
 from tasuki.forwarding.flows import share_bounds
-from tasuki.forwarding.machine.generation import Duty, Vertex
 from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.links import Links
 from tasuki.forwarding.machine.traffic.marks import Marks
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.marks import NO_GROUP, Ordering, copy_bits
 from tasuki.forwarding.packets import (
     GATE_OUTLETS,

@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from tasuki.forwarding.machine.generation import Vertex
 from tasuki.forwarding.machine.outbox import Batch
+from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.packets import Loop, split_records
 from tasuki.forwarding.sampling import Sampler, SegmentRun
 
