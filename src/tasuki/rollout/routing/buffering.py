@@ -371,7 +371,8 @@ def find_waits(
     """
     candidates = list(_groups_without_hops(release, routing, resumed))
     dead_links = situation.dead_links()
-    is_any_returning = bool(situation.reprogramming()) or len(situation.state.hold_downs) > len(dead_links)
+    is_any_returning = bool(situation.reprogramming() or _rebuilt_hosts(situation, release))
+    is_any_returning |= len(situation.state.hold_downs) > len(dead_links)
     is_any_silent = bool(dead_links or _silent_switches(situation))
     if not candidates or not (is_any_returning or is_any_silent):
         return (), ()
@@ -470,6 +471,19 @@ def _silent_switches(situation: Situation) -> frozenset[str]:
     return frozenset(silent)
 
 
+def _rebuilt_hosts(situation: Situation, release: Release) -> frozenset[str]:
+    """Return the switches with a new copy of a segment that a release has lost, and a move is to use."""
+    rows = zip(release.chain.segments, situation.hosts(release), strict=True)
+    if not (lost := {segment.id for segment, hosts in rows if not hosts}):
+        return frozenset()
+    deployment = situation.state.deployments.get(owner_of(min(lost)))
+    coming = situation.state.next_release(deployment) if deployment else None
+    if coming is None or coming.version != release.version:
+        return frozenset()
+    rows = zip(coming.chain.segments, situation.hosts(coming), strict=True)
+    return frozenset(switch for segment, hosts in rows if segment.id in lost for switch in hosts)
+
+
 class _Outlook:
     """Whether a generation's packets could go on now, and once switches and held-down links are back."""
 
@@ -489,6 +503,7 @@ class _Outlook:
         self._hosts = situation.hosts(release)
         # A switch that is being drained is recalled only once the others are back, and it completes a route.
         self._returning = situation.reprogramming().union(filter(situation.up, situation.recallable()))
+        self._returning |= _rebuilt_hosts(situation, release)
         self._wanted = wanted_segments(situation.state)
         self._state = situation.state
 
