@@ -118,3 +118,20 @@ def test_a_pause_of_the_holder_that_is_left_costs_time_and_only_the_packets_of_i
     failed_s = cluster.now_s
     expect_one_history(cluster, nodes_failed=True)
     assert all(each.delivered or abs(each.sent_s - failed_s) <= 1.01 for each in cluster.promises.packets)
+
+
+@pytest.mark.parametrize("out", ["owner", "standby", "arbiter"])
+@pytest.mark.parametrize("stream", ["writes", "witness"])
+def test_flows_go_on_after_the_loss_of_a_relay_during_a_members_outage(out, stream):
+    cluster = with_a_register()
+    switch, sides = member(cluster, out), routes(cluster).routing.side_paths
+    path = sides.writes[0] if stream == "writes" else sides.witnesses[0].path
+    victim = min(set(path) - routes(cluster).members)
+    load(cluster, switch)
+    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.wait(0.3)
+    cluster.fail_node(victim, "kill", 5)
+    failed_s = cluster.now_s
+    expect_one_history(cluster, nodes_failed=True)
+    later = [each for each in cluster.promises.packets if each.sent_s > failed_s + 1]
+    assert later and all(each.delivered and each.delivered_s < each.sent_s + 3 for each in later)

@@ -19,7 +19,7 @@ decide (`marks.py`).
 
 **A planned move is always in order.** Any group leaves a leaving hop, and returns to it, behind a barrier,
 which passes registers and their gates as packets do. That barrier passes no packets. It is given up only if a
-backup refuses packets.
+backup refuses packets, or any hop that it awaits does so after a commit.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -63,7 +63,9 @@ class _Wait:
         generation = self.vertex.generation
         if self.on_reply:
             return bool(generation.failed) or not all(r.is_for_a_receipt for r in generation.refused.values())
-        refusals = (generation.refused.get(h) for h in self.unanswered.values() if h not in generation.leaves)
+        # After a commit, a gate that the barrier waits at may open only once this entry has closed.
+        hops = (h for h in self.unanswered.values() if generation.superseded or h not in generation.leaves)
+        refusals = map(generation.refused.get, hops)
         return any(refusal and not refusal.is_for_a_receipt for refusal in refusals)
 
 
