@@ -180,7 +180,7 @@ The models for this were written after the real machines had been tried, and not
 ### What the real machines showed
 
 `tests/forwarding/outages.py` joins real `NodeMachine`s in memory, and plays a leader that orders, withdraws, reprograms and commits at random. Links are slow at random, and half of the cuts are aimed at a message of this protocol.
-Some 60,000 outages were drawn on ten graphs. They found three faults that the model could not have had:
+Over 100,000 outages were drawn on ten graphs. They found three faults that the model could not have had:
 
 | fault | mend |
 |---|---|
@@ -194,8 +194,22 @@ The model's planted faults are mutants in `tests/forwarding/test_outages.py`, bu
 At first the holders always said whether both their streams were whole. That added a few messages to every failure, which changed the simulator's draws: register seed 419 then met the known
 [lateness of packets with several passes](../bugs/registers/packets-with-several-passes-are-late.md), after a single kill and with no outage. That bug is not mended. The holders now say it only once a switch has asked, by `watch`.
 
+### On a real cluster
+
+Two runs of `benchmarks.packets.line_rate` on `small` (72 switches, 20,000 packets a second, 160 edits and two drains) had three cores of a machine that was otherwise full. Of 4,006,528 checked packets none was wrong or lost, and no register slipped.
+That checker does not look at order at a port. `tests/emulator/node/test_outages.py` does, on real sockets. Each of the 160 orders ended with an empty switch. The times are from a line of logging that was added for the runs.
+
+| the switch had | orders | from the order until it was empty: median; longest |
+|---|---|---|
+| only relays that had carried nothing | 83 | 40 ms; 757 ms |
+| only relays, with traffic | 23 | 148 ms; 815 ms |
+| a stateless copy, and no stream | 13 | about 150 ms; 632 ms |
+| a stream's relay or an arbiter, and perhaps a copy | 40 | about 160 ms; 1,213 ms |
+| an owner | 1 | 123 ms. It had its place back 105 ms after its return. |
+
 ### What is left
 
 - If flows reach the standby while no entry of the owner is leaving, the owner yields as after a failure, and may reorder them at the port. The leader must not order such an outage.
 - A holder's outage sends the cells whole twice: to the arbiter, and back. Packets wait at the gate during the first.
 - If a failure makes the holders change places during another switch's outage, their flows may wait for that switch.
+- A standby that seals and returns before its owner has heard of that may report itself mended too soon. If the owner then leaves and a commit comes at once, packets wait at the standby for the leader to resume them. One of some 2,500 schedules with a commit showed that.
