@@ -1,12 +1,14 @@
 """A job that takes too long neither passes for finished, nor is run again on the leader's event loop."""
 
 import contextlib
+import os
 import pickle
 import signal
 import threading
 from types import SimpleNamespace
 
 from tasuki.control.pool import worker
+from tasuki.control.pool.mailbox import Mailbox, Pickled
 from tasuki.errors import InputError
 from tasuki.rollout import RouteBatch, reconciler
 from tests.control.test_leader import server  # noqa: F401
@@ -19,8 +21,10 @@ def swallow_the_time_limit() -> str:
 
 
 def test_a_job_that_contains_faults_cannot_swallow_its_time_limit():
-    reply = worker._reply_to(pickle.dumps(swallow_the_time_limit))
-    assert isinstance(pickle.loads(reply), InputError)
+    mailbox = Mailbox(os.memfd_create("request"))
+    mailbox.write(Pickled(swallow_the_time_limit))
+    reply = worker._reply_to_request_in(mailbox)
+    assert isinstance(pickle.loads(b"".join(reply)), InputError)
 
 
 async def test_what_the_routers_leave_out_is_routed_off_the_event_loop(server, monkeypatch):  # noqa: F811
