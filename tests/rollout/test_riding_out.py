@@ -4,9 +4,10 @@ from collections import Counter
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from tasuki.fabric import Fabric
-from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Generation, packet_counts
+from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Generation, Totals, packet_counts
 from tasuki.rollout.operations.health import health_of
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
@@ -246,3 +247,27 @@ def test_writes_go_on_without_a_host_which_returns_only_once_it_has_them(monkeyp
     with pytest.raises(BrokenPromiseError) as caught:
         reload_a_host_that_is_slow_to_get_its_entries()
     assert caught.value.promise == ONE_VERSION
+
+
+def test_a_host_is_stored_as_counting_before_it_can_return():
+    """Otherwise a crash just after its return could take counts, and no loss would be reported."""
+    cluster = with_a_bystander()
+    host, first = role(cluster, "host"), routes(cluster).number
+    segment = cluster.leader.state.target(cluster.deployment("a")).chain.segments[0].id
+    process = cluster.wiring.processes[host]
+    report = process.report
+
+    def with_counting(**options):
+        made = report(**options)
+        return made and structs.replace(made, counting=() if made.generations[first].left_for else (segment,))
+
+    process.report, process.stirred, process._last_report = with_counting, True, ()
+    cluster.until(lambda: cluster.stored.tallies[host].counting)
+    put(cluster, "b", host, pps=1)
+    cluster.until(lambda: routes(cluster).granted)
+    assert not cluster.stored.tallies[host].counting
+    cluster.until(lambda: not cluster.stored.current("a").absences)
+    while routes(cluster).ride:
+        assert cluster.stored.tallies[host].counting == (segment,)
+        cluster.tick(cluster.send_packets)
+    assert not cluster.leader.state.totals.get("a", Totals()).counter_losses

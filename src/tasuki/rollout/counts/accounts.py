@@ -269,6 +269,9 @@ def _counting(state: State, switch: str, tally: Tally, report: NodeReport) -> tu
     was_emptied = node.pipeline.number > report.pipeline or node.admin_state is AdminState.DRAINED
     if was_emptied and (report.boot, report.pipeline) == (tally.boot, tally.pipeline):
         return tuple(segment for segment in report.counting if segment in tally.counting)
+    left = (state.generations.get(n) for n, progress in report.generations.items() if progress.left_for)
+    if tally.counting and any(each and switch not in each.absences for each in left):
+        return tuple(sorted({*tally.counting, *report.counting}))  # It has yet to hear that it is to return.
     return report.counting
 
 

@@ -24,6 +24,7 @@ from tasuki.rollout.model.room import charges_of
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.model.sums import others_of
+from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.routing import riding_out
 from tasuki.rollout.routing.flips import has_lost_a_part
 from tasuki.rollout.view.jobs import ForSlice, Procedure
@@ -55,10 +56,14 @@ def riders(situation: Situation, switches: Collection[str]) -> Procedure[Riders]
 def board(trial: Situation, generation: Generation, switches: Collection[str], ways: OnBackups) -> None:
     """Order these switches, which are being claimed, to leave one of the `riders`."""
     earlier = generation.ride or Ride({}, {}, frozenset())
-    absence = Absence(trial.state.next_serial(), trial.now_s)
+    order, absences = trial.state.next_serial(), dict(earlier.absences)
     # A granted switch that has yet to return is still empty, and keeps its order.
-    ordered = sorted(generation.routing.lasting.intersection(switches) - generation.granted)
-    absences = {**earlier.absences, **dict.fromkeys(ordered, absence)}
+    for switch in sorted(generation.routing.lasting.intersection(switches) - generation.granted):
+        counting = {
+            each for each in trial.state.tallies[switch].counting if owner_of(each) == generation.deployment
+        }
+        counting.update(absences[switch].counting if switch in absences else ())
+        absences[switch] = Absence(order, trial.now_s, counting=tuple(sorted(counting)))
     load = {link: max(mbps, earlier.load.get(link, 0.0)) for link, mbps in _load(trial, generation, ways)}
     ride = Ride(absences, {**earlier.load, **load}, earlier.carrying | ways.carrying)
     trial.update_generation(generation, ride=ride)

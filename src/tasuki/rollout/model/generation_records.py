@@ -39,6 +39,8 @@ class Absence:
     order: int
     since_s: float
     grant: int = 0
+    counting: tuple[str, ...] = ()
+    """The deployment's segments that were counting on the switch, and will again as soon as it returns."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -16,6 +16,8 @@ the same remedy as ever, a new generation, and so has a ride that `needs_fresh_r
 from collections.abc import Collection
 from dataclasses import replace
 
+from msgspec import structs
+
 from tasuki.forwarding import Run
 from tasuki.rollout.model.generation_records import Absence, Generation, Ride, Stage
 from tasuki.rollout.model.lifecycle import AdminState
@@ -34,11 +36,21 @@ def advance(situation: Situation, generation: Generation) -> None:
         if not _may_return(situation, generation, switch, absence)
     }
     if staying_out != ride.absences:
+        for switch in sorted(ride.absences.keys() - staying_out.keys()):
+            _note_counting(situation, generation, switch)
         situation.update_generation(
             generation, ride=replace(ride, absences=staying_out, returned_s=situation.now_s)
         )
     elif not ride.absences and _have_all_returned(situation, generation, ride):
         situation.update_generation(generation, ride=None)
+
+
+def _note_counting(situation: Situation, generation: Generation, switch: str) -> None:
+    """Store with the end of an order that a host counts again, since packets may come before it says so."""
+    tallies, segments = situation.state.tallies, generation.absences[switch].counting
+    if segments and situation.holds(switch, generation):
+        counting = tuple(sorted({*tallies[switch].counting, *segments}))
+        tallies[switch] = structs.replace(tallies[switch], counting=counting)
 
 
 def _may_return(situation: Situation, generation: Generation, switch: str, absence: Absence) -> bool:
