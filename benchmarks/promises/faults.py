@@ -37,6 +37,7 @@ PHASES = {
     "lasting": ("lasting", "drains"),
     "rides": ("rides",),
     "ridden-drains": ("ridden-drains",),
+    "members": ("members",),
     "mass": ("mass",),
     "overload": ("control",),
     "control-cuts": ("control-cuts", "drains"),
@@ -51,7 +52,7 @@ LASTING_S = 75  # Longer than a rollout or a drain may take, and than anything w
 DRAIN_WITHIN_S = 60
 SAID_OFF_AFTER_S, GIVEN_UP_AFTER_S, AWAY_S = 15, 60, 100
 MOST_AT_ONCE = 80
-RIDE_VICTIMS = ("switch", "backup", "backup", "member", "member", "rack", "leader", "loader", "proxy")
+RIDE_VICTIMS = ("switch", "switch", "backup", "backup", "member", "rack", "leader", "loader", "proxy")
 
 
 @dataclass(frozen=True)
@@ -109,6 +110,10 @@ class Saboteur:
             "refits": [self._refit],
             "drains": [self._drain],
             "rides": [partial(self._spoil_a_reprogramming, victim) for victim in RIDE_VICTIMS],
+            "members": [
+                partial(self._spoil_a_reprogramming, victim, rides.is_without_a_member)
+                for victim in ("switch", "member", "member", "backup")
+            ],
             "ridden-drains": [partial(self._spoil_a_drain, victim) for victim in (*RIDE_VICTIMS, "", "")],
             "mass": [self._mass],
             "stops": [self._stop, self._halt, self._stop_with_a_rack_out],
@@ -361,26 +366,26 @@ class Saboteur:
             self._fail("drained", "wipe", drained, 2)
         time.sleep(4)
 
-    def _spoil_a_reprogramming(self, victim: str) -> None:
+    def _spoil_a_reprogramming(self, victim: str, is_wanted: rides.Aim = lambda *_: True) -> None:
         with rides.following(self.processes, self.recorder) as stages:
-            self._spoil_a_ride(stages, victim, self.rng.choice(rides.STEPS))
+            self._spoil_a_ride(stages, victim, self.rng.choice(rides.STEPS), is_wanted)
 
     def _spoil_a_drain(self, victim: str) -> None:
         """Drains a switch that carries packets, and powers it off at once, unless it is the victim."""
         carrying = {name for route in self._routes()["routes"] if route["share"] for name in route["path"]}
         switch = self.rng.choice(sorted(carrying.intersection(self.processes.named("switch"))))
         with rides.following(self.processes, self.recorder) as stages, ThreadPoolExecutor(1) as pool:
-            time.sleep(0.5)  # The store is being read.
-            fault = pool.submit(self._spoil_a_ride, stages, victim, self.rng.choice(rides.STEPS[:-1]), switch)
+            step = self.rng.choice(rides.STEPS[:-1])
+            fault = pool.submit(self._spoil_a_ride, stages, victim, step, lambda _, out: out == switch)
             with self._drained([switch], allow_drops=False) as drained:
                 if drained and victim != "switch":
                     self._fail("drained", "wipe", drained, 1)
             fault.result()
 
-    def _spoil_a_ride(self, stages: Stages, victim: str, step: str, only: str = "") -> None:
+    def _spoil_a_ride(self, stages: Stages, victim: str, step: str, is_wanted: rides.Aim) -> None:
         leader, racks = self.api.get("/v1/cluster")["leader"], self.processes.named("endpoint")
         how, hold_s = self.rng.choice(["kill", "pause"]), self.rng.choice([0.3, 1.2, 2, 4])
-        if not (found := rides.await_step(stages, step, self.rng, only)):
+        if not (found := rides.await_step(stages, step, self.rng, is_wanted)):
             return
         generation, switch = found
         self.recorder.note("aim", victim=victim, step=step, switch=switch, rider=generation, at=time.time())

@@ -6,7 +6,7 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,6 +19,9 @@ STEPS = ("ordered", "granted", "out", "returning")
 AIM_FOR_S = 8
 _OUT_FOR_S = 1
 
+Aim = Callable[[Note, str], bool]
+"""Says whether a generation's ride without a switch is one to aim at."""
+
 
 @contextlib.contextmanager
 def following(processes: Processes, recorder: Recorder) -> Iterator[Stages]:
@@ -26,21 +29,23 @@ def following(processes: Processes, recorder: Recorder) -> Iterator[Stages]:
     with ThreadPoolExecutor(1) as pool:
         follower = pool.submit(stages.follow, stop)
         try:
+            stages.has_caught_up.wait(AIM_FOR_S)
             yield stages
         finally:
             stop.set()
         follower.result()
 
 
-def await_step(stages: Stages, step: str, rng: random.Random, only: str = "") -> tuple[Note, str] | None:
-    """Return a generation that has just taken this step, and the switch that it does without.
-
-    A register's member comes before any other switch.
-    """
+def await_step(stages: Stages, step: str, rng: random.Random, is_wanted: Aim) -> tuple[Note, str] | None:
+    """Return a generation that has just taken this step, and the switch that it does without."""
 
     def absences() -> dict[tuple[int, str], bool]:
-        pairs = ((g["number"], s, grant) for g in stages.generations for s, grant in g["absences"].items())
-        return {(number, switch): grant for number, switch, grant in pairs if only in ("", switch)}
+        return {
+            (generation["number"], switch): is_granted
+            for generation in stages.generations
+            for switch, is_granted in generation["absences"].items()
+            if is_wanted(generation, switch)
+        }
 
     deadline = time.time() + AIM_FOR_S
     with stages.changed:
@@ -59,13 +64,17 @@ def await_step(stages: Stages, step: str, rng: random.Random, only: str = "") ->
         else:
             return None
     time.sleep(rng.uniform(0, _OUT_FOR_S) if step == "out" else 0)
-    number, switch = rng.choice([key for key in found if key[1] in members_of(riders[key[0]])] or found)
+    number, switch = rng.choice(found)
     return riders[number], switch
 
 
 def members_of(generation: Note) -> set[str]:
     registers = generation["registers"].values()
     return {each[role] for each in registers for role in ("owner", "standby", "arbiter") if each[role]}
+
+
+def is_without_a_member(generation: Note, switch: str) -> bool:
+    return switch in members_of(generation)
 
 
 def loaders(processes: Processes) -> list[int]:

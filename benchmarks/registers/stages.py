@@ -27,6 +27,7 @@ class Stages:
         self.generations: list[Note] = []
         """The generations that are not closed, the oldest first."""
         self.changed = threading.Condition()
+        self.has_caught_up = threading.Event()
 
     def follow(self, stop: threading.Event) -> None:
         asyncio.run(self._follow(stop))
@@ -42,6 +43,9 @@ class Stages:
                             msgspec.msgpack.decode(records.decompress(packed)), name.endswith(".whole")
                         )
                         unread = KeyRange(records.keys_of(name).end, unread.end)
+                    if not self.has_caught_up.is_set():
+                        self._note_generations()
+                        self.has_caught_up.set()
 
     def of(self, deployment: str) -> list[Note]:
         return [each for each in self.generations if each["deployment"] == deployment]
@@ -53,6 +57,10 @@ class Stages:
         if not changes:
             return
         self._stored.apply(changes)
+        if self.has_caught_up.is_set():
+            self._note_generations()
+
+    def _note_generations(self) -> None:
         stored = load_state(self._stored.values).generations.values()
         generations = [_describe(each) for each in stored if each.stage is not Stage.CLOSED]
         if generations != self.generations:
