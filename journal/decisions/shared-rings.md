@@ -26,6 +26,13 @@ Runs differ by a tenth, so the lookups, which did not change, are given as a yar
 
 Runs gain nothing while links are sockets, since `recv` has just brought the batch into the cache. They are for rings, where the loop is the first to read it.
 
+On the whole machine, `kestrel` at 3 Mpps for 45 s with 14 edits and a drain, three runs of each in turn:
+
+| | lost | cores | delay at the median, and at p99 |
+|---|---|---|---|
+| rings | none, in all three | 21.4 to 23.4 | 39 ms; 441, 623 and 1,049 ms |
+| `--sockets` | 5.6% and 7.0%, and 49% while the host took six cores away | 28 | |
+
 ## What a ring had to keep
 
 - **Overload.** A socket is behind when a read fills the buffer. With a ring, one read of 17 bytes can bring megabytes, and a large batch every 40 ms would have counted as a standing queue.

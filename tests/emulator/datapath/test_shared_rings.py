@@ -1,6 +1,7 @@
 """What only a link with rings can do, or get wrong. Every other test of this folder runs with rings too."""
 
 import contextlib
+import gc
 import socket
 import time
 from pathlib import Path
@@ -163,3 +164,25 @@ def test_a_ring_ends_with_its_session(bench):
     before = mapped_rings()
     bench.datapath.set_session(OUT, -1)
     assert mapped_rings() == before - 1
+
+
+def test_sessions_that_come_and_go_leave_no_descriptor_and_no_mapping(bench):
+    def held():
+        gc.collect()  # The test's own end of a ring is unmapped only then.
+        return len(list(Path("/proc/self/fd").iterdir())), Path("/proc/self/maps").read_text().count("memfd:")
+
+    def use_a_new_session():
+        near, far = socket.socketpair(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+        with near, contextlib.closing(far_end.RingEnd(far)) as bench.far_ends[OUT]:
+            bench.datapath.set_session(OUT, near.fileno())
+            for body in (b"offers", b"uses"):
+                bench.feed(packets(body))
+                assert bench.sent() == [(NEXT_TAG, body)]
+            assert bench.far_ends[OUT].batches_in_ring and bench.far_ends[OUT].outward.words[IS_MAPPED]
+            bench.datapath.set_session(OUT, -1)
+
+    use_a_new_session()
+    before = held()
+    for _ in range(50):
+        use_a_new_session()
+    assert held() == before

@@ -53,8 +53,7 @@ trains: see journal/decisions/a-source-port-for-each-flow.md.
 """
 
 
-@functools.lru_cache(maxsize=256)
-def _sockets_to(address: str) -> tuple[socket.socket, ...]:
+def _connect(address: str) -> tuple[socket.socket, ...]:
     return tuple(connected_socket(address) for _ in range(SOURCE_PORTS))
 
 
@@ -79,6 +78,7 @@ class Hosts:
         self._machine, self._datapath, self._turn = machine, datapath, turn
         self._intake = Intake(addresses.vxlan, addresses.process_probe, name, directory.default_senders)
         self._has_left = False
+        self._sockets_to = functools.lru_cache(maxsize=256)(_connect)
         self._policers: dict[int, Policer] = {}
         self._deployments: dict[int, str] = {}
         self._keeper, self._name_for_frames = addresses.process_probe, f"{name}'s large frames"
@@ -180,7 +180,7 @@ class Hosts:
                 self._datapath.add_delivery(outlet, (), port.vni)
                 continue
             with contextlib.suppress(OSError, UnicodeError):
-                self._delivery_sockets += (sockets := _sockets_to(port.deliver_to))
+                self._delivery_sockets += (sockets := self._sockets_to(port.deliver_to))
                 self._datapath.add_delivery(outlet, tuple(sock.fileno() for sock in sockets), port.vni)
 
     def restrict_senders(self, rules: tuple[SenderRule, ...]) -> None:
@@ -208,8 +208,8 @@ class Hosts:
                 self._grown.remember(self._deployments[notice.port.vni], notice)
         elif isinstance(notice, TooBig):
             answers = (answer_too_big(f, notice.tenant_mtu_bytes) for _, f in split_records(notice.records))
-            _send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
-        elif failed := _send(notice.port, notice.records):
+            self._send(notice.port, b"".join(record(0, answer) for answer in answers if answer))
+        elif failed := self._send(notice.port, notice.records):
             self.count_unreachable(notice.port.vni, failed)
 
     def deployment_at(self, descriptor: int) -> str:
@@ -302,7 +302,7 @@ class Hosts:
         with self._turn():
             pass  # That brings the newest frames out of the loop. No packet need wait for the search.
         for port, icmp in filter(None, map(self._grown.answer, packets)):
-            _send(port, record(0, icmp))
+            self._send(port, record(0, icmp))
 
     def _await_notices(self) -> None:
         """Notices come when cores are short, so they wake only an endpoint with ports and no next step."""
@@ -336,16 +336,15 @@ class Hosts:
             return max(interval_s, self._load.least_batch_interval_s(now))
         return interval_s
 
-
-def _send(port: Port, records: bytes) -> int:
-    """Returns how many could not be sent."""
-    if port.deliver_to is None:
-        return 0
-    try:
-        sockets, header = _sockets_to(port.deliver_to), vxlan_header(port.vni)
-    except (OSError, UnicodeError):
-        return sum(1 for _ in split_records(records))
-    return spread_datagrams(sockets, header, records)
+    def _send(self, port: Port, records: bytes) -> int:
+        """Returns how many could not be sent."""
+        if port.deliver_to is None:
+            return 0
+        try:
+            sockets, header = self._sockets_to(port.deliver_to), vxlan_header(port.vni)
+        except (OSError, UnicodeError):
+            return sum(1 for _ in split_records(records))
+        return spread_datagrams(sockets, header, records)
 
 
 def _heard(notices: Mapping[tuple[str, int], float], deployment: str) -> Heard:
