@@ -5,7 +5,7 @@ import pytest
 from tasuki.errors import InputError
 from tasuki.fabric.documents import dump_service, read_service
 from tasuki.place import Placement
-from tasuki.rollout import hosts_of
+from tasuki.rollout import Policy, hosts_of
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_maintenance import drain
@@ -27,8 +27,8 @@ class Watched(Scenario):
 
 
 @pytest.mark.parametrize(("min_copies", "fewest"), [(1, 1), (2, 2)])
-def test_a_drain_waits_for_the_new_copy_only_if_that_is_asked_for(min_copies, fewest):
-    cluster = Watched(small_clos(pods=3, racks=4))
+def test_no_policy_lets_a_drain_take_a_copy_that_is_asked_for(min_copies, fewest):
+    cluster = Watched(small_clos(pods=3, racks=4), Policy(grants_hosts_early=True))
     cluster.deploy("a", "x", min_copies=min_copies)
     assert drain(cluster, hosts_of(cluster.situation, cluster.deployment("a"))[:1]).state == "ready"
     assert cluster.fewest == fewest

@@ -157,8 +157,16 @@ def test_a_drain_is_granted_before_any_new_routes_and_the_switch_can_be_powered_
     cluster.expect_nothing_lost()
 
 
-def test_a_host_is_granted_while_its_successor_is_still_being_loaded():
+def test_a_host_is_granted_only_once_its_successor_has_taken_over():
     cluster = with_a_bystander(ladder(reprogram_ms=2000))
+    host = role(cluster, "host")
+    assert drain(cluster, [host]).state == "ready"
+    [hosts] = routes(cluster).hosts
+    assert len(hosts) == 2 and host not in hosts
+
+
+def test_if_the_policy_says_so_a_host_is_granted_while_its_successor_is_still_being_loaded():
+    cluster = with_a_bystander(ladder(reprogram_ms=2000), replace(DEFAULT_POLICY, grants_hosts_early=True))
     first, host = routes(cluster).number, role(cluster, "host")
     assert drain(cluster, [host]).state == "ready"
     assert routes(cluster).number == first and cluster.situation.reprogramming()

@@ -3,8 +3,8 @@
 A switch with a copy stays in service until the copy's successor has taken over, which takes an outage. During
 that time every new generation *keeps off* all the switches that are to leave, and the deployments that only
 cross them detour. So each deployment gets one generation, and the claim at the end has no deployment left to
-reroute. A deployment that can ride the drain out on its backups holds no switch back, and gets its generation
-after the grant.
+reroute. A deployment that only crosses the switches, and can ride the drain out on its backups, gets its
+generation after the grant.
 
 This grants nothing. To all other code those routes are passing detours round switches that are in service.
 So no failure beside them is final, and the plan is given up as soon as anything is obstructed: the detours
@@ -47,6 +47,8 @@ def advance(
         memory.drain_plan = DrainPlan(plan.requested)
         return
     riding = frozenset([state.generations[number].deployment for number in (yield from riders(leaving))])
+    if not situation.policy.grants_hosts_early:
+        riding = frozenset(name for name in riding if not _has_a_copy_on(plans_of(state)[name], leaving))
     crossing = filterfalse((plan.excepted | riding).__contains__, _only_crossing(situation, leaving))
     memory.drain_plan = replace(
         plan,
@@ -72,6 +74,10 @@ def _only_crossing(situation: Situation, leaving: frozenset[str]) -> Iterator[st
             crosses = plan.generations and not leaving.isdisjoint(plan.generations[-1].routing.lasting)
             if crosses and plan.coming is plan.serving and plan.deployment.id not in situation.state.resting:
                 yield plan.deployment.id
+
+
+def _has_a_copy_on(plan: Plan, leaving: frozenset[str]) -> bool:
+    return any(not leaving.isdisjoint(release.switches) for release in plan.releases)
 
 
 def _must_move(state: State, plan: Plan, leaving: frozenset[str]) -> bool:
