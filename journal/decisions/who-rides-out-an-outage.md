@@ -15,7 +15,7 @@ The nodes can now move flows to their backups by themselves. The leader must dec
 | When does the order end? | Once the switch is in service again, and a host has its entries. | Ending it with the grant lets a relay return with no leader. But then a switch that is out of service is no longer empty, and three paths rely on that: a second load, a rejected pipeline, and the grant of a switch that fell silent while loading. **The price: with no leader, flows stay on their backups.** |
 | What does a link get? | The worst mixture of each group's hops, up to the first that has a way. | The final paths alone: switches leave one by one, so a flow can take a hop that it has left by the end. The sum over all hops counts a flow twice where its bypass shares a link with its path. |
 | Do writes wait for a host that is out? | No. It is absent from its grant, and joins again as a lagging generation does. | Waiting would add the outage to each bystander's writes. |
-| Is a drain granted before its copies have moved? | No. | Granting once the copy is placed elsewhere was built, and is behind `Policy.grants_hosts_early`. An outside check found two losses in it, each after one crash of the other copy. A repair dropped the buffered packets although the successor was loaded, which is mended. And an edit can replace the move, so that no copy of the serving version is on its way, and packets are dropped until the edit flips. To make the edit wait would cost its time instead. Packets would have to wait for another version. |
+| Is a drain granted before its copies have moved? | No. | Granting once the copy is placed elsewhere was built, and is behind `Policy.grants_hosts_early`. An outside check found two losses in it, each after one crash of the other copy. A repair dropped the buffered packets although the successor was loaded, which is mended. And an edit can replace the move, so that no copy of the serving version is on its way, and packets are dropped until the edit flips. To make the edit wait would cost its time instead. Packets would have to wait for another version. Without the early grant, the paced drain below takes 5.4 s and not 4.7 to 5.2 s. The figures below were taken with it. |
 | What if anything goes wrong? | A new generation, as ever. So does a ride of over 3 s. | A remedy for each step. A commit closes the generation without the switch, so none is needed. |
 | May a holder leave? | Only if the other holder and the arbiter share no risk that the holders do not. | With the arbiter in the other holder's domain, one failure would undo shown writes. |
 
