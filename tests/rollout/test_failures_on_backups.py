@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tasuki.rollout import AdminState
+from tasuki.rollout import Policy
 from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_drains_end import kill_for_good
@@ -13,41 +13,63 @@ from tests.rollout.test_partitions import idle
 from tests.support.known_issues import expect_once_mended, known_issue
 
 
-def with_one_host_drained(min_copies: int = 1) -> tuple[Scenario, str]:
-    cluster = Scenario(small_clos(pods=3, spines=3, model=replace(MODEL, reprogram_ms=2500)))
-    build = cluster.build("a", "x", min_copies=min_copies)
-    leaves = {switch for rack in cluster.fabric.endpoints.values() for switch in rack.switches}
-    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(leaves)))
+def deployed(*, grants_hosts_early: bool = False) -> tuple[Scenario, tuple[str, ...]]:
+    fabric = small_clos(pods=3, spines=3, model=replace(MODEL, reprogram_ms=2500))
+    cluster = Scenario(fabric, Policy(grants_hosts_early=grants_hosts_early))
+    build = cluster.build("a", "x")
+    leaves = frozenset(switch for rack in fabric.endpoints.values() for switch in rack.switches)
+    cluster.acknowledge("a", build, cluster.propose("a", build, leaves))
     cluster.settle()
-    [[drained, other]] = cluster.leader.state.current("a").hosts
-    assert drain(cluster, [drained]).state == "ready"
-    assert cluster.situation.admin_state(drained) is AdminState.DRAINED
-    return cluster, other
+    [hosts] = cluster.leader.state.current("a").hosts
+    return cluster, hosts
 
 
-@pytest.mark.parametrize(
-    "min_copies",
-    [2, pytest.param(1, marks=known_issue("A ride uses the backups up, and only a leader lays new ones."))],
-)
-def test_backups_cover_the_loss_of_a_host_with_no_leader_once_a_drain_is_ready(min_copies):
-    cluster, other = with_one_host_drained(min_copies)
+def arrive_with_no_leader(cluster: Scenario, victim: str) -> bool:
+    """Says whether packets arrive before the leader is back. They must arrive afterwards."""
     with cluster.stalled():
-        kill_for_good(cluster, other)
+        kill_for_good(cluster, victim)
         idle(cluster, 2)
         sent = send_across(cluster, 10)
         idle(cluster, 10)
         have_arrived = all(packet.delivered for packet in sent)
     idle(cluster, 15)
     assert all(packet.delivered for packet in sent)
-    expect_once_mended(have_arrived)
+    return have_arrived
 
 
-@known_issue("The edit takes the place of the move, so no copy of the version that serves is on its way.")
-def test_the_loss_of_the_last_host_costs_only_time_although_an_edit_has_followed_the_drain():
-    cluster, other = with_one_host_drained()
+@pytest.mark.parametrize("grants_hosts_early", [False, True])
+def test_packets_outlast_the_loss_of_a_host_with_no_leader_once_the_other_is_drained(grants_hosts_early):
+    cluster, (drained, other) = deployed(grants_hosts_early=grants_hosts_early)
+    assert drain(cluster, [drained]).state == "ready"
+    assert arrive_with_no_leader(cluster, other) or grants_hosts_early
+
+
+def test_the_loss_of_a_host_costs_only_time_although_an_edit_has_followed_the_others_drain():
+    cluster, (drained, other) = deployed()
+    assert drain(cluster, [drained]).state == "ready"
     assert cluster.submit("a", "z") is None
     kill_for_good(cluster, other)
     idle(cluster, 1.1)
     sent = send_across(cluster, 10)
     idle(cluster, 15)
-    expect_once_mended(all(packet.delivered for packet in sent))
+    assert all(packet.delivered for packet in sent)
+
+
+@pytest.mark.parametrize(
+    "min_copies",
+    [2, pytest.param(1, marks=known_issue("A ride uses the backups up, and only a leader lays new ones."))],
+)
+def test_backups_cover_the_loss_of_a_spine_with_no_leader_once_another_is_drained(min_copies):
+    cluster = Scenario(small_clos(pods=3, spines=3))
+    spines = frozenset(switch for switch in cluster.fabric.switches if "spine" in switch)
+    build = cluster.build("a", "x", min_copies=min_copies)
+    cluster.acknowledge("a", build, cluster.propose("a", build, spines))
+    cluster.settle()
+
+    def spine_in_use() -> str:
+        current = cluster.leader.state.current("a")
+        carrying = current.ride.carrying if current.ride else current.routing.carrying
+        return min(spines & carrying - current.absences.keys())
+
+    assert drain(cluster, [spine_in_use()]).state == "ready"
+    expect_once_mended(arrive_with_no_leader(cluster, spine_in_use()))
