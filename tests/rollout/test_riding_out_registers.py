@@ -93,6 +93,21 @@ def test_no_shown_write_is_lost_with_any_member_during_an_outage(out, lost):
     expect_one_history(cluster, nodes_failed=True)
 
 
+@pytest.mark.parametrize("out", ["owner", "standby", "arbiter"])
+@pytest.mark.parametrize("relay", [1, 2, 3])
+def test_flows_go_on_after_the_loss_of_a_streams_relay_during_an_outage(out, relay):
+    cluster = with_a_register()
+    switch, writes = member(cluster, out), routes(cluster).routing.side_paths.writes[0]
+    load(cluster, switch)
+    cluster.until(lambda: switch in routes(cluster).granted)
+    cluster.wait(0.3)
+    failed_s = cluster.now_s
+    cluster.fail_node(writes[relay], "kill", 5)
+    cluster.wait(12)
+    assert all(each.delivered for each in cluster.promises.packets if 1 < each.sent_s - failed_s < 8)
+    expect_one_history(cluster, nodes_failed=True)
+
+
 def test_a_holder_stays_unless_the_other_two_members_are_as_far_apart_as_the_holders():
     cluster = with_a_register()
     owner, standby, arbiter = (member(cluster, role) for role in ("owner", "standby", "arbiter"))

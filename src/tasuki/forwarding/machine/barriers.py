@@ -19,7 +19,8 @@ decide (`marks.py`).
 
 **A planned move is always in order.** Any group leaves a leaving hop, and returns to it, behind a barrier,
 which passes registers and their gates as packets do. That barrier passes no packets. It is given up only if a
-backup refuses packets.
+backup refuses packets, or at a holder that is stranded in superseded routes. That holder's gate opens only
+for its heir, which cannot begin until the barrier's source has closed.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -31,7 +32,7 @@ from tasuki.forwarding.entries import UNRUN, Hop
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
-from tasuki.forwarding.machine.vertex import Vertex
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS
 from tasuki.forwarding.messages import Barrier, BarrierReply, Passed
 
@@ -58,9 +59,10 @@ class _Wait:
 
     @property
     def is_timed(self) -> bool:
-        if not self.is_planned or self.asker:
-            return not self.is_planned and bool(self.unsent)
         generation = self.vertex.generation
+        if not self.is_planned or self.asker:
+            is_stranded = generation.superseded and self.vertex.duty is Duty.BUFFER
+            return (is_stranded or not self.is_planned) and bool(self.unsent)
         if self.on_reply:
             return bool(generation.failed) or not all(r.is_for_a_receipt for r in generation.refused.values())
         refusals = (generation.refused.get(h) for h in self.unanswered.values() if h not in generation.leaves)
