@@ -22,8 +22,8 @@ from pathlib import Path
 
 from benchmarks.writes import faults as writes
 from tasuki import api
-from tasuki.cli.demo import EXAMPLES
 from tasuki.cli.demo.stock import for_a_lab
+from tasuki.cli.examples import EXAMPLES
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
 from tasuki.cluster.stock_lab import Lab, running_lab

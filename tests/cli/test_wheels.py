@@ -53,12 +53,12 @@ def install(project: Path, into: Path, *extras: str) -> list[metadata.Distributi
     return list(found.values())
 
 
-def run(installed: Path, *arguments, module: str = "tasuki"):
+def run(installed: Path, *arguments, module: str = "tasuki", folder: Path = Path("/")):
     """Run the command with nothing on its path but the standard library and `installed`."""
     python = Path(sys.base_prefix) / "bin" / f"python3.{sys.version_info.minor}"
     environment = {**os.environ, "PYTHONPATH": str(installed)}
     command = [python, "-S", "-m", module, *arguments]
-    return subprocess.run(command, cwd="/", env=environment, capture_output=True, text=True, check=False)
+    return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True, check=False)
 
 
 @pytest.mark.parametrize("project", [".", "packages/client"])
@@ -79,10 +79,24 @@ def test_the_client_with_its_extra_has_all_that_connect_imports(source, tmp_path
     assert finished.returncode == 0, finished.stderr
 
 
-def test_the_wheel_runs_the_demo(source, tmp_path):
-    install(source, tmp_path)
-    finished = run(tmp_path, "demo", "--pause", "0")
+@pytest.fixture(scope="module")
+def whole(source, tmp_path_factory):
+    install(source, installed := tmp_path_factory.mktemp("whole"))
+    return installed
+
+
+def test_the_wheel_runs_the_demo(whole):
+    finished = run(whole, "demo", "--pause", "0")
     assert finished.returncode == 0, finished.stderr
+
+
+def test_the_wheel_writes_all_the_examples(source, whole, tmp_path):
+    def contents(folder):
+        return {file.relative_to(folder): file.read_bytes() for file in folder.rglob("*") if file.is_file()}
+
+    finished = run(whole, "init", "--examples", folder=tmp_path)
+    assert finished.returncode == 0, finished.stderr
+    assert contents(tmp_path / "examples") == contents(source / "examples")
 
 
 def test_the_client_alone_is_small_deploys_and_says_what_it_lacks(source, tmp_path):
@@ -106,3 +120,4 @@ def test_the_client_alone_is_small_deploys_and_says_what_it_lacks(source, tmp_pa
     )
     assert "25 tests passed" in run(installed, "test", firewall, "--tests", vectors).stdout
     assert "only tasuki-client is installed" in run(installed, "demo").stderr
+    assert "only tasuki-client is installed" in run(installed, "init", "--examples", folder=tmp_path).stderr

@@ -8,11 +8,9 @@ from typing import Annotated
 import typer
 
 from tasuki.cli.cluster import PANEL
+from tasuki.cli.examples import EXAMPLES
 from tasuki.cli.exits import ExitCode
 from tasuki.errors import NotFoundError
-
-EXAMPLES = Path(__file__).parent / "examples"
-"""Links to the parts of examples/ that the demo uses. A wheel holds copies in their place."""
 
 app = typer.Typer()
 

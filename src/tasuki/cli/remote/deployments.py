@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from tasuki.cli.examples import write_examples
 from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.options import (
     Defines,
@@ -14,9 +15,11 @@ from tasuki.cli.remote.options import (
     Output,
     OutputOption,
     Rename,
+    SharedOptions,
     Timeout,
     preprocessing,
     remote,
+    with_shared_options,
 )
 from tasuki.errors import ConflictError, TasukiError
 
@@ -48,19 +51,41 @@ def _percent(text: str) -> float:
 
 
 @app.command(rich_help_panel=PANEL)
-@remote
+@with_shared_options
 def init(
-    session: "Session",
-    program: Annotated[Path, typer.Argument(help="P4 source, or p4c's JSON for BMv2.", dir_okay=False)],
+    options: SharedOptions,
+    program: Annotated[
+        Path | None, typer.Argument(help="P4 source, or p4c's JSON for BMv2.", dir_okay=False)
+    ] = None,
+    examples: Annotated[
+        bool, typer.Option("--examples", help="Write the folder examples/ instead. It needs no cluster.")
+    ] = False,
     ports: Annotated[int, typer.Option(min=1, max=510, help="How many, numbered from 1.")] = 2,
     defines: Defines = None,
     include_dirs: IncludeDirs = None,
 ) -> None:
     """Write a deployment beside a program, with endpoints and VNIs that you may use on this cluster.
 
-    Example:
+    Examples:
       tasuki init router.p4 --ports 4
+      tasuki init --examples
     """
+    from tasuki.cli.remote.session import Terminal
+
+    if examples == (program is not None):
+        raise typer.BadParameter("give either a program or --examples")
+    if program is None:
+        write_examples(folder := Path("examples"))
+        words = f"Wrote {folder}/. Start its fabric with `tasuki up {folder}/fabric.json --state run`."
+        Terminal(as_json=options.as_json).say({"folder": folder}, words)
+        return
+    with options.session() as session:
+        _write_deployment(session, program, ports, defines, include_dirs)
+
+
+def _write_deployment(
+    session: "Session", program: Path, ports: int, defines: list[str] | None, include_dirs: list[Path] | None
+) -> None:
     import os
     import re
 

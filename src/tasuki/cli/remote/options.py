@@ -1,8 +1,10 @@
 """The options that every client command has, declared once."""
 
+import contextlib
 import functools
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Concatenate
@@ -103,17 +105,43 @@ def _user_id(user: str) -> int:
         raise typer.BadParameter(f"this machine has no user named {user}") from None
 
 
-def remote(command: Callable[Concatenate["Session", ...], None]) -> Callable[..., None]:
+@dataclass(frozen=True, slots=True)
+class SharedOptions:
+    """What was given for the options that every client command has."""
+
+    given: dict[str, Any]
+
+    @property
+    def as_json(self) -> bool:
+        return self.given["output"] is Output.JSON
+
+    @contextlib.contextmanager
+    def session(self) -> Iterator["Session"]:
+        session = _shared(**self.given)
+        with session.client:
+            yield session
+
+
+def with_shared_options(command: Callable[Concatenate[SharedOptions, ...], None]) -> Callable[..., None]:
     """Shows typer the shared options in place of a command's first parameter, and makes that from them."""
     shared = inspect.signature(_shared).parameters
     parameters = [*list(inspect.signature(command).parameters.values())[1:], *shared.values()]
 
     @functools.wraps(command)
     def run(**given: Any) -> None:
-        session = _shared(**{name: given.pop(name) for name in shared})
-        with session.client:
-            command(session, **given)
+        command(SharedOptions({name: given.pop(name) for name in shared}), **given)
 
     run.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
     run.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
     return run
+
+
+def remote(command: Callable[Concatenate["Session", ...], None]) -> Callable[..., None]:
+    """Gives the shared options to a command that always needs a cluster, and calls it with a session."""
+
+    @functools.wraps(command)
+    def run(options: SharedOptions, /, **given: Any) -> None:
+        with options.session() as session:
+            command(session, **given)
+
+    return with_shared_options(run)
