@@ -19,7 +19,8 @@ decide (`marks.py`).
 
 **A planned move is always in order.** Any group leaves a leaving hop, and returns to it, behind a barrier,
 which passes registers and their gates as packets do. That barrier passes no packets. It is given up only if a
-backup refuses packets, or any hop that it awaits does so after a commit.
+backup refuses packets, or at a holder that is stranded in superseded routes. That holder's gate opens only
+for its heir, which cannot begin until the barrier's source has closed.
 """
 
 from collections.abc import Callable, Iterable, Iterator
@@ -31,7 +32,7 @@ from tasuki.forwarding.entries import UNRUN, Hop
 from tasuki.forwarding.machine.custody import Custody
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.traffic import NoRoute, Traffic
-from tasuki.forwarding.machine.vertex import Vertex
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS
 from tasuki.forwarding.messages import Barrier, BarrierReply, Passed
 
@@ -58,14 +59,13 @@ class _Wait:
 
     @property
     def is_timed(self) -> bool:
-        if not self.is_planned or self.asker:
-            return not self.is_planned and bool(self.unsent)
         generation = self.vertex.generation
+        if not self.is_planned or self.asker:
+            is_stranded = generation.superseded and self.vertex.duty is Duty.BUFFER
+            return (is_stranded or not self.is_planned) and bool(self.unsent)
         if self.on_reply:
             return bool(generation.failed) or not all(r.is_for_a_receipt for r in generation.refused.values())
-        # After a commit, a gate that the barrier waits at may open only once this entry has closed.
-        hops = (h for h in self.unanswered.values() if generation.superseded or h not in generation.leaves)
-        refusals = map(generation.refused.get, hops)
+        refusals = (generation.refused.get(h) for h in self.unanswered.values() if h not in generation.leaves)
         return any(refusal and not refusal.is_for_a_receipt for refusal in refusals)
 
 
