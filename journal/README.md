@@ -254,6 +254,7 @@ One that is *superseded in part* says at its top by what.
 - [A tenant tries edits of types](runs/a-tenant-tries-edits-of-types.md)
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 - [Fresh seeds after order at a port](runs/fresh-seeds-after-order-at-a-port.md)
+- [Faults aimed at rides and rings](runs/faults-aimed-at-rides.md)
 
 ## Bugs
 
