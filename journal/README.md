@@ -206,6 +206,7 @@ One that is *superseded in part* says at its top by what.
 - [A row's shard follows from the table's rows, and a directory steers packets to it](decisions/shards.md)
 - [Link a switch's segments into one program for a stock switch](decisions/linking-for-stock-switches.md)
 - [Drive a stock switch as a cache of the packet loop](decisions/driving-stock-switches.md)
+- [Keep a night's events through a maintenance, and fold repeats when they are read](decisions/a-nights-events.md)
 
 ## Runs
 

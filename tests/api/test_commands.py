@@ -84,6 +84,7 @@ def test_every_reading_command_speaks_to_people_and_to_scripts(rig, tasuki, tmp_
         "rollout status app": "Seconds since the request arrived: read",
         "rollout history app": "operator",
         "audit": "Tenant acme is added",
+        "events app --since 1h": "Version 1 is live",
         "tenant list": "acme",
     }.items():
         assert expected in tasuki(line), line

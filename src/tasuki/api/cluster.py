@@ -54,6 +54,10 @@ class Cluster(Document):
     """The machines that still have processes of an earlier version to replace."""
 
 
+Severity = Literal["info", "warning", "error"]
+"""From the least to the most severe."""
+
+
 class Event(Document):
     """A line of the timeline. With an `author` it is also a line of the audit trail."""
 
@@ -67,6 +71,11 @@ class Event(Document):
     author: str | None
     is_of_deleted: bool = False
     """Whether its deployment has been deleted. Another may have the name now."""
+    severity: Severity = "info"
+    count: int = 1
+    """How many events it stands for, if they are `folded`. It is the latest, with the `switches` of all."""
+    first_at_s: float | None = None
+    """When the first of them happened. Null if it stands for one."""
 
 
 class Drops(Document):

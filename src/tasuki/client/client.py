@@ -486,13 +486,28 @@ class Client:
         return f"{self._transport.leader}/#code={code}"
 
     def events(
-        self, *, deployment: str | None = None, after: int = 0, limit: int = 200, audited: bool = False
+        self,
+        *,
+        deployment: str | None = None,
+        after: int = 0,
+        limit: int = 200,
+        audited: bool = False,
+        since_s: float | None = None,
+        until_s: float | None = None,
+        kinds: Sequence[str] = (),
+        severity: api.Severity | None = None,
+        folded: bool = False,
     ) -> list[api.Event]:
-        query: Mapping[str, str | int | None] = {
+        query: Mapping[str, str | float | Sequence[str] | None] = {
             "deployment": deployment,
             "after": after,
             "limit": limit,
             "audited": audited,
+            "since_s": since_s,
+            "until_s": until_s,
+            "kind": kinds,
+            "severity": severity,
+            "folded": folded,
         }
         return self._ask(list[api.Event], Request("GET", _path("events"), READ_TIMEOUT_S, query=query))
 

@@ -53,7 +53,7 @@ class Request:
     path: str
     timeout_s: float
     body: bytes | None = None
-    query: Mapping[str, str | int | None] | None = None
+    query: Mapping[str, str | float | Sequence[str] | None] | None = None
     idempotency_key: str | None = None
     may_repeat: bool = True
     is_streamed: bool = False

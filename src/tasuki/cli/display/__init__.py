@@ -6,7 +6,6 @@ from tasuki.cli.display.deployments import (
     deployment,
     differences,
     drops,
-    events,
     overview,
     plan,
     refusal,
@@ -34,11 +33,13 @@ from tasuki.cli.display.hardware import (
 )
 from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
 from tasuki.cli.display.room import capacity
+from tasuki.cli.display.timeline import audit, events
 from tasuki.cli.display.trials import tested_files
 from tasuki.cli.display.words import plain
 
 __all__ = [
     "Overview",
+    "audit",
     "capacity",
     "counters",
     "deployment",

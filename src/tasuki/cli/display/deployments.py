@@ -324,11 +324,6 @@ def versions(found: Sequence[api.Version]) -> Lines:
     )
 
 
-def events(found: Sequence[api.Event]) -> Lines:
-    rows = [(moment(event.at_s), event.author, event.deployment, event.message) for event in found]
-    yield table(("WHEN", "WHO", "DEPLOYMENT", "WHAT"), rows) if rows else "Nothing has happened yet."
-
-
 def drops(found: Sequence[api.Drops]) -> Lines:
     rows = [(row.deployment, row.reason, row.packets, _age(row), _MEANINGS.get(row.reason)) for row in found]
     headings = "DEPLOYMENT", "REASON", ">PACKETS", ">AGE", "MEANING"

@@ -13,6 +13,7 @@ from tasuki.cli.remote import (
     programs,
     rollout,
     tenants,
+    timeline,
 )
 
 app = typer.Typer()
@@ -23,6 +24,7 @@ app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
 app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)
 app.add_typer(fabric.app)
+app.add_typer(timeline.app)
 app.add_typer(capacity.app)
 app.add_typer(machines.app, name="machines", rich_help_panel=fabric.PANEL)
 app.add_typer(tenants.app, name="tenant", rich_help_panel=fabric.PANEL)

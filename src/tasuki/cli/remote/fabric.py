@@ -1,4 +1,4 @@
-"""`switches`, `endpoints`, `drain`, `undrain`, `capture` and `audit`."""
+"""`switches`, `endpoints`, `drain`, `undrain` and `capture`."""
 
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -203,26 +203,6 @@ def capture(
     file.write_bytes(pcap.as_pcap(packets))
     words = f"Wrote {len(packets)} packets. To read them:\n  wireshark -X lua_script:{pcap.DISSECTOR} {file}"
     session.say({"file": file, "packets": len(packets), "dissector": pcap.DISSECTOR}, words)
-
-
-@app.command(rich_help_panel=PANEL)
-@remote
-def audit(
-    session: "Session",
-    deployment: Annotated[str | None, typer.Argument(help="Only this deployment's.")] = None,
-    limit: Annotated[int, typer.Option(min=1, max=4096, help="Only the latest so many.")] = 50,
-    everything: Annotated[bool, typer.Option("--all", help="Also what the cluster did by itself.")] = False,
-) -> None:
-    """List who changed what, and when.
-
-    Examples:
-      tasuki audit
-      tasuki audit firewall --all
-    """
-    from tasuki.cli import display
-
-    found = session.client.events(deployment=deployment, limit=limit, audited=not everything)
-    session.show(found, display.events)
 
 
 def matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switch]":

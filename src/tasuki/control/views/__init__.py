@@ -8,7 +8,6 @@ from tasuki.control.views.deployments import (
     PacketCounts,
     deployment,
     drops,
-    events,
     routes,
     tenant,
     versions,
@@ -28,9 +27,11 @@ from tasuki.control.views.fabric import (
 from tasuki.control.views.hardware import fabric_change, fabric_plan, machine, machine_orders, move
 from tasuki.control.views.plans import drift, maintenance_plan, plan
 from tasuki.control.views.rollouts import rollouts
+from tasuki.control.views.timeline import EventFilter, events
 
 __all__ = [
     "Counts",
+    "EventFilter",
     "PacketCounts",
     "deployment",
     "drift",

@@ -254,33 +254,6 @@ def routes(state: State, shown: Deployment) -> api.Routes:
     )
 
 
-def events(
-    state: State, tenant: str | None, *, after: int, name: str | None, audited: bool
-) -> Iterator[api.Event]:
-    """Yield the visible events, the latest first.
-
-    A tenant sees nothing from before it was added, since another tenant may have had its name.
-    """
-    since_s = state.tenants[tenant].created_s if tenant else 0.0
-    for serial, event in reversed(state.events.items()):
-        if serial <= after or event.at_s < since_s:
-            return
-        subject = event.deployment.rpartition("@")[0] if event.deployment else None
-        visible = tenant is None or tenancy.tenant_of(state, subject or "") == tenant
-        if visible and name in (None, subject) and (event.author or not audited):
-            yield api.Event(
-                serial=serial,
-                at_s=event.at_s,
-                kind=event.kind,
-                message=event.message,
-                deployment=subject,
-                version=event.version,
-                switches=event.switches,
-                author=event.author,
-                is_of_deleted=bool(subject) and event.deployment not in state.deployments,
-            )
-
-
 def tenant(state: State, name: str) -> api.Tenant:
     rights = state.tenants[name]
     return api.Tenant(

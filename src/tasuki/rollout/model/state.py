@@ -29,6 +29,8 @@ KEPT_EVENTS = 4096
 WRITE_EVENT = "written"
 KEPT_WRITE_EVENTS = 4096
 """Events of writes are kept besides the others, so that they displace none."""
+ROUTINE_EVENTS = frozenset({"draining", "drained", "reprogramming", "reprogrammed", "restarted", "detoured"})
+"""The kinds that come for each switch or wave, and so by the thousand in a maintenance of the fleet."""
 
 
 @dataclass(frozen=True)
@@ -338,7 +340,8 @@ class State:
             else len(self.events) - len(of_writes) > KEPT_EVENTS
         ):
             alike = ((n, kept.owner) for n, kept in self.events.items() if (n in of_writes) == is_of_a_write)
-            for serial in to_forget(alike):
+            routine = {n for n, kept in self.events.items() if kept.kind in ROUTINE_EVENTS}
+            for serial in to_forget(alike, routine=routine):
                 del self.events[serial]
 
     def node(self, name: str) -> Node:

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections import Counter
 from typing import Annotated, get_args
@@ -139,11 +140,25 @@ async def list_events(
         int, Query(ge=1, le=KEPT_EVENTS + KEPT_WRITE_EVENTS, description="Only the latest so many.")
     ] = 200,
     audited: Annotated[bool, Query(description="Only what someone asked for.")] = False,
+    since_s: Annotated[float, Query(ge=0, description="Only those at or after this time.")] = 0,
+    until_s: Annotated[float | None, Query(ge=0, description="Only those before this time.")] = None,
+    kind: Annotated[list[str] | None, Query(description="Only those of this kind. Repeat it.")] = None,
+    severity: Annotated[api.Severity, Query(description="Only those at least this severe.")] = "info",
+    folded: Annotated[bool, Query(description="Give repeats as one event, with a `count`.")] = False,
 ) -> list[api.Event]:
-    """The timeline, oldest first."""
-    name = deployment and context.full_name(deployment)
-    found = views.events(context.state, context.tenant, after=after, name=name, audited=audited)
-    return list(itertools.islice((each for each in found if version in (None, each.version)), limit))[::-1]
+    """The timeline, oldest first. `limit` counts what is left after filtering and folding."""
+    wanted = views.EventFilter(
+        after=after,
+        name=deployment and context.full_name(deployment),
+        version=version,
+        audited=audited,
+        since_s=since_s,
+        until_s=math.inf if until_s is None else until_s,
+        kinds=frozenset(kind or ()),
+        severity=severity,
+    )
+    found = views.events(context.state, context.tenant, wanted, folded=folded)
+    return list(itertools.islice(found, limit))[::-1]
 
 
 @router.get("/rollouts")
