@@ -100,3 +100,14 @@ The rollout's status names the switch and the link, and no packet is lost by it.
 | Refuse a placement unless each copy can also be loaded after the flip | That mends the class too, and refuses edits that finish whenever nothing fails. |
 
 The second looks best, in place of the test for blocked and stuck, once an operator can say that a switch is gone for good.
+
+## Traffic that cannot leave a drained link
+
+Seed 52 of `--refits` never came to rest. It looked like a request that hung in the rewritten admission. But each request ended after 30 s, and the operator asked again: the rewrite had only shifted the seed.
+
+1. A link was retired. The release that served had no way round it that fitted, so the planner kept its routes until a flip.
+2. The rehearsal took it to rest on the overloaded way round, which did not cross the switch at the link's end. So a move to that switch passed.
+3. The planner could never drain that switch. The undo was refused too, since on paper only the undo spoilt the move.
+
+A serving release now rests on the routes that the planner keeps. The trial refuses that change, and names the switch and the link.
+To excuse every stuck rollout in an undo was not built: the change would still have been accepted, and could never have ended.

@@ -15,9 +15,10 @@ from tasuki.rollout.operations.trial import Verdict
 from tasuki.rollout.routing import custody
 from tasuki.rollout.view.jobs import run_here
 from tasuki.rollout.wishes import intent
+from tasuki.rollout.wishes.walkthrough import Walkthrough
 from tasuki.software import THIS_SOFTWARE
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_full_links import fabric
+from tests.rollout.test_full_links import fabric, with_a_thin_detour
 from tests.rollout.test_slow_workers import SlowJobs
 from tests.simulator.refits import RefittingWorld
 from tests.simulator.tenants import MODEL
@@ -130,6 +131,14 @@ def test_a_slowed_link_that_only_a_detour_needs_is_refused():
     is_other = lambda link: "spine" in link.b and link.b != used  # noqa: E731
     links = tuple(replace(link, mbps=0.001) if is_other(link) else link for link in cluster.fabric.links)
     assert cluster.ask_for(replace(cluster.fabric, links=links)).reasons
+
+
+def test_a_rehearsal_leaves_traffic_on_a_drained_link_if_the_way_round_is_too_thin():
+    """The traffic then still crosses the link's switches, so no move may count on reprogramming them."""
+    present = with_a_thin_detour().situation
+    asked = intent.request_maintenance(present, "m", (), "operator", allow_drops=False, links=[("e", "m")])
+    walkthrough = Walkthrough(changes.foreseen(replace(present, state=asked)), frozenset())
+    assert {reason.code for reason in walkthrough.harm_of_draining("m")} == {"link_capacity"}
 
 
 def test_a_switch_that_the_same_change_leaves_as_the_only_way_cannot_get_another_model():

@@ -227,12 +227,22 @@ class Walkthrough:
         routes: Placement | Routing = release.placement
         if not self._is_as_placed(release, hosts):
             routes = self._routes_at_rest(name, release, hosts)
-            if is_overloaded(routes) and (goal or release.serial != self._state.deployments[name].serving):
-                return  # The planner will never lay these routes.
+            if is_overloaded(routes):  # The planner will never lay these routes.
+                if goal or release.serial != self._state.deployments[name].serving:
+                    return
+                routes = self._kept_on_a_drained_link(name, release, routes) or routes
             self._room.add(name, routes)
             self._off_their_placement.add(name)
         self._owners[release.serial] = name
         self._postures[name].append(_Posture(name, release, hosts, routes, goal))
+
+    def _kept_on_a_drained_link(self, name: str, serving: Release, way_round: Routing) -> Routing | None:
+        """Return the routes in use, if they stay until a flip because the way round a link would do harm."""
+        newest = self._newest.get(name)
+        if newest is None or newest.release != serving.serial or not self._uses_a_drained_link(serving):
+            return None
+        is_kept = newest.routing.lasting.isdisjoint(self._absent) and harm(newest.routing, way_round)
+        return newest.routing if is_kept else None
 
     def _hosts_on_the_way(self, deployment: Deployment, coming: Release) -> Iterator[tuple[Release, _Hosts]]:
         """Yield the fewest copies that a rollout rests on before its flip, and then after it."""
