@@ -156,6 +156,11 @@ class Rig:
     def kill(self, name):
         self.nodes.pop(name).close()
 
+    async def missed(self, name):
+        """Waits until a dead node's neighbours know. Routes that came sooner would be reported cut."""
+        links = [self.nodes[each]._links.by_neighbour[name] for each in self.fabric.neighbours[name]]
+        await until(lambda: not any(link.session for link in links))
+
     @contextlib.contextmanager
     def stopped(self, *names):
         """Keeps these nodes' datapaths from running, as if they had no core."""

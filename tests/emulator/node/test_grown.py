@@ -122,6 +122,7 @@ async def test_a_frame_that_grows_is_answered_though_its_rack_has_restarted_sinc
         await until(lambda: rig.counts()["too_big"])
         await west.leave()
         rig.kill("west")
+        await rig.missed("west")
         await rig.start_late("west")
         await rig.flip(stateless(2, deliver_to=rig.deliver_to, growth_bytes=TUNNEL_BYTES))
         await until(lambda: rig.received)
