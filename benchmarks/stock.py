@@ -30,7 +30,7 @@ from tasuki.cluster.stock_lab import Lab, running_lab
 from tasuki.emulator.traffic import Traffic
 
 _WRITERS_PPS, _WRITERS_NUMBER, _WRITE_EVERY_S = 50, 200, 0.5
-_EDITS_FOR_A_DRAIN = 10
+_EXAMPLES_PPS, _EDITS_FOR_A_DRAIN = 10_000, 10
 _AWAY_S, _RECOVERY_S = 2.0, 60.0
 
 
@@ -108,7 +108,7 @@ def main() -> None:
     options = parser.parse_args()
     with ExitStack() as stack:
         state = options.state or Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        workload, fabric = for_a_lab(EXAMPLES, state / "lab")
+        workload, fabric = for_a_lab(EXAMPLES, state / "lab", options.pps / _EXAMPLES_PPS)
         lab = stack.enter_context(running_lab(fabric, workload))
         cluster = stack.enter_context(running_cluster(fabric, state, orchestrators=1))
         exercise = stack.enter_context(Exercise(workload, state))

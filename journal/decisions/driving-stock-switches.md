@@ -49,6 +49,8 @@ The examples' 32 switches and their agents, on three shared cores, by the proces
 | every link of a route probed four times a second | 200 | 0.88 cores | 1.62 |
 | only links that have carried packets | 300 | 0.97 | 1.60 |
 | the stream on `h2` with no thread, instead of grpcio | 300 | 0.77 | 0.87 |
+| the same, with next to no traffic | 1 | 0.20 | 0.36 |
+| the same | 600 | 0.95 | 0.87 |
 
 With grpcio, two thirds of an agent's time was in its threads. On those three cores that starved the loaders, and an edit of tables took 21 s instead of 2.
 
@@ -66,13 +68,19 @@ With grpcio, two thirds of an agent's time was in its threads. On those three co
 The 16 real programs were submitted with two sets of entries each, to a lab of 14 switches. Six are refused. One of the other ten has no recorded packets.
 The nine had up to four segments, and none of their 4,055 packets differed from what the unsplit program had made of it.
 
-`benchmarks.stock` runs the three examples and a writer on 32 switches.
+`benchmarks.stock` runs the three examples and a writer on 32 switches, with a drain after every tenth edit. The faults are kills and pauses of switches and agents, and kills of the leader.
+These are all its finished runs, on a machine that others also used. None mixed a packet, lost one uncounted, or left a tenant down.
 
-| run | cores | packets | lost | uncounted | mixed | tenants that stayed down |
-|---|---|---|---|---|---|---|
-| 15 edits, 71 writes, a drain, and 15 kills or pauses of switches, agents and the leader | 3 | 19,236 | 733 | 0 | 0 | 0 |
+| cores | packets a second | seconds | edits | writes | faults | packets | lost |
+|---|---|---|---|---|---|---|---|
+| 7 | 1,000 | 300 | 50 | 537 | 0 | 300,296 | 0 |
+| 3 | 500 | 303 | 50 | 485 | 0 | 151,141 | 0 |
+| 3 | 1,000 | 300 | 50 | 360 | 0 | 299,945 | 4,450. The cores were too few: 4,144 were shed as `fabric_overload`, and one edit took 38 s. |
+| 3 | 1,000, of which 300 were declared | 302 | 50 | 425 | 0 | 301,448 | 7,494, all as `over_demand`. The benchmark now declares what it sends. |
+| 7 | 1,000 | 150 | 30 | 233 | 30 | 150,214 | 2,353, of which 1,903 had no path. Three losses of registers were reported. |
+| 3 | 300 | 64 | 15 | 71 | 15 | 19,236 | 733, of which 565 had no path. One loss of registers was reported. |
 
-One register's owner was among those killed, and its loss was reported.
+With faults, a lost packet also makes its flow's count slip, so those runs cannot show that no write was lost in silence. `tests/stock_agent` checks that for one fault at a time.
 
 ## Left to do
 

@@ -131,5 +131,9 @@ def test_what_stock_switches_cannot_do_is_refused_by_name(rig):
         port["vni"] += 10
     with pytest.raises(api.RefusedError, match="meters with rates"):
         rig.client.apply("other", json.dumps(other).encode())
+    with pytest.raises(InputError, match="cannot be sampled"):
+        rig.client.sample_drops(NAME, api.DropSampleRequest())
+    with pytest.raises(InputError, match="on its interfaces"):
+        rig.client.capture(api.CaptureRequest(node="pod0-leaf0", neighbour="pod0-agg0"))
     with pytest.raises(InputError, match="cannot be changed"):
         rig.client.apply_fabric(dump_fabric(FABRIC))

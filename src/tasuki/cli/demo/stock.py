@@ -12,7 +12,9 @@ _SHARE_OF_THE_DEMAND = 0.03
 """BMv2 takes some hundred microseconds for a packet, on each switch that it crosses."""
 
 
-def for_a_lab(workload: Path, folder: Path) -> tuple[Path, Fabric]:
+def for_a_lab(
+    workload: Path, folder: Path, share_of_the_demand: float = _SHARE_OF_THE_DEMAND
+) -> tuple[Path, Fabric]:
     """Copy a workload to `folder`, with stock switches, less demand, and one copy of registers."""
     shutil.copytree(workload, folder)
     fabric = with_stock_switches(load_fabric((folder / "fabric.json").read_bytes()), folder)
@@ -23,6 +25,6 @@ def for_a_lab(workload: Path, folder: Path) -> tuple[Path, Fabric]:
         if any(array.kind == "register" for array in arrays):
             keys["copies"] = 1
         for demand in keys.get("demand", ()):
-            demand["pps"] *= _SHARE_OF_THE_DEMAND
+            demand["pps"] *= share_of_the_demand
         file.write_text(json.dumps(keys))
     return folder, fabric
