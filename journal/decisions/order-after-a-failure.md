@@ -39,5 +39,9 @@ To count the passed packets instead was not built: no node knows how many of tho
 Seed 61004 of `--order`, one of 40 fresh seeds, fails with and without that change. A flip resumed the packets that a barrier was waiting behind, so the barrier was answered. The packets behind it went on in the old routes, which deliver first.
 The resumed ones are now counted as late. To keep the order, the leader would have to resume those behind the barrier too, in a later turn, and their node does not report them. That was not built, so the seed still fails.
 
+Seed 791031 of `--order` passes 8 packets, and counts 1 of them as late. They had been run by a register's owner, and waited for a way to their rack. The owner then yielded, and passed later packets to its standby, which had a way.
+So that is one more place that lets later packets go on, and it marks nothing. As a trial, `Custody._assign` called `Barriers.note_passed` for an entry whose duty became `PASS`, once its gate's last lot had left.
+The seed then counted all 8, and the test in `forwarding/test_late_packets.py` passed. It is not in the code: it also fires after a planned `quiesce`, which passes no packet, and the simulator's other worlds have not been run with it.
+
 Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
 A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.

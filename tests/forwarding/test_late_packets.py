@@ -2,11 +2,11 @@
 
 import pytest
 
-from tasuki.forwarding import Deliver, Forward, Ingress, Phase, Resume, Run
+from tasuki.forwarding import TO_STANDBY, Deliver, Forward, Ingress, Phase, Purpose, Resume, Run
 from tasuki.forwarding.machine.waits import BACKUP_PATIENCE_TICKS, PATIENCE_TICKS
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_order import resume_along, ticks, without_backups
-from tests.support.graphs import VNI, Graph
+from tests.support.graphs import COUNT, VNI, Graph
 from tests.support.known_issues import expect_once_mended, known_issue
 from tests.support.network import frame
 
@@ -181,3 +181,29 @@ def test_packets_that_are_resumed_from_ahead_of_a_barrier_are_counted_as_late_un
     is_in_order = arrivals(scene) == [0, 1, 2, 3]
     assert scene.counts("tenant") == {"entered": 4, "delivered": 4} | ({} if is_in_order else {"late": 2})
     expect_once_mended(is_in_order)
+
+
+@known_issue("An owner that yields marks none of the packets that it has run.")
+def test_packets_that_are_stuck_beyond_an_owner_are_late_if_it_passes_later_ones_to_its_standby():
+    """One flow runs on b, and leaves by a. Another goes straight to the standby d, which asks to run."""
+    by_the_owner, by_the_standby = 4999, 0
+    graph = Graph(1, registers=(COUNT,))
+    deliver = graph.add("east", Deliver(2))
+    spare = graph.add("d", Run(0, 1, standby=True), {2: (deliver,)})
+    onward = graph.add("a", Forward(), {0: (graph.add("d", Forward(), {0: (deliver,)}),)})
+    run = graph.add("b", Run(0, 1), {2: (onward,), TO_STANDBY: (spare,)})
+    ways = {group: (graph.add("c", Forward(), {0: (hop,)}),) for group, hop in enumerate((run, spare))}
+    graph.add("west", Ingress(1, (0.5, 0.5)), ways)
+    graph.stream("bd", Purpose.WRITES)
+    graph.stream("bcd", Purpose.WITNESS, arbiter="c")
+    scene = Scene(graph.routes())
+    scene.sever("a", "d")
+    for number, flow in enumerate((by_the_owner, by_the_standby, by_the_owner)):
+        scene.send("west", VNI, frame(flow, number))
+        ticks(scene, 2)
+    assert arrivals(scene) == [1, 2]
+    scene.severed.clear()
+    scene.retry("a")
+    scene.run()
+    assert arrivals(scene) == [1, 2, 0]
+    expect_once_mended(scene.counts("tenant") == {"entered": 3, "delivered": 3, "late": 1})
