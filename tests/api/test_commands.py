@@ -104,6 +104,26 @@ def test_a_refusal_exits_with_3(rig, tasuki, tmp_path):
     assert json.loads(tasuki(f"apply {file} -o json", exits=3))["reasons"]
 
 
+def test_a_plan_exits_with_4_if_asked_when_the_cluster_differs_from_a_file(rig, tasuki, tmp_path):
+    file = write(tmp_path, "app", deployment(vni := rig.vni()))
+    tasuki(f"plan {file} --exit-code", exits=4)
+    tasuki(f"apply {file} --wait")
+    assert json.loads(tasuki(f"plan {file} --exit-code -o json"))["differs"] is False
+
+    tasuki("entries add app step1 key=16 set to=5")
+    assert "1 not in the file" in tasuki(f"plan {file} --exit-code", exits=4)
+    tasuki("entries delete app step1 key=16")
+    tasuki(f"plan {file} --exit-code")
+
+    new = write(tmp_path / "parts", "new", deployment(rig.vni()))
+    tasuki(f"plan {new} {file} --exit-code", exits=4)
+    write(tmp_path, "app", deployment(vni, mark=9))
+    tasuki(f"plan {file} --exit-code", exits=4)
+    assert json.loads(tasuki(f"plan {file} -o json"))["differs"] is True
+    write(tmp_path, "app", deployment(vni, size=1 << 26))
+    tasuki(f"plan {file} --exit-code", exits=3)
+
+
 def test_a_paused_rollout_waits_and_an_undo_brings_back_the_old_entries(rig, tasuki, tmp_path):
     def mark():
         traced = json.loads(tasuki(f"trace app --port 1 --frame {samples.frame(a=1).hex()} -o json"))

@@ -9,3 +9,5 @@ class ExitCode(IntEnum):
     USAGE = 2
     REFUSED = 3
     """A refusal is an answer, not an error: print its reasons, then `raise typer.Exit(ExitCode.REFUSED)`."""
+    DIFFERS = 4
+    """Only from `plan --exit-code`: the cluster does not have what a file says."""

@@ -384,6 +384,12 @@ def plan(
             help="With --replay, for how long to wait for 10,000 packets.",
         ),
     ] = None,
+    exit_code: Annotated[
+        bool,
+        typer.Option(
+            "--exit-code", help="Exit with 4 if a file is not applied, or written rows differ from it."
+        ),
+    ] = False,
     defines: Defines = None,
     include_dirs: IncludeDirs = None,
 ) -> None:
@@ -394,7 +400,7 @@ def plan(
     Examples:
       tasuki plan firewall.yaml
       tasuki plan firewall.yaml --replay
-      tasuki plan deployments/*.json
+      tasuki plan deployments/*.json --exit-code
     """
     from tasuki import api
     from tasuki.cli import display
@@ -421,11 +427,15 @@ def plan(
             if files[1:]
             else [client.plan(*each, replay_s=replay_s) for each in bodies.items()]
         )
+    any_differs = False
     for planned, (each, body) in zip(plans, bodies.items(), strict=True):
         changes = [] if planned.reasons else [*changes_from_live(client, each, body), *discards(planned)]
         is_unchanged = not changes and client.version_that_is(each, body) is not None
         lines = display.plan(planned, changes, is_unchanged=is_unchanged)
-        session.show({**planned.model_dump(), "changes": changes}, lambda _: lines)  # noqa: B023
+        differs = not is_unchanged or bool(planned.drift)
+        any_differs |= differs
+        answer = {**planned.model_dump(), "changes": changes, "differs": differs}
+        session.show(answer, lambda _: lines)  # noqa: B023
     refused = [planned.name for planned in plans if planned.reasons]
     if files[1:] and not session.as_json:
         session.say(None, f"{len(plans) - len(refused)} of {len(plans)} fit together.")
@@ -433,6 +443,8 @@ def plan(
         raise typer.Exit(ExitCode.REFUSED)
     if replay and plans[0].replay is None:
         typer.echo("No version serves yet, so there were no packets to replay.", err=True)
+    if exit_code and any_differs:
+        raise typer.Exit(ExitCode.DIFFERS)
 
 
 @app.command(rich_help_panel=PANEL)
