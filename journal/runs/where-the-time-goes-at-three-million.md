@@ -69,3 +69,19 @@ Single runs, as the changes landed. The machines differed, so only the rows of o
 A wrong guess: that the batch interval, the largest gain in the prototypes, would show by itself. A saving shows only once a stall no longer feeds itself.
 
 Another: that any machine of 32 virtual cores is a fair judge. Most of those tried had 4 to 11 cores stolen by their hosts, so `--breakdown` now prints that figure.
+
+The generator changed between the last four rows and the runs below. One that was late used to send half a second of one frame size, which is beyond a port's declared bytes. That had cost a few hundred packets a run, as `over_demand`.
+
+## With native backlogs, rings, weights and riding out
+
+Commit c582bb12, three runs each with rings and with sockets, in turn.
+
+| | rings | sockets | limit |
+|---|---|---|---|
+| lost, of 147 million | 0, 0, 0 | 5.6%, 7.0%, and 49% with 6 cores stolen | 0 |
+| cores | 23.4, 21.4, 22.7 | 28.1, 28.0 | 13 |
+| the slowest of 14 edits, s | 2.6, 2.5, 3.1 | 3.8, 4.5, 21.6 | 1.0 |
+| the drain: half of the switches out, s | 5.3, 5.1, 4.6 | 9.4, 9.4, 19.0 | 1.0 |
+| the drain: the last, s | 7.9, 7.0, 9.3 | 12.6, 20.0, 38.0 | 1.0 |
+| delay: typical, ms | 39, 39, 39 | 110, 110, 3,527 | 20 |
+| delay: slowest 1%, ms | 441, 623, 1,049 | 7,054, 8,389, 33,554 | 20 |
