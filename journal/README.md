@@ -217,6 +217,7 @@ One that is *superseded in part* says at its top by what.
 - [A third review of changed fault tests](runs/a-third-review-of-changed-fault-tests.md)
 - [What durable state costs under load](runs/what-durable-state-costs-under-load.md)
 - [A fourth review of changed tests, and of the arguments for limits](runs/a-fourth-review-of-changed-tests.md)
+- [A fifth review of changed fault tests](runs/a-fifth-review-of-changed-tests.md)
 - [The loosened tests of 0.5.0](runs/the-loosened-tests-of-0.5.0.md)
 - [Opening the state of earlier releases](runs/opening-the-state-of-earlier-releases.md)
 - [A stricter promise check](runs/a-stricter-promise-check.md)

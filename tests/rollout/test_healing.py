@@ -3,7 +3,7 @@
 import pytest
 
 from tasuki.forwarding.machine.dead_ends import NEW_ROUTES_WAIT_TICKS
-from tasuki.rollout import AdminState, Policy
+from tasuki.rollout import AdminState
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
@@ -86,9 +86,7 @@ def test_the_drain_of_a_switch_with_packets_for_an_unheard_rack_ends():
     reason="Only the copies of a version's own placement are used.", raises=AssertionError, strict=True
 )
 def test_flows_that_lose_every_copy_go_on_by_a_switch_that_still_has_their_segment():
-    cluster = Scenario(
-        small_clos(pods=3, spines=4), Policy(rides_out_drains=False, rides_out_reprogramming=False)
-    )
+    cluster = Scenario(small_clos(pods=3, spines=4))
     build = cluster.build("a", "x")
     near = {switch for rack in RACKS for switch in cluster.fabric.neighbours[rack]}
     cluster.acknowledge("a", build, cluster.propose("a", build, frozenset(near)))

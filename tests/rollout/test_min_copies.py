@@ -26,9 +26,11 @@ class Watched(Scenario):
             self.fewest = min(self.fewest, *(len(set(hosts) - out) for hosts in current.hosts))
 
 
-@pytest.mark.parametrize(("min_copies", "fewest"), [(1, 1), (2, 2)])
-def test_no_policy_lets_a_drain_take_a_copy_that_is_asked_for(min_copies, fewest):
-    cluster = Watched(small_clos(pods=3, racks=4), Policy(grants_hosts_early=True))
+@pytest.mark.parametrize(
+    ("min_copies", "is_early", "fewest"), [(1, True, 1), (2, True, 2), (1, False, 2), (2, False, 2)]
+)
+def test_no_policy_lets_a_drain_take_a_copy_that_is_asked_for(min_copies, is_early, fewest):
+    cluster = Watched(small_clos(pods=3, racks=4), Policy(grants_hosts_early=is_early))
     cluster.deploy("a", "x", min_copies=min_copies)
     assert drain(cluster, hosts_of(cluster.situation, cluster.deployment("a"))[:1]).state == "ready"
     assert cluster.fewest == fewest

@@ -9,9 +9,10 @@ from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle
 
 
-@pytest.mark.parametrize(("why", "may_ride"), [("maintenance", False), ("maintenance", True), ("edit", True)])
+@pytest.mark.parametrize("may_ride", [False, True])
+@pytest.mark.parametrize("why", ["maintenance", "edit"])
 def test_a_new_leader_does_not_take_an_empty_switch_whose_twin_has_died_meanwhile(why, may_ride):
-    policy = Policy(rides_out_drains=may_ride)
+    policy = Policy(rides_out_drains=may_ride, rides_out_reprogramming=may_ride)
     cluster = Scenario(fabric("wp9 pe9 wq9 qe9", "pq", from_rack="w", to_rack="e"), policy)
     cluster.deploy("a", "x", blocks=9)
     before = cluster.leader.state.current("a").number

@@ -100,16 +100,16 @@ def test_no_packet_meets_half_a_write_through_edits_drains_and_crashes(new_lab, 
             assert not tenant.broken_promises()
 
 
-def test_a_planned_stop_keeps_registers_and_counters(rig, tmp_path):
+@pytest.mark.parametrize("awaited", [0, len(FABRIC.switches)], ids=["started at once", "all agents are back"])
+def test_a_planned_stop_keeps_registers_and_counters(rig, awaited):
     tenant = Numbering(rig)
     with tenant.sending():
         tenant.await_more()
     tenant.await_that_all_is_accounted_for()
     rig.client.stop_cluster()
     rig.cluster.signal(signal.SIGKILL, *rig.fabric.switches)
-    eventually(
-        lambda: sum("has restarted" in each.message for each in rig.client.events()) == len(FABRIC.switches)
-    )
+    if awaited:
+        eventually(lambda: sum("has restarted" in each.message for each in rig.client.events()) == awaited)
     rig.client.start_cluster()
     eventually(lambda: rig.client.deployment(NAME).state == "live")
     with tenant.sending():
