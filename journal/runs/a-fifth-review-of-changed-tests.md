@@ -12,9 +12,9 @@ The question was whether each test is as strict as the one that it replaced. Whe
 | `rollout/test_recalls.py` | An edit was no longer tried with a detour. | All four cases pass. |
 | `rollout/test_min_copies.py` | Only a policy that is off by default was tried. | The default is tried too, and keeps two copies. |
 | `rollout/test_lone_holders.py`, `test_drain_plan.py` | Rides were turned off. | Their faults and the blocked drain run both ways, and pass. Two tests of the drain are about detours themselves, and stay so. |
-| `stock_agent/test_failures.py` | A pause of 5 s, and not 10 s | 10 s passes. |
+| `stock_agent/test_failures.py` | A pause of 5 s, and not 10 s | It is 10 s again. All pauses pass. One restart failed, as is told below. |
 | the same | Cables were mended before the edit. | **The strict form fails**, and is kept as an expected failure. |
-| `stock_agent/test_rollouts.py`, a planned stop | It waited until all killed agents were back. | It also starts at once, which passed five times of five. |
+| `stock_agent/test_rollouts.py`, a planned stop | It waited until all killed agents were back. | It also starts at once, which passed seven times of seven. |
 
 ## As strict
 
@@ -42,6 +42,7 @@ The question was whether each test is as strict as the one that it replaced. Whe
 - **An edit on stock switches waits for cut cables.** It had not gone live after 20 s with an idle switch's cables cut, the owner's, or a relay's just before it. It took 1.2 s once packets had gone round that relay first.
   With the owner's cut, nothing was delivered, and the deployment was shown as `healthy`.
 - **Stock links stay broken.** That relay's cables were cut for 32 s. 12 s after their return all three links were still broken, and the edit still waited.
-- **Flows did not go round a stopped stock switch** within 60 s, once, in `test_failures.py` on the interpreted lab. That case is unchanged, and was not run again. Not traced.
+- **Flows did not resume within 60 s of a stock switch's restart**, in two of five runs of `restart_the_switch` on the interpreted lab. One victim was a relay, whose case has no pause, and one an owner.
+  The three that passed were run afterwards, with fewer tests beside them, to see whether the pause mattered. So these cases can fail under load. Not traced.
 - A ride that stalls with no leader, from [the lease's runs](../decisions/a-lease-at-the-ingress.md#what-is-open). It needs that patch's draws, so it has no test.
 - A false count gap, which `--ports` seed 910021 showed on earlier code. That seed passes now, but no mend is known, so its draws may only have changed.
