@@ -111,3 +111,9 @@ Seed 52 of `--refits` never came to rest. It looked like a request that hung in 
 
 A serving release now rests on the routes that the planner keeps. The trial refuses that change, and names the switch and the link.
 To excuse every stuck rollout in an undo was not built: the change would still have been accepted, and could never have ended.
+
+## Switches that broken links have isolated
+
+In seed 12 of `--lasting`, two switches lost all their links for good. They still answered the leader, so a move's rehearsal took them for detours, although the move itself was there to leave one of them.
+The move went to and fro between two switches that could not be drained, until it was given up. Each try restarted the wait for its spare copy, and a new version waited behind them for more than 15 s.
+A move is now rehearsed without isolated switches, as it was without dead ones. That move is refused at once, and the version goes live on the copies that it has.

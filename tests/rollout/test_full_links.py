@@ -167,3 +167,15 @@ def test_a_detour_goes_without_the_backups_that_a_switch_has_no_entries_for():
     assert drain(cluster, [crossed]).state == "ready"
     assert "t" not in cluster.leader.state.current("a").routing.entries
     cluster.expect_nothing_lost()
+
+
+def test_no_move_counts_on_a_detour_through_a_switch_that_broken_links_have_isolated():
+    """With u cut off, s is the rack's last switch. It cannot be reprogrammed to take the copy from u."""
+    cluster = Scenario(fabric("sh9 uh9 sg9 ug9 he9 ge9", "suh", from_rack="su", to_rack="e"))
+    build = cluster.build("a", "x", blocks=9)
+    cluster.acknowledge("a", build, cluster.propose("a", build, frozenset("s")))
+    cluster.settle()
+    cluster.note_failure()
+    cluster.wiring.cut |= {frozenset(("u", other)) for other in cluster.fabric.neighbours["u"]}
+    cluster.until(lambda: cluster.deployment("a").stuck, within_s=60)
+    assert cluster.deployment("a").target == cluster.deployment("a").serving

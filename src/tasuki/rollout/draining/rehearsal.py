@@ -51,7 +51,7 @@ def rehearse(
     detour = _reserve_detour(draft, deployment, release, granted)
     release = draft.state.releases[release.serial]
     # A failure may delay an edit, and must not refuse it. A move must serve whether or not it heals.
-    dead = frozenset(() if is_edit else draft.observed.down.keys() & draft.fabric.switches.keys())
+    dead = frozenset(() if is_edit else _failed_switches(draft))
     healed = _absences(draft, granted)
     walkthroughs = {}
     for absent in dict.fromkeys((*_absences(draft, granted | dead), *healed)):
@@ -79,6 +79,11 @@ def rehearse(
     else:
         schedules = [each.schedule() for each in walkthroughs.values()]
     return Rehearsed(merged(schedules), {release.serial: detour})
+
+
+def _failed_switches(situation: Situation) -> set[str]:
+    """Return the switches that no detour can use: those that are down, or that broken links have isolated."""
+    return situation.isolated_switches() | (situation.observed.down.keys() & situation.fabric.switches.keys())
 
 
 def _obstacle_on_the_coming_fabric(
