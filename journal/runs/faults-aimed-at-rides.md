@@ -19,7 +19,7 @@ All runs had four cores that full test runs shared, at a load of 50 to 160 on 32
 
 | seen | cause | outcome |
 |---|---|---|
-| A register's member was out, and one relay of the other stream was killed. Its flows stopped for 16 s, until the owner's crash took 1,845 packets. In the simulator they never went on. | A planned barrier waited at the owner's gate, which opens only after the barrier's source has closed. The tests had killed only members. | Mended. The real case had the standby out, and the simulator's the arbiter. |
+| A register's member was out, and one relay of the other stream was killed. Its flows stopped for 16 s, until the owner's crash took 1,845 packets. In the simulator they never went on. | A planned barrier waited at the owner's gate, which opens only after the barrier's source has closed. The tests had killed only members. | Mended for the arbiter's outage, which is what the simulator showed. The real case had the standby leaving, and no later run met that again with a relay. |
 | A host was drained on backups, the other was killed, and the leader was away for over 8 s. All buffered packets were dropped, 0.3 s before the flip to a loaded copy. | Packets waited for a copy that was being loaded, and not for one that was loaded already. | Mended in `buffering.py`. |
 | The same drain, an edit and one kill dropped packets until the edit flipped, with a leader throughout. 2 of 50 random draws showed it, and neither did without rides. | The edit took the place of the move. | A drain takes a host only after its successor has taken over. |
 | G5 said that a failure beside a ride costs only time. | With no leader the ride never ends, and the buffer does. | G5 says so, and it is a known issue. |
@@ -35,6 +35,7 @@ A first mend of the barrier timed it out at its source, on any refusal after a c
 | c582bb12, 453563 | the usual, but `lasting` and `overload` | 982,622 | Successors led up to 0.55 s late. Two packets were lost that were sent 1.1 s into a pause. |
 | after 38afd14f, 826603 | `rides`, `ridden-drains`: 48 faults | 694,317 | The stall above. Eleven packets were over 1 s on their way when a switch died. Some waited 1.8 s after a return, and a write 5.5 s. The entries' case, below. |
 | with the first mend, 898508 | `members`, `ridden-drains`: 9 faults | 245,693 | 195 packets were up to 2.2 s on their way when their register's owner died. Three writes waited up to 5.7 s. |
+| with both mends, 334404 | `members`, `ridden-drains`, `overload`: 21 faults | 761,939 | Writes waited up to 9.4 s, and a successor 3.5 s after a kill. An age was 0.9 s too low. Nine packet-ins had not arrived when their controller left. None of these was traced. |
 
 The entries' case: behind a pause, `keep_entries: false` discarded a table's written rows and counted them. After the resumption, and before any flip, an edit with `keep_entries: true`
 did not bring them back, and the check's model expects that it does. The rule (`carries_writes`) is as in 0.6.0, and the manual can be read either way.
@@ -42,6 +43,10 @@ did not bring them back, and the check's model expects that it does. The rule (`
 **The flood** was a script of its own, which is not kept. It sent 20,000 frames a second of up to 1,400 bytes, each with its own payload, through one program with a register and one without.
 For 150 s it paused a switch or a rack for 0.3 to 2.5 s, and then woke it, killed it, or killed its sender. Of 3,074,750 packets none was mangled, doubled or reordered, and no count slipped.
 The 11,346 that were lost were counted exactly, and were all sent within 0.4 s of a pause or a kill. Only one fault lost more than a ring holds, since a sender soon stops trusting a silent neighbour.
+
+The same script then aimed 27 kills and pauses at a register's relays and members, while one member rode an outage out: the arbiter 23 times, and the owner four times. Of 1,155,800 packets
+none was mangled or doubled, no count slipped, and the losses and the passed packets were counted exactly. Packets waited at most 3.1 s, but for 8.5 and 11.7 s after two failures of a holder, on the fullest cores.
+So `rides_out_with_registers` stays on. Holders' rides are rare, and have had few real faults.
 
 ## The tests that were changed
 
