@@ -85,3 +85,55 @@ Commit c582bb12, three runs each with rings and with sockets, in turn.
 | the drain: the last, s | 7.9, 7.0, 9.3 | 12.6, 20.0, 38.0 | 1.0 |
 | delay: typical, ms | 39, 39, 39 | 110, 110, 3,527 | 20 |
 | delay: slowest 1%, ms | 441, 623, 1,049 | 7,054, 8,389, 33,554 | 20 |
+
+## Five minutes, with 100 edits
+
+Commit 69e498bc, at a fresh seed, with `--seconds 300 --edits 100`. It ran three times, in turn with the 45 s run of 9e182ba7, which lost 18%, 12% and 12% on that machine. The host stole nothing. The drain begins after 100 s.
+
+| | three runs | limit |
+|---|---|---|
+| lost, of 915 million | 0, 0, 0 | 0 |
+| cores | 18.5, 19.7, 17.8 | 13 |
+| an edit, typical, s | 1.40, 1.46, 1.43 | 1.0 |
+| an edit, slowest of 99, s | 2.5, 3.5, 2.7 | 1.0 |
+| the drain: half of the switches out, s | 5.1, 5.0, 5.4 | 1.0 |
+| the drain: 90%, s | 5.7, 6.6, 6.7 | 1.0 |
+| the drain: the last, s | 6.6, 8.4, 7.9 | 1.0 |
+| delay: typical, ms | 33, 33, 33 | 20 |
+| delay: slowest 1%, ms | 78, 110, 78 | 20 |
+
+The next two tables are of the worst run, the second.
+
+| the phases of 68 edits of tables, ms | half | 90% | last |
+|---|---|---|---|
+| read | 107 | 181 | 366 |
+| split | 196 | 340 | 438 |
+| place | 61 | 143 | 810 |
+| drain | 0 | 0 | 41 |
+| reprogram | 1,000 | 1,057 | 1,445 |
+| install | 70 | 93 | 283 |
+| flip | 34 | 69 | 147 |
+
+| in the 100 s from the drain's start | cores computing | cores in the kernel | threads waiting for a core |
+|---|---|---|---|
+| switches' datapaths | 8.7 | 2.4 | 14.8 |
+| endpoints' datapaths | 0.7 | 1.9 | 3.4 |
+| nodes' Python | 1.9 | 0.5 | 4.6 |
+| the loader | 0.1 | 0.0 | 0.1 |
+| controllers, the leader and the store | 1.0 | 0.3 | 0.8 |
+| generator and checker | 1.1 | 1.2 | 0.4 |
+
+Nothing waited for a disk. Most of the leader's workers are not in the table.
+
+**Why the last were last.** In each run the slowest edit was one of numbers 33 to 35, which arrive as the drain begins. They took 1.2 to 1.6 s to be acknowledged, against about 0.4 s of reading, splitting and placing for a typical edit.
+They probably wait behind the placing of some 40 moves, which was not traced. The drain waits for those moves, which flip six at a time: see [pacing](../decisions/pacing-drains.md).
+
+**What stands in the way now.**
+
+| target | it is | the obstacle |
+|---|---|---|
+| cores | 1.4 to 1.5 times the limit | Switches' datapaths compute on 8 cores, against 5.3 for segments alone. The one copy at each hop takes 2, near the memory's bandwidth. |
+| an edit's p99 of 2 s | 2.5 to 3.5 times the limit | Admission during a drain, and 0.3 to 0.5 s of reading and splitting before any switch can begin. |
+| the drain in 5 s | 7 to 8 times the limit | Each move is a flip, and a flip still holds its tenant's packets in Python. A faster pace was not tried at this load. |
+
+Not measured with this code: `--tangled`, a million flows with full tables, rates above 3 million, one tenant alone, failures at this load, and a run without the right to raise priorities.
