@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 import h2.connection
 import h2.events
+import h2.exceptions
 from h2.settings import SettingCodes
 
 from tasuki.addresses import host_and_port
@@ -68,7 +69,11 @@ class Stream:
             return False
         if not (data := self._socket.recv(_READ_BYTES)):
             raise ConnectionError("the switch closed the connection")
-        for event in self._http.receive_data(data):
+        try:
+            events = self._http.receive_data(data)
+        except h2.exceptions.ProtocolError as error:  # Even for the PING that follows gRPC's GOAWAY.
+            raise ConnectionError(f"the switch broke off the connection: {error}") from error
+        for event in events:
             if isinstance(event, h2.events.DataReceived):
                 self._unread += event.data
                 self._http.acknowledge_received_data(event.flow_controlled_length, _STREAM_ID)
