@@ -1,18 +1,34 @@
-"""Stands for `simple_switch_grpc`: a P4Runtime server whose program runs on the reference interpreter."""
+"""Stands for `simple_switch_grpc`: a P4Runtime server whose program runs on the reference interpreter.
+
+Each switch of a lab is a process. As threads of the test they would all wait for one interpreter lock, and on
+a busy machine answer so late that healthy switches were taken for dead.
+"""
 
 import json
+import os
 import queue
+import socket
+import struct
+import subprocess
+import sys
 import threading
+import traceback
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
+from pathlib import Path
 
 import grpc
 from finsy.proto import p4r, p4r_grpc
 
 from tasuki import p4
 from tasuki.stock.base import CPU_PORT
+from tests.support.waiting import PATIENCE_S
+
+_ROOT = Path(__file__).parents[2]
+_PORT = struct.Struct("!H")
+_MOST_FRAME_BYTES = 1 << 16
 
 
 class ResubmittingInterpreter(p4.Interpreter):
@@ -48,24 +64,23 @@ class ResubmittingInterpreter(p4.Interpreter):
 class InterpretedSwitch(p4r_grpc.P4RuntimeServicer):
     """`transmit` is given a port and a frame. Rows are checked as strictly as P4Runtime says."""
 
-    def __init__(self, address, transmit=lambda port, frame: None):
+    def __init__(self, address, transmit):
         self._transmit, self._lock, self._interpreter = transmit, threading.Lock(), None
         self._inbox, self._to_controller = queue.SimpleQueue(), queue.SimpleQueue()
         self._server = grpc.server(ThreadPoolExecutor(8), options=[("grpc.max_receive_message_length", -1)])
         p4r_grpc.add_P4RuntimeServicer_to_server(self, self._server)
         self._server.add_insecure_port(address)
         self._server.start()
-        threading.Thread(target=self._forward, daemon=True).start()
 
     def stop(self):
-        self._inbox.put(None)
         self._server.stop(0).wait()
 
     def receive(self, port, frame):
         self._inbox.put((port, frame))
 
-    def _forward(self):
-        for port, frame in iter(self._inbox.get, None):
+    def forward_for_ever(self):
+        while True:
+            port, frame = self._inbox.get()
             with self._lock:
                 outcome = self._interpreter and self._interpreter.run(port, frame)
             if outcome and outcome.port == CPU_PORT:
@@ -138,32 +153,78 @@ def _match(field, given):
     return p4.Masked(value, mask)
 
 
+def _run_switch(address, own_path, cables):
+    """`cables` has, by port, the path of the neighbour's datagram socket and the port at that end."""
+    wire, far_ends = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM), dict(cables)
+    Path(own_path).unlink(missing_ok=True)
+    wire.bind(own_path)
+
+    def transmit(port, frame):
+        if port in far_ends:
+            path, far_port = far_ends[port]
+            with suppress(ConnectionError, FileNotFoundError):  # The neighbour is down.
+                wire.sendto(_PORT.pack(far_port) + frame, path)
+
+    def listen():
+        while True:
+            datagram = wire.recv(_MOST_FRAME_BYTES)
+            switch.receive(*_PORT.unpack_from(datagram), datagram[_PORT.size :])
+
+    def stop_when_input_ends():
+        os.read(sys.stdin.fileno(), 1)
+        switch.stop()
+        os._exit(0)
+
+    switch = InterpretedSwitch(address, transmit)
+    for task in (listen, stop_when_input_ends):
+        threading.Thread(target=task, daemon=True).start()
+    print(flush=True)
+    switch.forward_for_ever()
+
+
 class InterpretedLab:
-    """As `tasuki.cluster.stock_lab.Lab`, with every switch in this process."""
+    """As `tasuki.cluster.stock_lab.Lab`, with datagram sockets for cables."""
 
-    def __init__(self, fabric):
+    def __init__(self, fabric, folder):
         self.switches, self._stock = {}, {name: each.stock for name, each in fabric.switches.items()}
+        self._paths = {name: f"{folder}/{each.device_id}.wire" for name, each in self._stock.items()}
 
-    def start(self, name):
-        neighbours = {port: other for other, port in self._stock[name].ports}
+    def start(self, *names):
+        for name in names:
+            own = self._stock[name]
+            cables = [
+                (port, (self._paths[other], dict(self._stock[other].ports)[name]))
+                for other, port in own.ports
+            ]
+            command = [sys.executable, "-m", __name__, json.dumps([own.address, self._paths[name], cables])]
+            self.switches[name] = subprocess.Popen(
+                command, cwd=_ROOT, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+        for name in names:
+            assert self.switches[name].stdout.readline(), f"{name} did not start"
 
-        def transmit(port, frame):
-            if switch := self.switches.get(other := neighbours.get(port)):
-                switch.receive(dict(self._stock[other].ports)[name], frame)
-
-        self.switches[name] = InterpretedSwitch(self._stock[name].address, transmit)
-
-    def stop(self, name):
-        self.switches.pop(name).stop()
+    def stop(self, *names):
+        """The servers shut down in order, unlike the other lab's, which are killed."""
+        stopping = {name: self.switches.pop(name) for name in names}
+        for switch in stopping.values():
+            switch.stdin.close()
+            switch.stdout.close()
+        assert not [name for name, switch in stopping.items() if switch.wait(PATIENCE_S)], "these crashed"
 
 
 @contextmanager
-def interpreted_lab(fabric, _folder):
-    lab = InterpretedLab(fabric)
+def interpreted_lab(fabric, folder):
+    lab = InterpretedLab(fabric, folder)
     try:
-        for name in fabric.switches:
-            lab.start(name)
+        lab.start(*fabric.switches)
         yield lab
     finally:
-        for name in list(lab.switches):
-            lab.stop(name)
+        lab.stop(*lab.switches)
+
+
+if __name__ == "__main__":
+    try:
+        _run_switch(*json.loads(sys.argv[1]))
+    except Exception:
+        traceback.print_exc()
+        os._exit(1)  # An ordinary exit would wait for the stream's thread.
