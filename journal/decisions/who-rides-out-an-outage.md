@@ -51,3 +51,8 @@ a flow has no way round both, or a register has a part on each. To load them in 
 - **The random worlds did not notice a host that returns without its entries,** since feeds there outrun the rebinding. `test_riding_out.py` starves the host of feeds.
 
 Other timings brought out two older faults. After a rack's restart, its packets that were still on a slow link were resumed one generation late. And with `copies: 1`, the arbiter of a spare copy was given SRAM that its switch did not have.
+
+## A backup that drops
+
+`--liveness` seed 820030 lost a packet with no fault at all. A detour had a spare copy whose groups had no hop, and the check passed over empty groups, so it took that copy for a way.
+The check now refuses a ride that would bring any entry with an empty group into use. Why the router lays such a backup was not traced.

@@ -55,8 +55,7 @@ def test_setting_many_arrays_does_not_go_through_them_all_for_each():
 async def test_a_switch_answers_one_query_for_counters_in_each_round_of_its_loop():
     order = []
     engine = SimpleNamespace(counters=lambda: order.append("read") or {})
-    tables = SimpleNamespace(segment=lambda _: SimpleNamespace(engine=engine))
-    device = SimpleNamespace(tables=tables, counters_turn=asyncio.Lock())
+    device = SimpleNamespace(counting=lambda _: engine, counters_turn=asyncio.Lock())
     answers = asyncio.gather(*(reads.answer(device, CountersQuery("segment")) for _ in range(8)))
     while not answers.done():
         order.append("round")

@@ -15,3 +15,7 @@ from tests.simulator.liveness import PatientWorld
 )
 def test_every_edit_goes_live_and_every_drain_ends(seed):
     PatientWorld.of(seed).run()
+
+
+def test_no_flow_rides_out_an_outage_on_a_copy_that_has_no_way_on():
+    PatientWorld.of(820030).run()

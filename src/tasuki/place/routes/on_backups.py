@@ -64,6 +64,8 @@ class PacketGraph:
         if not stuck.isdisjoint(self._ingresses):
             return None
         in_use, added = self._in_use(stuck), {}
+        if any(map(self._drops, in_use.keys() - self._usual.keys())):
+            return None
         if in_use != self._usual:
             usual = self._usual_load = self._usual_load or self._load(self._usual)
             growth = ((link, mbps - usual.get(link, 0.0)) for link, mbps in self._load(in_use).items())
@@ -74,6 +76,10 @@ class PacketGraph:
 
     def _entry(self, at: Hop) -> Entry:
         return self._entries[at.node][at.entry]
+
+    def _drops(self, at: Hop) -> bool:
+        """Say whether an entry has a group with no hop, as a spare copy has if no way on was found for it."""
+        return any(not hops for n, hops in self._entry(at).groups.items() if n not in (TO_STANDBY, UNRUN))
 
     def _in_use(self, stuck: Set[Hop]) -> dict[Hop, Groups]:
         """Keep the hops of each group up to the first that has a way, and the entries that those reach."""
