@@ -56,6 +56,7 @@ def step(given: Situation) -> Procedure[State]:
     # A repair may need a switch that is empty, and cannot recall one that is being loaded or is granted.
     has_failures = bool(situation.observed.down or situation.observed.troubled)
     switches.advance(situation, may_take=not has_failures)
+    yield ForSlice()
     forget_what_is_unstuck(situation)
     yield from drain_plan.advance(situation, partial(boarding.riders, situation))
 
