@@ -137,3 +137,22 @@ They probably wait behind the placing of some 40 moves, which was not traced. Th
 | the drain in 5 s | 7 to 8 times the limit | Each move is a flip, and a flip still holds its tenant's packets in Python. A faster pace was not tried at this load. |
 
 Not measured with this code: `--tangled`, a million flows with full tables, rates above 3 million, one tenant alone, failures at this load, and a run without the right to raise priorities.
+
+## The same changes on a quiet fabric
+
+`python -m benchmarks.main_job kestrel --seed 8205 --edits 40 --gap 0.7 --refusals 0 --burst --drain random`, three runs each in turn. This is the project's own `kestrel`, which is harder to split than the one above.
+The host stole about a core in the first run of 9e182ba7. No run lost a packet.
+
+| | 9e182ba7 | dee6af97 | target |
+|---|---|---|---|
+| 60 first deployments, s | 15.1, 10.6, 10.9 | 10.0, 9.6, 10.0 | 6 |
+| an edit of tables, typical, s | 1.72, 1.58, 1.63 | 1.70, 1.61, 1.67 | |
+| the slowest of 23, s | 2.62, 2.71, 2.65 | 2.43, 2.30, 2.38 | 1.3 |
+| generations for each edit | 1.57, 1.45, 1.80 | 1.20, 1.15, 1.15 | |
+| 60 edits at once, s | 9.8, 8.7, 9.4 | 8.6, 8.2, 7.9 | 2.5 |
+| their core-seconds | 235, 206, 213 | 193, 191, 180 | |
+| draining 80 switches, s | 5.1, 3.7, 4.9 | 3.2, 2.7, 2.8 | 2.5 |
+| its core-seconds | 79, 61, 71 | 48, 43, 38 | 25 |
+| worst bytes, at the end | 11, 11, 11 | 11, 11, 11 | |
+
+A burst takes 6 s of all 32 cores, so a free leader alone could not bring it to 2.5 s. Over a third of that is the workers' splitting and placing. The slowest single edits spend 1 s in the split.
