@@ -20,9 +20,10 @@ from tasuki.forwarding import (
     Run,
     Snapshot,
 )
-from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, TURN_BYTES
+from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
 from tasuki.forwarding.machine.waits import PATIENCE_TICKS
 from tasuki.forwarding.packets import PIECE_BYTES, record
+from tasuki.forwarding.room import TURN_BYTES
 from tasuki.forwarding.terms import ReplicaSet
 from tests.support.graphs import COUNT, TENANT_MTU_BYTES, VNI, Graph, alone, square, stateful, stateless
 from tests.support.network import DictCells, Network, Step, datagram, frame

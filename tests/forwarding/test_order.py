@@ -6,8 +6,8 @@ import pytest
 
 from tasuki.forwarding import TICK_S, Deliver, Forward, Ingress, Phase, Resume, Run
 from tasuki.forwarding.entries import Purpose
-from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES
 from tasuki.forwarding.packets import record
+from tasuki.forwarding.room import TURN_BYTES
 from tasuki.forwarding.terms import ReplicaSet
 from tests.forwarding.test_machine import Scene
 from tests.forwarding.test_rebinding import retry

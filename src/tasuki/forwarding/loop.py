@@ -1,15 +1,17 @@
 """The reference packet loop, in Python. The native loop is tested against it."""
 
 import itertools
+import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding.flow_order import RegisterMarks
 from tasuki.forwarding.flows import flow_hash
 from tasuki.forwarding.kept_counts import KeptCounts
+from tasuki.forwarding.lane_holds import HeldPacket, Lane, LaneHolds, lease_end
 from tasuki.forwarding.marks import NO_MARK, Mark, Renumbering
 from tasuki.forwarding.packets import (
     COPIED_BYTES,
@@ -25,6 +27,7 @@ from tasuki.forwarding.packets import (
     MAY_GROW_OUTLET,
     MOST_EXCESS_S,
     MOST_RUN_S,
+    NO_ROUTE_OUTLET,
     NO_TAG,
     RECORD_HEADER,
     RELEASED,
@@ -141,6 +144,7 @@ class PacketLoop:
         self._most_carried_bytes = budget_bytes - TAG_BYTES
         self._rules: dict[int, Rule | None] = {}
         self._ingress: dict[int, IngressRule | None] = {}
+        self._holds = LaneHolds()
         self._sampled: set[int] = set()
         self._stray_room_bytes = 0
         self.outlets: dict[int, tuple[bytearray, bytearray]] = {}
@@ -174,6 +178,36 @@ class PacketLoop:
 
     def set_ingress(self, vni: int, rule: IngressRule | None, /) -> None:
         self._ingress[vni] = rule
+        self._give_up(
+            [each for each in self._holds.packets if each.vni == vni and lease_end(rule, each) is None]
+        )
+
+    def held(self, vni: int, /) -> dict[int, int]:
+        """Counts, by group, the packets of a port that wait for a lease."""
+        return {lane.group: len(packets) for lane, packets in self._holds.packets.items() if lane.vni == vni}
+
+    def release_held(self) -> bool:
+        """Sends on a turn's worth from each hold whose lane has a lease. Says whether more could go."""
+        for lane in list(filter(self._has_a_lease, self._holds.packets)):
+            exit_ = cast(IngressRule, self._ingress[lane.vni]).exits[lane.group]
+            for frame, excess, mark in self._holds.take(lane):
+                self._leave(lane.tag, lane.group, exit_, _Packet(frame, excess, 0, mark))
+        return any(map(self._has_a_lease, self._holds.packets))
+
+    def give_up_held(self, vni: int, /) -> None:
+        """Moves all of a port's packets that wait for a lease to `NO_ROUTE_OUTLET`."""
+        self._give_up([lane for lane in self._holds.packets if lane.vni == vni])
+
+    def _give_up(self, lanes: list[Lane]) -> None:
+        for lane in lanes:
+            for frame, excess, mark in self._holds.take(lane, math.inf):
+                self._append(
+                    lane.tag, lane.group, Exit(NO_ROUTE_OUTLET, lane.tag), _Packet(frame, excess, 0, mark)
+                )
+
+    def _has_a_lease(self, lane: Lane) -> bool:
+        end = lease_end(self._ingress[lane.vni], lane)
+        return end is None or end > self._clock()
 
     def keep_strays(self, room_bytes: int, /) -> None:
         """Puts datagrams of unknown VNIs out from now on, until they have used up this room."""
@@ -200,20 +234,24 @@ class PacketLoop:
             frame = datagram[VXLAN_HEADER_BYTES:]
             if excess == NO_TAG or len(frame) < ETHERNET_HEADER_BYTES or not datagram[0] & VXLAN_HAS_VNI:
                 self._counts[NO_TAG, Event.MALFORMED] += 1
-            elif (rule := self._ingress.get(int.from_bytes(datagram[4:7], "big"))) is None:
+            elif (rule := self._ingress.get(vni := int.from_bytes(datagram[4:7], "big"))) is None:
                 self._stray(_Packet(datagram, excess & EXCESS))
             else:
-                self._counts[rule.tag, Event.ENTERED] += 1
-                if len(frame) > rule.most_bytes:
-                    self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), _Packet(frame, excess & EXCESS))
-                else:
-                    if len(frame) > rule.most_bytes - rule.growth_bytes:
-                        self._append(rule.tag, 0, Exit(MAY_GROW_OUTLET, rule.tag), _Packet(frame, 0))
-                    group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
-                    mark = rule.lanes.next_mark(group) if rule.lanes else NO_MARK
-                    self._leave(
-                        rule.tag, group, rule.exits.get(group), _Packet(frame, excess & EXCESS, 0, mark)
-                    )
+                self._enter(vni, rule, frame, excess & EXCESS)
+
+    def _enter(self, vni: int, rule: IngressRule, frame: bytes, excess: int) -> None:
+        self._counts[rule.tag, Event.ENTERED] += 1
+        if len(frame) > rule.most_bytes:
+            self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), _Packet(frame, excess))
+            return
+        if len(frame) > rule.most_bytes - rule.growth_bytes:
+            self._append(rule.tag, 0, Exit(MAY_GROW_OUTLET, rule.tag), _Packet(frame, 0))
+        group = bisect_right(rule.bounds, flow_hash(frame)) if rule.bounds else 0
+        mark, lane = rule.lanes.next_mark(group) if rule.lanes else NO_MARK, Lane(vni, rule.tag, group)
+        if self._has_a_lease(lane) and lane not in self._holds.packets:
+            self._leave(rule.tag, group, rule.exits.get(group), _Packet(frame, excess, 0, mark))
+        elif not self._holds.put(lane, HeldPacket(frame, excess, mark)):
+            self._counts[rule.tag, Event.NO_PATH] += 1
 
     def enter_frames(self, header: bytes, records: bytes, /) -> None:
         """Takes each record's frame as if it had come from a host, behind this VXLAN header."""

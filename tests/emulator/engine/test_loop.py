@@ -1,7 +1,9 @@
 """The native loop and its datagram calls, against their Python twins."""
 
+import math
 import select
 import socket
+from array import array
 from collections import Counter
 from dataclasses import replace
 from random import Random
@@ -86,7 +88,13 @@ def drive(loop, seed):
     """The same random calls for a given seed, and all that the loop gave back."""
     random, seen, counts = Random(seed), [], Counter()
     runners = [segment.bind(segment.load_bank(Entries())) for segment in (Segment(timeless(seed)),)]
+    leases, lease_ends = Random(-seed), memoryview(array("d", [0] * 3))
     for _ in range(150):
+        lease_ends[leases.randrange(3)] = leases.choice([0, math.inf])
+        if leases.random() < 0.2:
+            seen.append((loop.release_held(), [loop.held(each) for each in VNIS]))
+        if leases.random() < 0.05:
+            loop.give_up_held(leases.choice(VNIS))
         tag, vni, cut = random.choice(TAGS), random.choice(VNIS), random.choice([None, None, None, -3])
         match random.randrange(7):
             case 0:
@@ -110,6 +118,7 @@ def drive(loop, seed):
                     99,
                     seed % 3 * 20,
                     random.choice([None, Lanes.of(2, 7, len(bounds) + 1)]),
+                    lease_ends if seed % 2 else None,
                 )
                 loop.set_ingress(vni, rule if random.random() < 0.9 else None)
             case 2:

@@ -76,6 +76,18 @@ class NativeLoop:
             self._keep_counts(_VNI_KEY | vni, rule.tag)
             if rule.lanes:
                 self._loop.set_lanes(_VNI_KEY | vni, rule.lanes.first, rule.lanes.numbers)
+            if rule.lease_ends:
+                self._loop.set_lease_ends(_VNI_KEY | vni, rule.lease_ends)
+        self._loop.give_up_held(_VNI_KEY | vni, False)
+
+    def held(self, vni: int, /) -> dict[int, int]:
+        return dict(self._loop.held(_VNI_KEY | vni))
+
+    def release_held(self) -> bool:
+        return self._loop.release_held()
+
+    def give_up_held(self, vni: int, /) -> None:
+        self._loop.give_up_held(_VNI_KEY | vni, True)
 
     def keep_strays(self, room_bytes: int, /) -> None:
         self._loop.keep_strays(room_bytes)

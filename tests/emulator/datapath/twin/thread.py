@@ -33,7 +33,7 @@ class PythonDatapath:
         self._woke_at = 0.0
         self._watch_at = math.inf
         self._wake_on = 0
-        self._stopping = False
+        self._stopping = self._is_releasing = False
         # Whoever waits for the lock holds the gate, so the other thread cannot take it twice running.
         self._gate, self._lock = threading.Lock(), threading.Lock()
         # One wakes Python, and the other the thread, whose next deadline Python may have moved.
@@ -88,7 +88,7 @@ class PythonDatapath:
         silences = [link.silence_at for link in self._links.values()]
         batches = [intake.due_at for intake in self._intakes.values()]
         outboxes = [min(link.due_at, link.look_at) for link in self._links.values()]
-        return min([self._watch_at, *silences, *batches, *outboxes])
+        return min([0 if self._is_releasing else self._watch_at, *silences, *batches, *outboxes])
 
     def take_upcalls(self) -> list[tuple[int, int, bytes]]:
         if not self._shared.upcalls:
@@ -111,6 +111,7 @@ class PythonDatapath:
             if intake.due_at <= shared.now:
                 intake.serve()
         self._watch_links()
+        self._is_releasing = shared.loop.release_held()
         shared.read_clock()  # Segments take time, and a neighbour is trusted only if it was heard lately.
         self._empty_outlets()
         for link in self._links.values():

@@ -18,9 +18,7 @@ typedef struct {
 } UpcallHeader;
 
 void read_clock(Datapath *self) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    self->now = now.tv_sec + now.tv_nsec * 1e-9;
+    self->now = self->loop->now_s = monotonic_s();
 }
 
 void upcall(Datapath *self, u32 kind, u32 subject, Frame body) {
@@ -112,6 +110,7 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
             serve_intake(self, intake);
     if (self->now >= Py_MIN(self->watch_at, self->silence_at))
         watch_links(self);
+    loop_release_held(self->loop);
     if (self->loop->outlet_count) {
         self->busy_at = self->now;
         self->shrink_at = fmin(self->shrink_at, self->now + SHRINK_EVERY_S);
@@ -130,7 +129,7 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
 }
 
 static void set_timer(Datapath *self) {
-    double at = self->stopping ? self->now : Py_MIN(self->watch_at, self->silence_at);
+    double at = self->stopping || loop_may_release_held(self->loop) ? self->now : Py_MIN(self->watch_at, self->silence_at);
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->due_at)
             at = Py_MIN(at, intake->due_at);

@@ -1,92 +1,14 @@
-/* The twin of tasuki.forwarding.loop.PacketLoop, which is the one to read first. */
-#include "markers.h"
+/* Takes packets from links through their rules. With outlets.c and ingress.c, this is the twin of
+ * tasuki.forwarding.loop.PacketLoop, which is the one to read first. */
+#include "outlets.h"
 #include "cells.h"
 
-enum { NO_OUTLET = -1, ETHERNET_HEADER_BYTES = 14, RELEASED = 0 };
-enum { STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
+enum { RELEASED = 0 };
 enum { SAMPLE_ARRIVAL = EXCESS - 1, SAMPLE_DROP = EXCESS - 2 };
 static const double MOST_EXCESS_S = 0.1, BURST_S = 1, MOST_SAVED_S = 600;
 static const double MOST_RUN_S = 0.025, RUN_S_PER_BYTE = 16e-9, LONGEST_TURN_S = 0.1;
 /* A run that seems to have taken longer may have lost its core on the way. */
 static const double SURELY_RUN_S = 0.0005;
-
-static inline Exit *find_exit(Rule *rule, i64 group) {
-    for (size_t i = 0; i < rule->exit_count; i++)
-        if (rule->exits[i].group == group)
-            return &rule->exits[i];
-    return NULL;
-}
-
-static Outlet *open_outlet(Loop *self, Exit *exit) {
-    size_t place = 0;
-    while (place < self->outlet_count && self->outlets[place].number != exit->outlet)
-        place++;
-    if (place == self->outlet_room) {
-        self->outlets = resized(self->outlets, ++self->outlet_room * sizeof(Outlet));
-        self->outlets[place] = (Outlet){0};
-    }
-    Outlet *outlet = &self->outlets[exit->place = place];
-    if (place < self->outlet_count)
-        return outlet;
-    Buffer room = self->lend_room ? self->lend_room(self->datapath, exit->outlet) : (Buffer){0};
-    if (room.is_lent)
-        outlet->set_aside = outlet->records, outlet->records = room;
-    outlet->number = exit->outlet;
-    self->outlet_count++;
-    return outlet;
-}
-
-void loop_clear_outlet(Loop *self, Outlet *outlet) {
-    empty_outlet(outlet);
-    Outlet cleared = *outlet;
-    *outlet = self->outlets[--self->outlet_count];
-    self->outlets[self->outlet_count] = cleared;
-}
-
-void loop_shrink(Loop *self) {
-    for (size_t place = self->outlet_count; place < self->outlet_room; place++) {
-        release(&self->outlets[place].records);
-        release(&self->outlets[place].origins);
-    }
-    release(&self->marked);
-}
-
-/* An origin stays in registers until it is stored, field by field. Passed or copied whole through the stack, it
- * doubled the time of a hop. */
-static inline Py_ALWAYS_INLINE void store_origin(Origin *kept, Origin origin) {
-    kept->group = origin.group, kept->tag = origin.tag, kept->revision = origin.revision;
-    kept->mark.lane = origin.mark.lane, kept->mark.number = origin.mark.number;
-}
-
-static inline Py_ALWAYS_INLINE void add_packet(Outlet *outlet, u32 tag, Frame packet, Origin origin) {
-    store_origin((Origin *)reserve(&outlet->origins, sizeof origin), origin);
-    outlet->origins.used += sizeof origin;
-    if (tag & EXCESS)
-        outlet->excess_bytes += RECORD_HEADER_BYTES + packet.length;
-    append_record(&outlet->records, tag, packet);
-}
-
-static inline Outlet *outlet_of(Loop *self, Exit *exit) {
-    size_t place = exit->place;
-    bool is_open = place < self->outlet_count && self->outlets[place].number == exit->outlet;
-    return is_open ? &self->outlets[place] : open_outlet(self, exit);
-}
-
-static inline Py_ALWAYS_INLINE void put_out(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
-    Origin origin = {exit->group, rule->tag, label.revision, label.mark};
-    add_packet(outlet_of(self, exit), exit->tag | label.excess, packet, origin);
-}
-
-static inline Py_ALWAYS_INLINE void leave(Loop *self, Rule *rule, Exit *exit, Frame packet, Label label) {
-    if (!exit || exit->outlet == NO_OUTLET)
-        count(self, rule, NO_PATH);
-    else if ((i64)packet.length > Py_MIN(exit->most_bytes, LARGEST_PACKET_BYTES))
-        count(self, rule, TOO_BIG);
-    else {
-        exit->departures++;
-        put_out(self, rule, exit, packet, label);
-    }
-}
 
 static void sample(Loop *self, Rule *rule, i64 kind, Frame frame) {
     frame.length = kind == SAMPLE_DROP ? 0 : Py_MIN(frame.length, LARGEST_PACKET_BYTES);
@@ -143,12 +65,6 @@ static double cpu_clock(void) {
     return now.tv_sec + now.tv_nsec * 1e-9;
 }
 
-static double wall_clock(void) {
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    return now.tv_sec + now.tv_nsec * 1e-9;
-}
-
 void loop_begin_turn(Loop *self) {
     self->turn += !self->has_deferred;
     self->spell += !self->has_deferred && !self->is_behind;
@@ -166,12 +82,12 @@ static inline bool is_out_of_time(Loop *self, Machine *machine, i64 link) {
 static double start_timing(Gathered *gathered) {
     if (!gathered->cpu_s)
         gathered->cpu_s = cpu_clock();
-    return wall_clock();
+    return monotonic_s();
 }
 
 /* Returns how long the run took. */
 static double charge_time(Loop *self, Gathered *gathered, Rule *rule, double started_at, size_t bytes) {
-    double run_s = wall_clock() - started_at;
+    double run_s = monotonic_s() - started_at;
     if (run_s > SURELY_RUN_S) {
         double before_s = gathered->cpu_s;
         gathered->cpu_s = cpu_clock();
@@ -185,13 +101,6 @@ static double charge_time(Loop *self, Gathered *gathered, Rule *rule, double sta
     if (rule->may_defer)
         rule->counts[RUN_US] += run_s * 1e6 + 0.5;
     return run_s;
-}
-
-static bool is_among(Buffer numbers, i64 wanted) {
-    FOR_EACH(i64, number, numbers)
-        if (*number == wanted)
-            return true;
-    return false;
 }
 
 static void note_run(Loop *self, Rule *rule) {
@@ -469,120 +378,4 @@ void loop_process(Loop *self, i64 link, Frame records) {
         run(self, gathered, batch.now_us);
     if (batch.reader.at < batch.reader.end)
         count(self, &self->untagged, MALFORMED);
-}
-
-void loop_enter(Loop *self, Frame datagram, u16 excess) {
-    Frame frame = from(datagram, VXLAN_HEADER_BYTES);
-    bool is_vxlan = frame.length >= ETHERNET_HEADER_BYTES && datagram.bytes[0] & VXLAN_HAS_VNI;
-    Rule *rule = is_vxlan ? *find_rule(self, VNI_KEY | vni_of(datagram)) : NULL;
-    if (!rule && is_vxlan && self->stray_room_bytes > 0) {
-        self->stray_room_bytes -= datagram.length + STRAY_OVERHEAD_BYTES;
-        add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), excess, datagram, (Origin){0});
-        return;
-    }
-    if (!rule) {
-        count(self, &self->untagged, is_vxlan ? UNKNOWN_VNI : MALFORMED);
-        return;
-    }
-    count(self, rule, ENTERED);
-    if ((i64)frame.length > rule->too_big.most_bytes) {
-        put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
-        return;
-    }
-    if ((i64)frame.length > rule->large_bytes)
-        put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, (Label){0});
-    size_t group = 0;
-    for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
-        if (rule->numbers[group] > hash)
-            break;
-    Label label = {.excess = excess};
-    if (group < rule->lane_numbers.len / sizeof(u64)) {
-        u64 *next = (u64 *)rule->lane_numbers.buf + group;
-        label.mark = (Mark){rule->first_lane | group << GROUP_SHIFT, *next};
-        *next = following(label.mark).number;
-    }
-    leave(self, rule, find_exit(rule, group), frame, label);
-}
-
-/* Gates */
-
-Outlet *loop_find_outlet(Loop *self, i64 number) {
-    for (size_t place = 0; place < self->outlet_count; place++)
-        if (self->outlets[place].number == number)
-            return &self->outlets[place];
-    return NULL;
-}
-
-void loop_put_back(Loop *self, i64 outlet, Frame records, Frame origins) {
-    const Origin *origin = (const Origin *)origins.bytes, *end = origin + origins.length / sizeof(Origin);
-    Frame packet;
-    for (u16 tag; origin < end && next_record(&records, &tag, &packet); origin++)
-        add_packet(open_outlet(self, &(Exit){.outlet = outlet}), tag, packet, *origin);
-}
-
-/* Python gets a packet that does not fit its link, or whose entry holds its packets and so shows no exits. */
-void loop_let_out(Loop *self, Frame records, const Origin *origin) {
-    Frame packet;
-    for (u16 tag; next_record(&records, &tag, &packet); origin++) {
-        Rule *rule = *find_rule(self, origin->tag);
-        Exit *gate = rule ? find_exit(rule, origin->group) : NULL;
-        bool has_exit = gate && gate->outlet >= GATE_OUTLETS && gate + 1 < rule->exits + rule->exit_count;
-        if (has_exit && (i64)packet.length <= gate[1].most_bytes) {
-            mark_counted(self, rule);
-            leave(self, rule, gate + 1, packet, (Label){tag & EXCESS, origin->revision, origin->mark});
-        } else
-            add_packet(open_outlet(self, &(Exit){.outlet = NO_ROUTE_OUTLET}), tag, packet, *origin);
-    }
-}
-
-/* Failing over */
-
-static Rule *rule_with_tag(Loop *self, i64 tag) {
-    Rule *found = *find_rule(self, tag);
-    for (size_t i = 0; i < BUCKET_COUNT && !found; i++)
-        for (found = self->buckets[i]; found && found->tag != tag;)
-            found = found->next;
-    return found;
-}
-
-/* Sends a packet to the first live exit of its group. False if there is none. */
-static bool take_backup(Loop *self, Buffer dead, i64 outlet, Origin origin, Frame packet, u16 excess) {
-    Rule *rule = rule_with_tag(self, origin.tag);
-    Exit *taken = NULL;
-    for (size_t i = 0; rule && i < rule->exit_count; i++) {
-        Exit *exit = &rule->exits[i];
-        if (exit->group != origin.group)
-            continue;
-        if (exit->outlet == outlet)
-            taken = exit;
-        else if (taken && !is_among(dead, exit->outlet)) {
-            mark_counted(self, rule);
-            taken->departures--;
-            leave(self, rule, exit, packet, (Label){excess, origin.revision, origin.mark});
-            return true;
-        }
-    }
-    return false;
-}
-
-static void fail_over(Loop *self, Outlet *outlet, Buffer dead) {
-    Outlet failed = *outlet;
-    outlet->records = outlet->origins = (Buffer){0};
-    loop_clear_outlet(self, outlet);
-    Frame rest = contents(failed.records), packet;
-    Origin *origin = (Origin *)failed.origins.bytes;
-    for (u16 tag; next_record(&rest, &tag, &packet); origin++)
-        if (!take_backup(self, dead, failed.number, *origin, packet, tag & EXCESS))
-            add_packet(open_outlet(self, &(Exit){.outlet = failed.number}), tag, packet, *origin);
-    release(&failed.records);
-    release(&failed.origins);
-}
-
-void loop_fail_over(Loop *self, Buffer dead) {
-    FOR_EACH(i64, number, dead)
-        for (size_t place = 0; place < self->outlet_count; place++)
-            if (self->outlets[place].number == *number) {
-                fail_over(self, &self->outlets[place], dead);
-                break;
-            }
 }

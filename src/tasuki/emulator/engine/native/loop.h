@@ -11,7 +11,7 @@ enum {
 enum { DELIVERING = EVENT_COUNT, DELIVERED, ROW_WORDS };
 enum { SAMPLES_OUTLET = 1 << 20, DEFERRED_OUTLET, GROWN_OUTLET, MAY_GROW_OUTLET, COPIED_BYTES = 256 << 10 };
 enum { NO_ROUTE_OUTLET = SAMPLES_OUTLET + 5, GATE_OUTLETS = 2 * SAMPLES_OUTLET, NO_TAG = -1 };
-enum { VNI_KEY = 1 << 24, MOST_MARK_TABLES = 1 << 20 };
+enum { LINK_OUTLETS = EXCESS - 1, VNI_KEY = 1 << 24, MOST_MARK_TABLES = 1 << 20 };
 enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PORT = 511 };
 
 /* ../loop.py packs these as 64-bit words, each group's backups behind its first exit. `place` is where the
@@ -37,6 +37,7 @@ typedef struct Rule {
     /* A VNI's first lane, or 0, and the next number of each. */
     u64 first_lane;
     Py_buffer lane_numbers;
+    Py_buffer lease_ends; /* for a VNI with leases, a double for each group */
 } Rule;
 
 /* Packets that wait to leave. `excess_bytes` is how much of `records` is beyond its demand. */
@@ -46,6 +47,13 @@ typedef struct {
     Buffer records, origins;
     Buffer set_aside; /* what `records` was before a link's ring lent it room */
 } Outlet;
+
+/* The packets of one lane that wait for its lease. It is never empty. The first bytes of each buffer have been released. */
+typedef struct {
+    i64 key, tag, group;
+    Outlet packets;
+    size_t released_bytes, released_origin_bytes;
+} LaneHold;
 
 /* What the next packet with some tag has, unless a marker goes ahead of it. */
 typedef struct {
@@ -76,6 +84,8 @@ typedef struct {
     /* Returns room in which a link's next packets need no further copy, or none. It is NULL without a datapath. */
     Buffer (*lend_room)(void *datapath, i64 link);
     void *datapath;
+    double now_s; /* Leases are judged by this. Whoever brings packets from hosts, or releases any, sets it. */
+    Buffer holds; /* each `LaneHold` */
     Buffer ran; /* the numbers of the holders whose segments have run */
     Rule *counted, untagged, *buckets[BUCKET_COUNT];
     /* The first `outlet_count` have packets. The others keep their buffers for the next to be used. */
@@ -88,6 +98,15 @@ typedef struct {
 void loop_process(Loop *, i64 link, Frame records);
 void loop_begin_turn(Loop *);
 void loop_enter(Loop *, Frame datagram, u16 excess);
+
+/* Whether packets of a VNI's group wait for its lease. */
+bool loop_has_held(Loop *, Rule *, size_t group);
+/* Sends on a turn's worth from each hold whose lane has a lease. */
+void loop_release_held(Loop *);
+bool loop_may_release_held(Loop *);
+/* Moves a VNI's held packets to NO_ROUTE_OUTLET: all, or those that its present rule would not have held. */
+void loop_give_up_held(Loop *, i64 key, bool is_all);
+void loop_free_holds(Loop *);
 
 /* Returns what to send on a link for these records, which must then be sent. It lasts until the next call. */
 Frame loop_with_markers(Loop *, i64 link, Frame records, Frame origins);
@@ -118,6 +137,20 @@ static inline void empty_outlet(Outlet *outlet) {
         outlet->set_aside = (Buffer){0};
     }
     outlet->records.used = outlet->origins.used = outlet->excess_bytes = 0;
+}
+
+static inline double monotonic_s(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+static inline Frame held_records(LaneHold *hold) {
+    return from(contents(hold->packets.records), hold->released_bytes);
+}
+
+static inline Frame held_origins(LaneHold *hold) {
+    return from(contents(hold->packets.origins), hold->released_origin_bytes);
 }
 
 static inline Rule **find_rule(Loop *self, i64 key) {

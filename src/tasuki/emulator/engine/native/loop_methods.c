@@ -23,6 +23,7 @@ static PyObject *enter(Loop *self, PyObject *source) {
     if (!loop_is_ours(self) || PyObject_GetBuffer(source, &records, PyBUF_SIMPLE) < 0)
         return NULL;
     Frame rest = {records.buf, records.len}, datagram;
+    self->now_s = monotonic_s();
     for (u16 tag; next_record(&rest, &tag, &datagram);)
         loop_enter(self, datagram, tag & EXCESS);
     if (rest.length)
@@ -37,6 +38,7 @@ static PyObject *enter_frames(Loop *self, PyObject *arguments) {
         !PyArg_ParseTuple(arguments, "y#y#", &header.bytes, &header.length, &rest.bytes, &rest.length))
         return NULL;
     Buffer datagram = {0};
+    self->now_s = monotonic_s();
     for (u16 tag; next_record(&rest, &tag, &frame); datagram.used = 0) {
         append(&datagram, header.bytes, header.length);
         append(&datagram, frame.bytes, frame.length);
@@ -135,6 +137,7 @@ static void drop_rule(Rule **place) {
     Py_XDECREF(rule->machine);
     PyBuffer_Release(&rule->kept);
     PyBuffer_Release(&rule->lane_numbers);
+    PyBuffer_Release(&rule->lease_ends);
     PyMem_Free(rule->tables);
     PyMem_Free(rule);
 }
@@ -227,6 +230,45 @@ static PyObject *set_lanes(Loop *self, PyObject *arguments) {
     return PyObject_GetBuffer(numbers, &rule->lane_numbers, PyBUF_WRITABLE) < 0 ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *set_lease_ends(Loop *self, PyObject *arguments) {
+    i64 key;
+    PyObject *ends;
+    Rule *rule;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "LO", &key, &ends) || !(rule = rule_to_change(self, key)))
+        return NULL;
+    PyBuffer_Release(&rule->lease_ends);
+    rule->lease_ends = (Py_buffer){0};
+    return PyObject_GetBuffer(ends, &rule->lease_ends, PyBUF_WRITABLE) < 0 ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *held(Loop *self, PyObject *arguments) {
+    i64 key;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &key))
+        return NULL;
+    PyObject *groups = PyList_New(0);
+    FOR_EACH(LaneHold, hold, self->holds)
+        if (hold->key == key)
+            add_to(&groups, Py_BuildValue("Lk", hold->group, held_origins(hold).length / sizeof(Origin)));
+    return groups;
+}
+
+static PyObject *release_held(Loop *self, PyObject *Py_UNUSED(nothing)) {
+    if (!loop_is_ours(self))
+        return NULL;
+    self->now_s = monotonic_s();
+    loop_release_held(self);
+    return PyBool_FromLong(loop_may_release_held(self));
+}
+
+static PyObject *give_up_held(Loop *self, PyObject *arguments) {
+    i64 key;
+    int is_all;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "Lp", &key, &is_all))
+        return NULL;
+    loop_give_up_held(self, key, is_all);
+    Py_RETURN_NONE;
+}
+
 static PyObject *keep_counts(Loop *self, PyObject *arguments) {
     i64 key;
     PyObject *words;
@@ -305,6 +347,7 @@ static void loop_dealloc(Loop *self) {
         forget_markers(markers_of(self, link));
     FOR_EACH(MarkTable, table, self->mark_tables)
         forget_marks(self->mark_tables, table);
+    loop_free_holds(self);
     PyBuffer_Release(&self->untagged.kept);
     release(&self->mark_tables);
     release(&self->markers);
@@ -327,6 +370,10 @@ PyTypeObject LoopType = {
         {"remove", (PyCFunction)loop_remove, METH_O, NULL},
         {"set_ordering", (PyCFunction)set_ordering, METH_VARARGS, NULL},
         {"set_lanes", (PyCFunction)set_lanes, METH_VARARGS, NULL},
+        {"set_lease_ends", (PyCFunction)set_lease_ends, METH_VARARGS, NULL},
+        {"held", (PyCFunction)held, METH_VARARGS, NULL},
+        {"release_held", (PyCFunction)release_held, METH_NOARGS, NULL},
+        {"give_up_held", (PyCFunction)give_up_held, METH_VARARGS, NULL},
         {"keep_counts", (PyCFunction)keep_counts, METH_VARARGS, NULL},
         {"marks", (PyCFunction)loop_marks, METH_VARARGS, NULL},
         {"merge_marks", (PyCFunction)loop_merge_marks, METH_VARARGS, NULL},

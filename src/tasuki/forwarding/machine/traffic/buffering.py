@@ -13,23 +13,10 @@ from typing import NamedTuple
 
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.vertex import Vertex
+from tasuki.forwarding.room import MOST_BUFFERED_BYTES, TURN_BYTES, has_room
 
-MOST_BUFFERED_BYTES = 128 << 20
-TURN_BYTES = 2 << 20
-"""How much is moved at once. A node that ran a long hold in one go would fall silent, and be fenced."""
 STALE_AFTER_S = 14.0
 """Younger packets can still arrive within the 20 s that buffering may last under a leader."""
-_TAKEN_FOR_EACH_FREE_BYTE = 4
-
-
-def has_room(size_bytes: int, deployment: str, taken_bytes: Counter[str], most_bytes: int) -> bool:
-    """Says whether a deployment may keep more in shared memory, of which one alone may have `most_bytes`.
-
-    Each deployment may take four times what it leaves free. So one deployment's flood always leaves room for
-    another.
-    """
-    free_bytes = most_bytes + most_bytes // _TAKEN_FOR_EACH_FREE_BYTE - taken_bytes.total() - size_bytes
-    return taken_bytes[deployment] + size_bytes <= _TAKEN_FOR_EACH_FREE_BYTE * free_bytes
 
 
 class NoRoute(NamedTuple):

@@ -7,10 +7,11 @@ from collections.abc import Callable, Mapping
 from tasuki.forwarding.entries import TO_STANDBY, UNRUN
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic.books import Books
-from tasuki.forwarding.machine.traffic.buffering import TURN_BYTES, NoRoute, PacketBuffer, has_room
+from tasuki.forwarding.machine.traffic.buffering import NoRoute, PacketBuffer
 from tasuki.forwarding.machine.traffic.rules import Rules
 from tasuki.forwarding.machine.vertex import Duty, Vertex
 from tasuki.forwarding.packets import LARGEST_PIECE_BYTES, Loop
+from tasuki.forwarding.room import TURN_BYTES, has_room
 
 MOST_HELD_BYTES = 256 << 20
 """For one deployment. See `has_room`."""

@@ -18,7 +18,6 @@ from dataclasses import dataclass
 from itertools import chain
 
 from tasuki.forwarding.kept_counts import KeptCounts
-from tasuki.forwarding.machine.traffic.buffering import MOST_BUFFERED_BYTES
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import (
     RECORD_HEADER,
@@ -27,6 +26,7 @@ from tasuki.forwarding.packets import (
     record,
     split_records,
 )
+from tasuki.forwarding.room import MOST_BUFFERED_BYTES
 
 MOST_STRAY_BYTES = 16 << 20
 """The room for strays on unannounced VNIs.

@@ -1,0 +1,159 @@
+/* Takes packets from hosts, and holds those whose lane has no lease. tasuki.forwarding.lane_holds is the twin. */
+#include "outlets.h"
+
+enum { ETHERNET_HEADER_BYTES = 14, STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
+/* As in tasuki.forwarding.room. */
+enum { MOST_BUFFERED_BYTES = 128 << 20, TAKEN_FOR_EACH_FREE_BYTE = 4, TURN_BYTES = 2 << 20 };
+
+/* Holds */
+
+static LaneHold *find_hold(Loop *self, i64 key, i64 group) {
+    FOR_EACH(LaneHold, hold, self->holds)
+        if (hold->key == key && hold->group == group)
+            return hold;
+    return NULL;
+}
+
+bool loop_has_held(Loop *self, Rule *rule, size_t group) {
+    return find_hold(self, rule->key, group);
+}
+
+static inline bool needs_a_lease(Rule *rule, Exit *exit) {
+    return exit && (u64)exit->outlet < LINK_OUTLETS && (u64)exit->group < rule->lease_ends.len / sizeof(double);
+}
+
+static inline bool has_a_lease(Loop *self, Rule *rule, Exit *exit) {
+    return ((double *)rule->lease_ends.buf)[exit->group] > self->now_s;
+}
+
+static inline bool must_hold(Loop *self, Rule *rule, Exit *exit) {
+    return needs_a_lease(rule, exit) && (!has_a_lease(self, rule, exit) || find_hold(self, rule->key, exit->group));
+}
+
+static bool has_room(Loop *self, i64 key, i64 size_bytes) {
+    i64 free_bytes = MOST_BUFFERED_BYTES + MOST_BUFFERED_BYTES / TAKEN_FOR_EACH_FREE_BYTE - size_bytes;
+    FOR_EACH(LaneHold, hold, self->holds) {
+        free_bytes -= held_records(hold).length;
+        size_bytes += hold->key == key ? held_records(hold).length : 0;
+    }
+    return size_bytes <= TAKEN_FOR_EACH_FREE_BYTE * free_bytes;
+}
+
+static void hold_packet(Loop *self, Rule *rule, Exit *exit, Frame frame, Label label) {
+    if (!has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length))
+        return count(self, rule, NO_PATH);
+    if (!find_hold(self, rule->key, exit->group))
+        append(&self->holds, &(LaneHold){.key = rule->key, .tag = rule->tag, .group = exit->group}, sizeof(LaneHold));
+    Origin origin = {exit->group, rule->tag, 0, label.mark};
+    add_packet(&find_hold(self, rule->key, exit->group)->packets, rule->tag | label.excess, frame, origin);
+}
+
+static void empty_hold(LaneHold *hold) {
+    release(&hold->packets.records);
+    release(&hold->packets.origins);
+}
+
+static void forget_empty_holds(Loop *self) {
+    size_t kept = 0;
+    FOR_EACH(LaneHold, hold, self->holds)
+        if (hold->packets.records.used)
+            ((LaneHold *)self->holds.bytes)[kept++] = *hold;
+    self->holds.used = kept * sizeof(LaneHold);
+}
+
+static void release_one_turn(Loop *self, LaneHold *hold, Rule *rule) {
+    Exit *exit = find_exit(rule, hold->group);
+    Reader reader = reader_of(held_records(hold));
+    const u8 *start = reader.at;
+    const Origin *origin = (const Origin *)held_origins(hold).bytes;
+    Frame packet;
+    mark_counted(self, rule);
+    for (u32 tag; reader.at - start < TURN_BYTES && peek(&reader, &tag, &packet); pass(&reader, packet))
+        leave(self, rule, exit, packet, (Label){tag & EXCESS, 0, origin++->mark});
+    hold->released_bytes = reader.at - hold->packets.records.bytes;
+    hold->released_origin_bytes = (const u8 *)origin - hold->packets.origins.bytes;
+    if (hold->released_bytes < held_records(hold).length)
+        return;
+    discard(&hold->packets.records, hold->released_bytes); /* This moves no more than has been released. */
+    discard(&hold->packets.origins, hold->released_origin_bytes);
+    hold->released_bytes = hold->released_origin_bytes = 0;
+}
+
+/* Returns the rule that keeps a hold's packets, or NULL if they are to be given up. */
+static Rule *keeper_of(Loop *self, LaneHold *hold) {
+    Rule *rule = *find_rule(self, hold->key);
+    return rule && rule->tag == hold->tag && needs_a_lease(rule, find_exit(rule, hold->group)) ? rule : NULL;
+}
+
+static bool may_release(Loop *self, LaneHold *hold) {
+    Rule *rule = keeper_of(self, hold);
+    return rule && has_a_lease(self, rule, find_exit(rule, hold->group));
+}
+
+bool loop_may_release_held(Loop *self) {
+    FOR_EACH(LaneHold, hold, self->holds)
+        if (may_release(self, hold))
+            return true;
+    return false;
+}
+
+void loop_release_held(Loop *self) {
+    FOR_EACH(LaneHold, hold, self->holds)
+        if (may_release(self, hold))
+            release_one_turn(self, hold, keeper_of(self, hold));
+    forget_empty_holds(self);
+}
+
+void loop_give_up_held(Loop *self, i64 key, bool is_all) {
+    FOR_EACH(LaneHold, hold, self->holds)
+        if (hold->key == key && (is_all || !keeper_of(self, hold))) {
+            loop_put_back(self, NO_ROUTE_OUTLET, held_records(hold), held_origins(hold));
+            empty_hold(hold);
+        }
+    forget_empty_holds(self);
+}
+
+void loop_free_holds(Loop *self) {
+    FOR_EACH(LaneHold, hold, self->holds)
+        empty_hold(hold);
+    release(&self->holds);
+}
+
+/* Entering */
+
+void loop_enter(Loop *self, Frame datagram, u16 excess) {
+    Frame frame = from(datagram, VXLAN_HEADER_BYTES);
+    bool is_vxlan = frame.length >= ETHERNET_HEADER_BYTES && datagram.bytes[0] & VXLAN_HAS_VNI;
+    Rule *rule = is_vxlan ? *find_rule(self, VNI_KEY | vni_of(datagram)) : NULL;
+    if (!rule && is_vxlan && self->stray_room_bytes > 0) {
+        self->stray_room_bytes -= datagram.length + STRAY_OVERHEAD_BYTES;
+        add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), excess, datagram, (Origin){0});
+        return;
+    }
+    if (!rule) {
+        count(self, &self->untagged, is_vxlan ? UNKNOWN_VNI : MALFORMED);
+        return;
+    }
+    count(self, rule, ENTERED);
+    if ((i64)frame.length > rule->too_big.most_bytes) {
+        put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
+        return;
+    }
+    if ((i64)frame.length > rule->large_bytes)
+        put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, (Label){0});
+    size_t group = 0;
+    for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
+        if (rule->numbers[group] > hash)
+            break;
+    Label label = {.excess = excess};
+    if (group < rule->lane_numbers.len / sizeof(u64)) {
+        u64 *next = (u64 *)rule->lane_numbers.buf + group;
+        label.mark = (Mark){rule->first_lane | group << GROUP_SHIFT, *next};
+        *next = following(label.mark).number;
+    }
+    Exit *exit = find_exit(rule, group);
+    if (must_hold(self, rule, exit))
+        hold_packet(self, rule, exit, frame, label);
+    else
+        leave(self, rule, exit, frame, label);
+}
