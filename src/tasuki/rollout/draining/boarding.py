@@ -12,7 +12,7 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
 from functools import lru_cache
 
-from tasuki.forwarding.machine.traffic.buffering import MOST_BUFFERED_BYTES
+from tasuki.forwarding.room import MOST_BUFFERED_BYTES
 from tasuki.place import TOLERANCE_MBPS, Chain, Load, OnBackups, PacketGraph, Routing
 from tasuki.place.model import added
 from tasuki.rollout.draining import register_outages
