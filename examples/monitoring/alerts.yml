@@ -1,4 +1,5 @@
-# One group for each promise, and one for the parts. `critical` means that a promise is broken or in danger,
+# One group for each promise, one for the parts, and one for limits that are near.
+# `critical` means that a promise is broken or in danger,
 # and `warning` that it was kept at a price. The fabric's series move to another instance with each new leader, so `instance` is
 # aggregated away before anything is compared over time.
 groups:
@@ -174,6 +175,34 @@ groups:
         annotations:
           summary: "{{ $labels.deployment }} is one failure from an outage, or overloads a link."
           action: "`tasuki status {{ $labels.deployment }}` names the switches. End a maintenance there, or add room."
+      - alert: TasukiCertificateEndsSoon
+        expr: tasuki_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: A certificate of {{ $labels.instance }} ends within 30 days. Its peers will then refuse it.
+          action: Rotate the certificates, as docs/operating/access.md describes.
+
+  - name: limits-that-are-near
+    rules:
+      - alert: TasukiMetadataIsNearBudget
+        expr: >-
+          max by (deployment, tenant) (tasuki_deployment_metadata_bytes / tasuki_deployment_budget_bytes) > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.deployment }} uses over 80% of its budget of bytes. An edit that passes it is refused."
+          action: "`tasuki explain {{ $labels.deployment }}` says which carried values to remove first."
+      - alert: TasukiFabricIsFilling
+        expr: max by (resource) (tasuki_fabric_charged_ratio) > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: Deployments have over 80% of the {{ $labels.resource }} that the fabric can give them.
+          action: "`tasuki capacity` says who has them, and what still fits. Add switches with `tasuki fabric apply`."
+      - alert: TasukiPlacementIsSlow
+        expr: max(max_over_time(tasuki_undecided_version_seconds[5m])) > 15
+        labels: {severity: warning}
+        annotations:
+          summary: A version has waited over 15 s to be acknowledged or refused.
+          action: "`tasuki rollout status NAME` gives an edit's phases. `tasuki capacity` says whether room is short."
       - alert: TasukiLinkIsFull
         expr: max by (from, to) (tasuki_link_reserved_ratio) > 0.9
         for: 10s
@@ -181,9 +210,10 @@ groups:
         annotations:
           summary: Over 90% of the link from {{ $labels.from }} to {{ $labels.to }} is reserved.
           action: Add capacity beside it with `tasuki fabric apply`, or drains and edits there will be refused.
-      - alert: TasukiCertificateEndsSoon
-        expr: tasuki_certificate_expiry_timestamp_seconds - time() < 30 * 86400
-        labels: {severity: critical}
+      - alert: TasukiLinkIsBusy
+        expr: max by (from, to) (tasuki_link_measured_ratio) > 0.8
+        for: 30s
+        labels: {severity: warning}
         annotations:
-          summary: A certificate of {{ $labels.instance }} ends within 30 days. Its peers will then refuse it.
-          action: Rotate the certificates, as docs/operating/access.md describes.
+          summary: The link from {{ $labels.from }} to {{ $labels.to }} carries over 80% of its capacity.
+          action: Compare its loads in `tasuki links`. If less is reserved, raise the `demand` of those who use it.

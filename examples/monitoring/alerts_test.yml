@@ -104,3 +104,26 @@ tests:
             exp_annotations:
               summary: nat has carried no traffic for two minutes.
               action: "`tasuki status nat` says why."
+
+  - name: bytes are judged by each deployment's own budget
+    interval: 1m
+    input_series:
+      - {series: 'tasuki_deployment_metadata_bytes{deployment="fw"}', values: 10 34 46}
+      - {series: 'tasuki_deployment_budget_bytes{deployment="fw"}', values: 48x2}
+      - {series: 'tasuki_deployment_metadata_bytes{deployment="lb"}', values: 10 10 10}
+      - {series: 'tasuki_deployment_budget_bytes{deployment="lb"}', values: 48 48 12}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="TasukiMetadataIsNearBudget"})', eval_time: 1m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TasukiMetadataIsNearBudget"})', eval_time: 2m, exp_samples: [{labels: '{}', value: 2}]}
+
+  - name: a filling fabric, a slow placement that has ended, and a link that nobody has reserved
+    interval: 1m
+    input_series:
+      - {series: 'tasuki_fabric_charged_ratio{resource="sram_blocks"}', values: 0.7 0.7 0.85 0.85}
+      - {series: tasuki_undecided_version_seconds, values: 3 3 22 0}
+      - {series: 'tasuki_link_measured_ratio{from="a", to="b"}', values: 0.1 0.1 0.9 0.9}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"Tasuki(Fabric|Placement|Link).*"})', eval_time: 1m, exp_samples: []}
+      - expr: 'count(ALERTS{alertname=~"Tasuki(Fabric|Placement|Link).*", alertstate="firing"})'
+        eval_time: 3m
+        exp_samples: [{labels: '{}', value: 3}]

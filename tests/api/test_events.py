@@ -119,6 +119,11 @@ def test_a_filter_that_makes_no_sense_is_wrong_usage(tasuki, options):
     assert tasuki(f"events {options}").exit_code == 2
 
 
-@pytest.mark.parametrize("query", ["since_s=nan", "until_s=-1", "severity=dire"])
+@pytest.mark.parametrize("query", ["since_s=nan", "until_s=-1", "severity=dire", "kind=live&kind=dire"])
 def test_the_api_refuses_a_filter_that_makes_no_sense(rig, query):
     assert rig.http().get(f"/v1/events?{query}").status_code == 422
+
+
+def test_a_mistyped_kind_is_an_error_that_names_the_nearest(command):
+    assert "Did you mean packets_lost?" in command("events --kind packet_lost", exits=1)
+    assert "No event matches" in command("events --kind machine_removed")

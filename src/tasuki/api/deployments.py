@@ -54,6 +54,8 @@ class DeploymentRequest(Input):
     copies: int = Field(default=2, ge=1)
     min_copies: int | None = Field(default=None, ge=1)
     """How many copies of each segment a planned operation must leave in service: 1 by default."""
+    max_metadata_bytes: int | None = Field(default=None, ge=1)
+    """A budget of its own, below the fabric's. A version that would add more is refused."""
     max_passes: int | None = Field(default=None, ge=1, le=16)
     """The most passes of one packet through the program.
 
@@ -125,6 +127,8 @@ class Deployment(Document):
     """Why the latest version is not live, once its time has run out. Its rollout still goes on."""
     acknowledged_s: float
     metadata_bytes: int
+    budget_bytes: int | None = None
+    """The fabric's budget, or its own `max_metadata_bytes`. Only releases up to 0.6.0 leave this out."""
     tenant_mtu_bytes: int
     segments: int
     hosts: tuple[str, ...]

@@ -110,12 +110,19 @@ class BrokenLink(Document):
 
 
 class LinkLoad(Document):
-    """What the routes in use reserve in one direction of a link, of its `mbps`."""
+    """The load on one direction of a link, whose capacity is `mbps`."""
 
     a: str
     b: str
     reserved_mbps: float
+    """What the routes in use reserve for their `demand`."""
+    measured_mbps: float = 0.0
+    """What `a` has sent in the last few seconds, to within a tenth."""
     mbps: float
+
+    @property
+    def fullness(self) -> float:
+        return max(self.reserved_mbps, self.measured_mbps) / self.mbps
 
 
 class FabricStatus(Document):

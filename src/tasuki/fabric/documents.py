@@ -108,6 +108,7 @@ class _Service(msgspec.Struct):
     max_passes: Annotated[int, msgspec.Meta(ge=1, le=MOST_PASSES)] | None = None
     min_copies: _Positive | None = None
     stock: bool | None = None
+    max_metadata_bytes: _Positive | None = None
 
 
 _NESTED: Mapping[str, type[msgspec.Struct]] = {
@@ -280,6 +281,7 @@ def read_service(document: Mapping[str, Any]) -> Service:
         read.max_passes,
         min_copies=read.min_copies or 1,
         stock=bool(read.stock),
+        max_metadata_bytes=read.max_metadata_bytes,
     )
 
 
@@ -289,7 +291,7 @@ def dump_service(service: Service) -> dict[str, Any]:
     demand = [_Demand(d.from_port, d.to_port, d.pps, d.packet_bytes, d.fan_out) for d in service.demand]
     cpu_port = service.cpu_port.port if service.cpu_port else None
     min_copies = service.min_copies if service.min_copies > 1 else None
-    optional = cpu_port, service.max_passes, min_copies, service.stock or None
+    optional = cpu_port, service.max_passes, min_copies, service.stock or None, service.max_metadata_bytes
     keys = msgspec.to_builtins(_Service(ports, demand, service.max_hops, service.copies, *optional))
     return {key: value for key, value in keys.items() if value is not None}
 

@@ -50,6 +50,11 @@ class Service:
     min_copies: int = 1
     stock: bool = False
     """Whether it runs on stock switches, where some promises are weaker."""
+    max_metadata_bytes: int | None = None
+
+    def budget_bytes(self, fabric_budget_bytes: int) -> int:
+        """Return the most that may be added to one of its packets, tag included."""
+        return min(fabric_budget_bytes, self.max_metadata_bytes or fabric_budget_bytes)
 
     @property
     def tag_bytes(self) -> int:

@@ -399,3 +399,5 @@ class NodeReport(msgspec.Struct, frozen=True):
     """For at least how long its process had run by then."""
     kept_sram_blocks: int = 0
     """The SRAM that its routes take beside its pipeline, for an arbiter's or a cells-only standby's cells."""
+    link_mbps: Mapping[str, float] = {}
+    """What it has sent to each neighbour in the last few seconds, to within a tenth."""

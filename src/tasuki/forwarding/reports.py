@@ -29,7 +29,7 @@ _MAPPINGS = {
 }
 _NEVER_AWAITED = frozenset(
     {"sequence", "revision", "route_entries", "counts", "once_admitted", "waiting", "clock_s", "uptime_s"}
-    | {"slow_path_packets", "slow_path_turns"}
+    | {"slow_path_packets", "slow_path_turns", "link_mbps"}
 )
 _UNTROUBLED = Progress(Phase.INSTALLED).troubles
 

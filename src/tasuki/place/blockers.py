@@ -125,7 +125,7 @@ def _maximum_flow_mbps(
 def of_segments(site: Site) -> Iterator[Reason]:
     """Yields what rules out this split, even for each segment by itself."""
     chain = site.chain
-    budget = site.network.fabric.metadata_budget_bytes
+    budget = chain.service.budget_bytes(site.network.fabric.metadata_budget_bytes)
     if chain.metadata_bytes > budget:
         message = f"This split adds {chain.metadata_bytes} bytes to a packet, and the budget is {budget}."
         yield Reason(

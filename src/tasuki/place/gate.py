@@ -178,9 +178,9 @@ def _is_lost_with(group: RiskGroup, rack: Endpoint, fabric: Fabric) -> bool:
 
 
 def _budget_faults(fabric: Fabric, chain: Chain) -> Iterator[Reason]:
-    if chain.metadata_bytes > fabric.metadata_budget_bytes:
-        message = f"It adds {chain.metadata_bytes} bytes, and the budget is {fabric.metadata_budget_bytes}."
-        yield Reason("metadata_budget", message, chain.metadata_bytes, fabric.metadata_budget_bytes)
+    if chain.metadata_bytes > (budget_bytes := chain.service.budget_bytes(fabric.metadata_budget_bytes)):
+        message = f"It adds {chain.metadata_bytes} bytes, and the budget is {budget_bytes}."
+        yield Reason("metadata_budget", message, chain.metadata_bytes, budget_bytes)
 
 
 def _copies_by_switch(placed: Placed | None) -> dict[str, dict[str, _Held]]:

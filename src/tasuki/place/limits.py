@@ -144,7 +144,7 @@ class _Choices:
         self._smaller_models = [model for model in others if usual_model.covers(model)]
         self.larger_models = [model for model in reversed(others) if not usual_model.covers(model)]
         most_segments, *self._fewer_segments = _segment_limits(network, service)
-        budget_bytes = network.fabric.metadata_budget_bytes - service.tag_bytes
+        budget_bytes = max(0, service.budget_bytes(network.fabric.metadata_budget_bytes) - service.tag_bytes)
         self._largest_first = sorted([usual_model, *self.larger_models], key=size, reverse=True)
         self._largest = self._largest_first[0]
         every_model, mtu_bytes = tuple(network.census.models), network.fabric.mtu_bytes

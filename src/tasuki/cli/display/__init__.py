@@ -15,6 +15,7 @@ from tasuki.cli.display.deployments import (
 from tasuki.cli.display.fabric import (
     drain_progress,
     endpoints,
+    links,
     maintenance,
     maintenance_plan,
     packets,
@@ -54,6 +55,7 @@ __all__ = [
     "fabric_change",
     "fabric_plan",
     "fabric_refusal",
+    "links",
     "machine_outage",
     "machines",
     "maintenance",

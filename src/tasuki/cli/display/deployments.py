@@ -177,6 +177,7 @@ def deployment(shown: api.Deployment, routes: api.Routes) -> Lines:
         ("out of reach", plain(_reach(shown), "red") if shown.unreachable_ports else None),
         ("waiting for", shown.waiting_for),
         ("adds", f"{shown.metadata_bytes} bytes, so frames may have {shown.tenant_mtu_bytes}"),
+        ("budget", shown.budget_bytes and f"{shown.budget_bytes} bytes"),
         ("runs as", f"{counted(shown.segments, 'segment')}, on {', '.join(shown.hosts)}"),
         ("ports", ", ".join(f"{port.port} at {port.endpoint} (VNI {port.vni})" for port in routes.ports)),
         (

@@ -53,6 +53,22 @@ def switch(shown: api.SwitchDetail) -> Lines:
         yield table((">STAGE", *(HEADINGS[name] for name in shown.stages[0])), rows)
 
 
+def links(found: Sequence[api.LinkLoad]) -> Lines:
+    rows = [
+        (
+            e.a,
+            e.b,
+            f"{e.reserved_mbps:,.2f}",
+            f"{e.measured_mbps:,.2f}",
+            f"{e.mbps:,.0f}",
+            f"{e.fullness:.0%}",
+        )
+        for e in found
+    ]
+    headings = "FROM", "TO", ">RESERVED", ">MEASURED", ">OF MBIT/S", ">FULL"
+    yield table(headings, rows) if rows else "No link carries or reserves anything."
+
+
 def endpoints(found: Sequence[api.Endpoint]) -> Lines:
     rows = ((each.name, state(each.state), each.vxlan, ", ".join(each.switches)) for each in found)
     yield table(("ENDPOINT", "STATE", "VXLAN", "SWITCHES"), rows)

@@ -1,4 +1,4 @@
-"""`switches`, `endpoints`, `drain`, `undrain` and `capture`."""
+"""`switches`, `links`, `endpoints`, `drain`, `undrain` and `capture`."""
 
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -55,6 +55,28 @@ def switches(
 
 @app.command(rich_help_panel=PANEL)
 @remote
+def links(
+    session: "Session",
+    patterns: Patterns = None,
+    limit: Annotated[int, typer.Option(min=1, help="Only the fullest so many.")] = 20,
+) -> None:
+    """List the fullest links, with the load that is reserved and the load that is measured.
+
+    Examples:
+      tasuki links
+      tasuki links 'pod0-*' --limit 100
+    """
+    from tasuki.cli import display
+
+    loads = list(session.client.fabric_status().loads)
+    if patterns:
+        ends = {switch.name for switch in matching(session.client.switches(), patterns)}
+        loads = [each for each in loads if {each.a, each.b} & ends]
+    session.show(sorted(loads, key=lambda each: -each.fullness)[:limit], display.links)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
 def endpoints(session: "Session") -> None:
     """List the endpoints, and where their hosts send VXLAN.
 
@@ -102,9 +124,9 @@ def drain(
     if not (patterns or link):
         raise typer.BadParameter("name some switches, or give --file or --link")
     names = [switch.name for switch in matching(session.client.switches(), patterns)]
-    links = [api.LinkEnds(a=a, b=b) for a, _, b in (each.partition(",") for each in link or ())]
+    ends = [api.LinkEnds(a=a, b=b) for a, _, b in (each.partition(",") for each in link or ())]
     wanted = api.MaintenanceRequest(
-        switches=names, links=links, allow_drops=allow_drops or off, keep_registers=not off
+        switches=names, links=ends, allow_drops=allow_drops or off, keep_registers=not off
     )
     if not name:
         name = file.stem if file else [*names, *(link or ())][0]

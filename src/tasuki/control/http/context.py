@@ -35,6 +35,8 @@ class ServerContext:
         )
         self.sign_in_codes = SignInCodes()
         self.polls = Polls()
+        self.undecided_since_s: list[float] = []
+        """When each version arrived that is neither acknowledged nor refused."""
         self.queues = TenantQueues()
         self.open_calls = OpenCalls()
         self.machines_heard_s: dict[str, float] = {}

@@ -4,7 +4,7 @@ import heapq
 import math
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import get_args
 
@@ -33,6 +33,7 @@ _DEPLOYMENT_GAUGES: dict[str, tuple[str, Callable[[api.Deployment], float]]] = {
     "degraded": ("Whether its health is `degraded`.", lambda d: d.health == "degraded"),
     "down": ("Whether its health is `down`.", lambda d: d.health == "down"),
     "metadata_bytes": ("The most that is added to a packet, tag included.", lambda d: d.metadata_bytes),
+    "budget_bytes": ("The fabric's budget, or its own if that is lower.", lambda d: d.budget_bytes or 0),
     "segments": ("The parts into which the program is split.", lambda d: d.segments),
     "lost_copies": ("Copies that a failure has taken.", lambda d: d.lost_copies),
     "counts_age_seconds": (
@@ -249,15 +250,24 @@ def of_slow_paths(reports: Collection[NodeReport]) -> Iterator[Metric]:
 
 
 def of_links(loads: Sequence[api.LinkLoad]) -> Iterator[Metric]:
-    """Build the metric of link use.
+    """Build the metrics of link use.
 
     Only the fullest links have a series, since a large fabric has tens of thousands.
     """
-    meaning = f"Reserved over capacity, on the {_FULLEST_LINKS} fullest links."
-    metric = GaugeMetricFamily("tasuki_link_reserved_ratio", meaning, labels=("from", "to"))
-    for load in heapq.nlargest(_FULLEST_LINKS, loads, key=lambda each: each.reserved_mbps / each.mbps):
-        metric.add_metric((load.a, load.b), load.reserved_mbps / load.mbps)
-    yield metric
+    for kind in ("reserved", "measured"):
+        meaning = f"The {kind} load over capacity, on the {_FULLEST_LINKS} links where that is highest."
+        metric = GaugeMetricFamily(f"tasuki_link_{kind}_ratio", meaning, labels=("from", "to"))
+        ratios = ((getattr(each, f"{kind}_mbps") / each.mbps, each.a, each.b) for each in loads)
+        for ratio, *ends in heapq.nlargest(_FULLEST_LINKS, ratios):
+            metric.add_metric(ends, ratio)
+        yield metric
+
+
+def of_admission(charged_shares: Mapping[api.Resource, float], undecided_s: float) -> Iterator[Metric]:
+    meaning = "What deployments are charged, over the fabric's room less its reserve."
+    yield _gauges("tasuki_fabric_charged_ratio", meaning, "resource", charged_shares.items())
+    meaning = "For how long the oldest version has been neither acknowledged nor refused, or 0."
+    yield GaugeMetricFamily("tasuki_undecided_version_seconds", meaning, undecided_s)
 
 
 def _gauges(name: str, meaning: str, label: str, values: Iterable[tuple[str, float]]) -> Metric:

@@ -14,6 +14,7 @@ from tasuki.control.views.deployments import (
 )
 from tasuki.control.views.explanation import explanation
 from tasuki.control.views.fabric import (
+    charged_shares,
     endpoint,
     fabric,
     fabric_status,
@@ -33,6 +34,7 @@ __all__ = [
     "Counts",
     "EventFilter",
     "PacketCounts",
+    "charged_shares",
     "deployment",
     "drift",
     "drops",

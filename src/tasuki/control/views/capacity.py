@@ -7,13 +7,13 @@ from functools import cached_property
 from typing import Literal, TypeVar
 
 from tasuki import api
+from tasuki.control.views.fabric import CHARGED_RESOURCES
 from tasuki.fabric import Fabric, StageUse, pack, stage_use, sum_stage_use
 from tasuki.place import Bookings, ChainSegment, Placed, Placement, each_copy, reserve, single_failures
 from tasuki.rollout import Situation
 from tasuki.rollout.operations.status import warnings_of_routes
 from tasuki.rollout.wishes import growth
 
-_RESOURCES: tuple[api.Resource, ...] = ("table_slots", "sram_blocks", "tcam_blocks", "registers")
 _USUAL_COPIES = 2
 
 _Value = TypeVar("_Value")
@@ -53,7 +53,7 @@ class Holdings:
             )
         largest_segment, largest_program = {}, {}
         rows = [self._free(name, self._stages) for name in fabric.switches if name not in self.away]
-        for index, resource in enumerate(_RESOURCES):
+        for index, resource in enumerate(CHARGED_RESOURCES):
             free = sorted([0] * _USUAL_COPIES + [row[index] for row in rows])
             largest_segment[resource] = free[-_USUAL_COPIES]
             largest_program[resource] = min(
@@ -168,7 +168,7 @@ class Holdings:
 
 
 def _by_resource(values: Collection[_Value]) -> dict[api.Resource, _Value]:
-    return dict(zip(_RESOURCES, values, strict=True))
+    return dict(zip(CHARGED_RESOURCES, values, strict=True))
 
 
 def _loses_a_segment(placed: Placed, lost: set[str]) -> bool:

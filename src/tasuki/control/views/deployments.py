@@ -142,6 +142,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         blocked=reasons(blocks_of_a_rollout(situation, shown, awaited)),
         acknowledged_s=state.versions[version_key(shown.id, shown.version)].acknowledged_s,
         metadata_bytes=target.chain.metadata_bytes,
+        budget_bytes=target.chain.service.budget_bytes(situation.fabric.metadata_budget_bytes),
         tenant_mtu_bytes=tenant_mtu_bytes,
         segments=len(target.chain.segments),
         hosts=tuple(hosts_of(situation, shown)),

@@ -16,7 +16,7 @@ def explanation(situation: Situation, release: Release, split: Split) -> api.Exp
     return api.Explanation(
         name=release.chain.name,
         version=release.version,
-        budget_bytes=situation.fabric.metadata_budget_bytes,
+        budget_bytes=release.chain.service.budget_bytes(situation.fabric.metadata_budget_bytes),
         tag_bytes=tag_bytes,
         metadata_bytes=release.chain.metadata_bytes,
         segments=tuple(_segment(situation, release, i, each) for i, each in enumerate(split.segments)),

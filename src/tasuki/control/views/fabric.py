@@ -7,9 +7,14 @@ from tasuki import api
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Fabric, Reason, StageUse, SwitchModel, dump_fabric
 from tasuki.forwarding import NodeReport
+from tasuki.place import reserve
 from tasuki.rollout import AdminState, Situation, State, maintenance_progress
 from tasuki.rollout.routing.stakes import registers_at_stake
+from tasuki.rollout.wishes import growth
 from tasuki.wire.directory import Directory
+
+CHARGED_RESOURCES: tuple[api.Resource, ...] = ("table_slots", "sram_blocks", "tcam_blocks", "registers")
+"""In the order of a `StageUse`."""
 
 _UNHEARD = NodeReport(boot="", sequence=0)
 _EMPTY = StageUse()
@@ -46,12 +51,33 @@ def link_loads(situation: Situation) -> tuple[api.LinkLoad, ...]:
         if (current := situation.state.current(deployment)) and current.release is not None:
             for link, mbps in current.routing.load.items():
                 reserved[link] += mbps
+    measured = {
+        (name, neighbour): mbps
+        for name, report in situation.observed.reports.items()
+        if report.link_mbps and situation.up(name)
+        for neighbour, mbps in report.link_mbps.items()
+    }
     capacity_mbps = situation.fabric.capacity_mbps
     return tuple(
-        api.LinkLoad(a=a, b=b, reserved_mbps=round(mbps, 3), mbps=capacity_mbps[a, b])
-        for (a, b), mbps in reserved.items()
-        if mbps and (a, b) in capacity_mbps
+        api.LinkLoad(
+            a=link[0],
+            b=link[1],
+            reserved_mbps=round(reserved[link], 3),
+            measured_mbps=measured.get(link, 0.0),
+            mbps=capacity_mbps[link],
+        )
+        for link, mbps in (reserved | measured).items()
+        if mbps and link in capacity_mbps
     )
+
+
+def charged_shares(situation: Situation) -> dict[api.Resource, float]:
+    """Return what the deployments are charged, as shares of all that they may have."""
+    charged = reserve.total(
+        growth.charge(situation.state, each) for each in situation.state.deployments.values()
+    )
+    amounts = zip(CHARGED_RESOURCES, charged, *growth.capacity_and_reserve(situation.network), strict=True)
+    return {name: taken / max(1, limit - kept) for name, taken, limit, kept in amounts}
 
 
 def _used(report: NodeReport) -> dict[api.Resource, int]:

@@ -30,6 +30,7 @@ def plan(
     return present.model_copy(
         update={
             "after": _footprint(fabric, chain, placement),
+            "budget_bytes": chain.service.budget_bytes(fabric.metadata_budget_bytes),
             "switches_to_drain": rollout.switches,
             "detoured": tuple(sorted(d.name for d in rollout.detoured if tenant in (None, d.tenant))),
             "moves": tuple(_move(situation, move, tenant) for move in outcome.moves),

@@ -1,13 +1,15 @@
 """The stored events: how severe each is, which a caller asks for, and which repeat one another."""
 
+import difflib
 import math
 from collections.abc import Collection, Hashable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import get_args
 
 from tasuki import api
+from tasuki.errors import InputError
 from tasuki.rollout import Event, State
-from tasuki.rollout.model.state import ROUTINE_EVENTS
+from tasuki.rollout.model.state import ROUTINE_EVENTS, WRITE_EVENT
 from tasuki.rollout.wishes import tenancy
 
 REPEATS_WITHIN_S = 300.0
@@ -25,6 +27,14 @@ _ERRORS = (
 )
 _WARNINGS = ("given_up", "live_where_reachable", "outdated", "recovered", "restarted", "restored", "reverted")
 """`recovered` is among them so that a list of what went wrong also says when it ended."""
+
+_OTHER_KINDS = (
+    *("acknowledged", "flipped", "live", "paused", "resumed", "rearranged", "deleted", WRITE_EVENT),
+    *("maintenance_requested", "maintenance_ended", "move_requested", "move_cancelled", "moved"),
+    *("fabric_requested", "fabric_changed", "upgrade_requested", "upgraded", "restarting", "machine_removed"),
+    *("stopped", "started", "rotated", "tenant_changed", "tenant_removed"),
+)
+KINDS = frozenset({*_ERRORS, *_WARNINGS, *ROUTINE_EVENTS, *_OTHER_KINDS})
 
 _Repeats = list[tuple[int, Event]]
 """Events with their serials, the latest first."""
@@ -56,9 +66,22 @@ class EventFilter:
 
 def events(state: State, tenant: str | None, wanted: EventFilter, *, folded: bool) -> Iterator[api.Event]:
     """Yield the events that the tenant may see and that are wanted, the latest first."""
+    _require_known(state, wanted.kinds)
     found = _found(state, tenant, wanted)
     for repeats in _folded(found) if folded else ([each] for each in found):
         yield _shown(state, repeats)
+
+
+def _require_known(state: State, kinds: Collection[str]) -> None:
+    """An empty answer to a mistyped kind would say that nothing has happened."""
+    for kind in sorted(set(kinds) - KINDS):
+        if all(event.kind != kind for event in state.events.values()):  # Another release may have stored it.
+            nearest = "".join(
+                f" Did you mean {each}?" for each in difflib.get_close_matches(kind[:64], KINDS, 1)
+            )
+            raise InputError(
+                f"No event is of the kind {kind[:64]!r}.{nearest} The kinds are {', '.join(sorted(KINDS))}."
+            )
 
 
 def _found(state: State, tenant: str | None, wanted: EventFilter) -> Iterator[tuple[int, Event]]:

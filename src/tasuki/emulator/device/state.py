@@ -23,6 +23,7 @@ from tasuki.emulator.device.digests import DigestCollector
 from tasuki.emulator.device.heap import shrink_soon
 from tasuki.emulator.device.last_counts import LastingCounts
 from tasuki.emulator.device.left_file import LeftFile
+from tasuki.emulator.device.link_rates import LinkRates
 from tasuki.emulator.device.prepared_banks import PreparedBanks
 from tasuki.emulator.device.replicas import Replicas
 from tasuki.emulator.device.reporter import Reporter
@@ -97,6 +98,7 @@ class Device:
             disk=disk,
         )
         self.replicas = Replicas(self.node)
+        self._link_rates = LinkRates(self.node.sent_bytes, self.reporter.packets_passed)
         self._digests = DigestCollector(self.node)
         self._model = fabric.switches[name].model if name in fabric.switches else None
         self._loader = loader
@@ -225,6 +227,7 @@ class Device:
             waiting=self.node.waiting_packets(),
             slow_path_packets=self.node.slow_path_packets(),
             slow_path_turns=self.node.turns,
+            link_mbps=self._link_rates.measure(time.monotonic()),
             strays=self.node.strays(),
             last_transfer=self.node.last_transfer(),
             registers=self.node.holdings(),
@@ -389,6 +392,7 @@ class Device:
             if pending is not None:
                 pending.cancel()
         self._digests.close()
+        self._link_rates.close()
         self.node.cpu_ports.discard_log()
         self.node.close()
 

@@ -437,6 +437,9 @@ class Node:
     def slow_path_packets(self) -> dict[str, int]:
         return self._machine.slow_path_packets()
 
+    def sent_bytes(self) -> dict[str, int]:
+        return {name: link.sent_bytes() for name, link in self._links.by_neighbour.items()}
+
     def strays(self) -> dict[int, int]:
         return self._machine.strays()
 

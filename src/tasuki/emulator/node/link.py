@@ -88,6 +88,9 @@ class Link:
         """Returns how many bytes of its session are unread, and how many have been read."""
         return self._datapath.backlog(self.number)
 
+    def sent_bytes(self) -> int:
+        return self._datapath.link_state(self.number)[0]
+
     def spare_bytes(self) -> float:
         """Returns the credit that excess may use."""
         return self._datapath.spare_bytes(self.number)

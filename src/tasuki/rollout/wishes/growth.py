@@ -17,7 +17,7 @@ _charge_of = cached_while_alive(reserve.charge_of)
 
 def reserve_faults(situation: Situation, deployment: str, chain: Chain) -> tuple[Reason, ...]:
     """Say why a deployment may not grow to this chain."""
-    capacity, kept = _capacity_and_reserve(situation.network)
+    capacity, kept = capacity_and_reserve(situation.network)
     state, wanted = situation.state, _charge_of(chain)
     known = state.deployments.get(deployment)
     before = charge(state, known) if known else StageUse()
@@ -32,7 +32,7 @@ def room_left(situation: Situation, deployment: str) -> tuple[StageUse, StageUse
     switches = situation.network.census.switches
     if switches < MANY_SWITCHES or 2 * len(wanted_segments(situation.state)) < switches:
         return None
-    capacity, _ = _capacity_and_reserve(situation.network)
+    capacity, _ = capacity_and_reserve(situation.network)
     return StageUse(*map(sub, capacity, _charge_of_others(situation.state, deployment))), capacity
 
 
@@ -55,5 +55,5 @@ def _charges(plan: Plan) -> StageUse:
 
 
 @cached_while_alive
-def _capacity_and_reserve(network: Network) -> tuple[StageUse, StageUse]:
+def capacity_and_reserve(network: Network) -> tuple[StageUse, StageUse]:
     return reserve.capacity_of(network.fabric.switches.values()), reserve.held_back(network.fabric)

@@ -19,6 +19,7 @@ import { clock } from "./lib/format.js";
 import { LATE_MS, patiently } from "./lib/patience.js";
 import { DropsView } from "./views/drops.js";
 import { EntriesView } from "./views/entries.js";
+import { EventsView } from "./views/events.js";
 import { FabricView } from "./views/fabric.js";
 import { MaintenanceView } from "./views/maintenance.js";
 import { ProgramsView } from "./views/programs.js";
@@ -41,6 +42,7 @@ const VIEWS = [
   { name: "refusals", title: "Refusals", View: RefusalsView },
   { name: "entries", title: "Entries", View: EntriesView },
   { name: "maintenance", title: "Maintenance", View: MaintenanceView, operatorOnly: true },
+  { name: "events", title: "Events", View: EventsView },
 ];
 
 const element = (id) => document.getElementById(id);

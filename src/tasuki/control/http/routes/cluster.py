@@ -230,6 +230,7 @@ async def _leaders_metrics(context: RequestContext) -> list[Metric]:
     if context.tenant is None:
         found += _own_metrics(context.server, leads=True)
         found += metrics.of_links(views.link_loads(context.situation))
+        found += metrics.of_admission(views.charged_shares(context.situation), _undecided_s(context))
         found += metrics.of_slow_paths(context.situation.observed.reports.values())
         found += context.leader.timings.collect()
         found += context.leader.churn.collect()
@@ -237,6 +238,11 @@ async def _leaders_metrics(context: RequestContext) -> list[Metric]:
             await get_cluster(context), await list_switches(context), await list_maintenance(context)
         )
     return found
+
+
+def _undecided_s(context: RequestContext) -> float:
+    now_s = context.situation.now_s
+    return now_s - min([now_s, *context.server.undecided_since_s])
 
 
 def _own_metrics(server: ServerContext, *, leads: bool) -> list[Metric]:

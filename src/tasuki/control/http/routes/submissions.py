@@ -370,7 +370,11 @@ async def submit_version(
         amends=amends,
         accepts_loss=wanted.accepts_loss or amends,
     )
-    outcome = (await submit(context.leader, wanted, document, of=of)).outcome
+    context.server.undecided_since_s.append(context.arrived_s)
+    try:
+        outcome = (await submit(context.leader, wanted, document, of=of)).outcome
+    finally:
+        context.server.undecided_since_s.remove(context.arrived_s)
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         refusal = api.Refusal(at_s=time.time(), deployment=wanted.name, author=caller.name, reasons=reasons)

@@ -65,6 +65,13 @@ export const heading = (title, ...beside) => h("div.heading", h("h1", title), be
 
 export const field = (label, attributes) => h("label", label, h("input", attributes));
 
+export const option = (value, title) => h("option", { value }, title);
+
+/** Setting the same value again would close a list that the reader has open. */
+export function setChoice(select, value) {
+  if (select.value !== value) select.value = value;
+}
+
 export const empty = (title, ...advice) => h("div.empty", h("h2", title), h("p", advice));
 
 export const deploymentLink = (name) =>

@@ -145,8 +145,8 @@ export class FabricMap {
 
   /** A link is as heavy as the fuller of its two directions. Where links are not drawn, only full ones show. */
   #loads(loads) {
-    const level = ({ reserved_mbps, mbps }) =>
-      LOAD_LEVELS.findLastIndex((least) => reserved_mbps / mbps >= least);
+    const level = ({ reserved_mbps, measured_mbps, mbps }) =>
+      LOAD_LEVELS.findLastIndex((least) => Math.max(reserved_mbps, measured_mbps) / mbps >= least);
     const shown = loads.filter((load) => this.showsLinks || level(load) > 1);
     return [...groupBy(shown, level)]
       .sort(([a], [b]) => a - b)

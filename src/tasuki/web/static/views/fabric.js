@@ -4,7 +4,16 @@ import { choose } from "../lib/address.js";
 import { find, get } from "../lib/api.js";
 import { h, patch, svg } from "../lib/dom.js";
 import { RESOURCES, groupBy, number, words } from "../lib/format.js";
-import { badge, empty, eventList, noDeployments, noSuchDeployment, section } from "../lib/parts.js";
+import {
+  badge,
+  empty,
+  eventList,
+  noDeployments,
+  noSuchDeployment,
+  option,
+  section,
+  setChoice,
+} from "../lib/parts.js";
 import { FabricMap, LOAD_LEVELS, MARKS } from "../map/map.js";
 import { nodePanel, overviewPanel, pairOf, routesPanel, useTable } from "../map/panel.js";
 import { stressLayout } from "../map/stress.js";
@@ -206,13 +215,6 @@ export class FabricView {
   }
 }
 
-const option = (value, title) => h("option", { value }, title);
-
-/** Setting the same value again would close a list that the reader has open. */
-function setChoice(select, value) {
-  if (select.value !== value) select.value = value;
-}
-
 async function loadRoutes(deployment) {
   const routes = await find(["deployments", deployment.name, "routes"]);
   const { version, detoured } = routes ?? {};
@@ -250,7 +252,7 @@ function legend(states, { broken_links, drained_links }, { withStates, withRoute
       !withRoutes &&
       h(
         "span",
-        "link reserved",
+        "link reserved or used",
         LOAD_LEVELS.map((least, level) => [line(`load.load-${level}`), `over ${100 * least}%`]),
       ),
     withRoutes && [
