@@ -10,7 +10,6 @@ import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cache
 
 from msgspec import structs
 
@@ -135,7 +134,7 @@ class Planner:
     ) -> None:
         self._flow, self._passes, self._still_read, self._choices = flow, passes, still_read, choices
         self._frame, self._partial = points.frame, points.partial
-        self._by_headers = Conditions(cache(self._frame.is_stable))
+        self._by_headers = Conditions.by_headers(self._frame.stable)
 
     def lay_out(
         self, values: Sequence[Coding], flags: Mapping[Term, Coding], matched: Matched | None

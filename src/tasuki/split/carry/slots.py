@@ -8,6 +8,7 @@ packet that leaves.
 
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 from tasuki import p4
 from tasuki.records import Record
@@ -57,8 +58,15 @@ class Frame:
         """Return the field of the frame from which an overwritable field is parsed."""
         return p4.Field(self._flow.wire.homes[field.header], field.name)
 
-    def is_stable(self, parsed: Term) -> bool:
-        """Whether every segment reads the same in this field, whatever has been put in slots."""
+    @cached_property
+    def stable(self) -> frozenset[Term]:
+        """The parsed values that every segment reads alike, whatever has been put in slots."""
+        flow = self._flow
+        validities = [flow.parsed[p4.valid(name)] for name in flow.program.headers]
+        parsed = (term for term in (*validities, *flow.parsed.values()) if term.kind == "parsed")
+        return frozenset(filter(self._is_stable, parsed))
+
+    def _is_stable(self, parsed: Term) -> bool:
         flow, field = self._flow, parsed.source
         if field is None or field.header in SWITCH_HEADERS or field in flow.program.aliases.values():
             return False
