@@ -1,7 +1,6 @@
 """Writes to a split program, over HTTP, as its packets and its tenant see them."""
 
 import json
-import socket
 from contextlib import contextmanager
 
 import pytest
@@ -24,33 +23,6 @@ def row(table, key, to=None):
 def chain(a, value):
     """Rows in every table, and so in every segment, that turn a frame's `a` into `value`."""
     return [row("step0", a, value), *(row(f"step{i}", value, value) for i in range(1, DEPTH))]
-
-
-class App:
-    def __init__(self, rig, host):
-        self.rig, self.client, self.vni, self._host = rig, rig.client, rig.vni(), host
-        self.deliver_to = "{}:{}".format(*host.getsockname())
-        assert rig.deploy("app", self.vni, deliver_to=self.deliver_to).segments > 1
-
-    def body(self, **keys):
-        return body(self.vni, deliver_to=self.deliver_to, **keys)
-
-    def edit(self, **keys):
-        acknowledgement = self.client.apply("app", self.body(**keys))
-        self.client.wait_until_live("app", acknowledgement.version)
-        return acknowledgement
-
-    def answer_to(self, a):
-        self.rig.send(self.vni, samples.frame(a=a))
-        return int.from_bytes(self._host.recv(2000)[8:][5:13])
-
-
-@pytest.fixture
-def app(rig):
-    with socket.socket(type=socket.SOCK_DGRAM) as host:
-        host.bind(("127.0.0.1", 0))
-        host.settimeout(30)
-        yield App(rig, host)
 
 
 @contextmanager

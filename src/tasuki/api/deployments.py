@@ -42,6 +42,8 @@ class DeploymentRequest(Input):
 
     True keeps the present entries, and `entries` fills only the tables that are new. False replaces them.
     """
+    owned_tables: list[str] | None = None
+    """Tables that belong to the file. Each version makes them equal to `entries`, and writes are refused."""
     accept_loss: bool = False
     """Lets this request destroy registers' cells or written rows. It is not stored with the version."""
     added_params: dict[str, dict[str, int | str]] = Field(default_factory=dict)

@@ -73,6 +73,8 @@ class TableSummary(Document):
     max_size: int
     has_const_entries: bool = False
     """Whether its rows are the program's own, and cannot be written."""
+    is_owned: bool = False
+    """Whether it is among the `owned_tables`, so that only the deployment's file changes it."""
 
 
 class RowInWords(Document):

@@ -13,6 +13,7 @@ from tasuki.errors import NotFoundError
 from tasuki.fabric import Service, read_service
 from tasuki.inputs import plain_entries
 from tasuki.json_text import parse_json
+from tasuki.p4.faults import names_ending_in
 from tasuki.p4.key_conversion import CannotFollowError, RowKey
 from tasuki.p4.limits import LARGE_ROWS_BYTES, MAX_SIZE
 from tasuki.p4.source_rows import Renumbering
@@ -123,11 +124,10 @@ def changes(
         kept = settings[0].kept_by_a_merge(p4.read_settings(last_file.get("entries")), settings[1])
         settings[1] = settings[1].overridden_by(kept)
     if keeps_entries:
-        added_tables = programs[1].tables().keys() - programs[0].tables().keys()
-        before = p4.Entries(
-            {}, {name: before.presets[name] for name in before.presets.keys() & after.presets}
-        )
-        after = after.restrict(added_tables, after.presets)
+        tables = programs[1].tables().keys()
+        owned = {name for each in new.get("owned_tables") or () for name in names_ending_in(each, tables)}
+        before = before.restrict(owned & before.tables.keys(), before.presets.keys() & after.presets)
+        after = after.restrict((tables - programs[0].tables().keys()) | owned, after.presets)
         settings[1] = settings[0].overridden_by(settings[1])
     return [
         *_of_programs(*(p4.load_program(each["program"]) for each in (old, new))),
@@ -135,10 +135,15 @@ def changes(
         *_of_profiles(*(p4.load_profiles(msgspec.json.encode(each["program"])) for each in (old, new))),
         *([] if old.get("cookie") == new.get("cookie") else [Change("~", "cookie")]),
         *([] if old.get("p4info") == new.get("p4info") else [Change("~", "P4Info")]),
+        *_of_owned_tables(*(set(each.get("owned_tables") or ()) for each in (old, new))),
         *_of_entries(before, after, programs, has_all_rows=has_all_rows),
         *_of_settings(*settings),
         *_of_services(read_service(old), read_service(new)),
     ]
+
+
+def _of_owned_tables(old: set[str], new: set[str]) -> list[Change]:
+    return [Change("+" if name in new else "-", f"owned table {name}") for name in sorted(old ^ new)]
 
 
 def _taking_rows(document: Document, compared: Iterable[Document]) -> Any:

@@ -22,7 +22,7 @@ from tasuki.entries.updates import (
 )
 from tasuki.errors import InputError
 from tasuki.p4 import ActionProfile, Call, TableSignature
-from tasuki.p4.faults import Place, Value, find, read_number, shown, unknown
+from tasuki.p4.faults import Place, Value, find, full_name, read_number, shown, unknown
 from tasuki.p4.key_conversion import fault_in_match
 from tasuki.p4.limits import MAX_MATCH_WORDS, MAX_SIZE
 from tasuki.p4.types.description import Types
@@ -71,6 +71,8 @@ class Schema:
     added_params: Mapping[str, Mapping[str, str]] = field(default_factory=dict)
     """By action and parameter, the value for rows that were written without one, in hexadecimal."""
     types: Types = field(default_factory=Types)
+    owned_tables: tuple[str, ...] = ()
+    """Their rows and default actions are the file's alone. No write may change them."""
 
     @classmethod
     def of(cls, program: p4.Program, profiles: Iterable[ActionProfile] = ()) -> "Schema":
@@ -104,6 +106,15 @@ class Schema:
                     with Place("action", action):
                         added[action][name] = f"{read_number(value, find(widths, name, 'parameter')):x}"
         return replace(self, added_params=added)
+
+    def with_owned_tables(self, given: Iterable[str]) -> "Schema":
+        """Raises `InputError` for a name that is not, or does not end, the name of just one table."""
+        declared = [name for name, table in self.tables.items() if table.is_declared]
+        with Place("owned_tables"):
+            return replace(self, owned_tables=tuple(sorted({full_name(n, declared, "table") for n in given})))
+
+    def is_owned(self, space: Space) -> bool:
+        return space.kind in (Kind.ROW, Kind.DEFAULT) and space.name in self.owned_tables
 
     def added_arguments(self, action: str) -> dict[str, int]:
         return {name: int(value, 16) for name, value in self.added_params.get(action, {}).items()}

@@ -26,6 +26,7 @@ _PASSED_OVER = (
     "keep_entries",
     "accept_loss",
     "added_params",
+    "owned_tables",
     "key_changes",
     "kept_names",
     "removed_counters",

@@ -123,8 +123,8 @@ class JointTransaction:
 
     def apply(self, update: CheckedUpdate, order: int) -> Generator[None, None, Rejection | None]:
         """Carry out one update everywhere, or else nowhere. It yields after each `Step`."""
-        if self._work_bytes > _MOST_WORK_BYTES:
-            return _TOO_LARGE
+        if (owned := self._why_owned(update.space)) or self._work_bytes > _MOST_WORK_BYTES:
+            return owned or _TOO_LARGE
         update = completed(update, self._own.contents, self._latest.schema)
         own, sizes_before = self._own, (self.size_bytes, self.unlogged_bytes)
         marks = [len(transaction.steps) for transaction in self._transactions.values()]
@@ -170,6 +170,8 @@ class JointTransaction:
         space, keys, contents = run.space, run.keys, self._own.contents
         if self._newest or not contents.is_plain(space) or not self._is_plain_everywhere(space):
             return False
+        if self._why_owned(space):
+            return False
         if is_an_insert := run.verb is Verb.INSERT:
             values = values_of(range(first_order, first_order + len(keys)), run.bodies)
         else:
@@ -205,6 +207,15 @@ class JointTransaction:
         self.unlogged_bytes += padding_bytes
         self._work_bytes += values_bytes
         return True
+
+    def _why_owned(self, space: Space) -> Rejection | None:
+        """Every version gets a write, so none may own its table."""
+        for version in (self._latest, *self._others):
+            if version.schema.is_owned(space):
+                whose = "" if version is self._latest else f" of {version.label}"
+                why = f"the table is among the `owned_tables`{whose}, so only its file may change it"
+                return Rejection(Code.PERMISSION_DENIED, why)
+        return None
 
     def _is_plain_everywhere(self, space: Space) -> bool:
         """Say whether a row that the latest version allows needs nothing but room, in any of its lineage."""

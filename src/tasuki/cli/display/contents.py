@@ -30,3 +30,5 @@ def tables(found: Sequence[api.TableSummary]) -> Lines:
             keys = few([f"{key.name} ({key.kind})" for key in each.keys], 4)
             lines.append((each.name, each.entries, each.max_size, keys, few(each.actions, 4)))
     yield table(("TABLE", ">ENTRIES", ">SIZE", "KEYS", "ACTIONS"), lines)
+    if owned := [each.name for each in found if each.is_owned]:
+        yield f"The file owns {', '.join(owned)}."

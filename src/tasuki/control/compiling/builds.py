@@ -334,7 +334,8 @@ def catalog_of(name: str, body: bytes, row_texts: bytes = b"") -> bytes:
 
 def _schema(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Schema:
     schema = Schema.of(program, load_profiles(request.program)).with_unused_tables(left_out)
-    return replace(schema.with_added_params(request.added_params), types=request.types())
+    schema = schema.with_added_params(request.added_params).with_owned_tables(request.owned_tables)
+    return replace(schema, types=request.types())
 
 
 def _load_entries(request: Request, program: Program, left_out: tuple[str, ...] = ()) -> Entries:

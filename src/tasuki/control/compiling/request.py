@@ -90,6 +90,7 @@ class Request:
     removed_counters: Mapping[str, str] = field(default_factory=dict)
     """The last table of each direct counter that an edit has removed. Its counts are kept for its return."""
     has_strings: bool = False
+    owned_tables: tuple[str, ...] = ()
     types_outline: str | None = None
     """It is worked out only for a document that a user has just sent."""
     accepts_loss: bool = False
@@ -155,6 +156,8 @@ def read_request(name: str, body: bytes) -> Request:
         added_params = decode(
             msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
         )
+    with Place("owned_tables"):
+        owned_tables = decode(msgspec.json.encode(rest.get("owned_tables")), tuple[str, ...] | None)
     with Place("key_changes"):
         key_changes = decode(changes, dict[str, tuple[KeyChange, ...]])
     text, number = _read_config(p4info, cookie)
@@ -184,6 +187,7 @@ def read_request(name: str, body: bytes) -> Request:
         kept_names=kept_names,
         removed_counters=removed_counters,
         has_strings=has_string_types(text),
+        owned_tables=owned_tables or (),
     )
 
 

@@ -12,7 +12,7 @@ _MOST_SEARCHED_LETTERS = 16 << 20
 _MOST_FOUND_LETTERS = 1 << 20
 
 
-def summary_of(table: p4.TableSignature, entries: int = 0) -> api.TableSummary:
+def summary_of(table: p4.TableSignature, entries: int = 0, *, is_owned: bool = False) -> api.TableSummary:
     return api.TableSummary(
         name=table.name,
         keys=tuple(api.TableKey(name=key.name, kind=key.kind, bits=key.bits) for key in table.keys),
@@ -20,6 +20,7 @@ def summary_of(table: p4.TableSignature, entries: int = 0) -> api.TableSummary:
         entries=entries,
         max_size=table.max_size,
         has_const_entries=table.has_const_entries,
+        is_owned=is_owned,
     )
 
 

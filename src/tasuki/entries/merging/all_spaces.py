@@ -42,7 +42,7 @@ def merge(latest: Catalog, contents: Contents, edit: Edit) -> Steps[Merged]:
             stranded = Stranded(edit.serving, job)
     for space in job.new_spaces | job.old_spaces | (stranded.spaces if stranded else {}):
         yield
-        if stranded is None:
+        if stranded is None or job.mode_in(space) is Mode.REPLACE:
             yield from _merge_space(job, space, FromServing())
         elif space in job.old_spaces:
             yield from _merge_space(job, space, (yield from stranded.beside_the_latest(space)))

@@ -71,13 +71,19 @@ class Job:
 
     def withdrawn(self, space: Space) -> Differences:
         """Return the rows that only a held undo has given the origin, and that the edit takes out again."""
-        keeps_them = self.edit.mode is Mode.KEEP and space in self.new_spaces
+        keeps_them = self.mode_in(space) is Mode.KEEP and space in self.new_spaces
         return {} if keeps_them else self.edit.revived.get(space, {})
 
     def new_file_rows(self, space: Space) -> Steps[Rows]:
         file = self.edit.file_of(space)
         has_them = file.schema.is_writable(space) and self.schema.is_writable(space)
         return file_rows(file if has_them else self.edit.given, self.schema, space)
+
+    def mode_in(self, space: Space) -> Mode:
+        """A file replaces the rows of the tables that it owns. A controller's version brings no file."""
+        edit = self.edit
+        keeps_the_last_files_rows = edit.mode is Mode.KEEP and edit.file is not edit.given
+        return Mode.REPLACE if self.schema.is_owned(space) and not keeps_the_last_files_rows else edit.mode
 
     def has_const_rows(self, space: Space) -> bool:
         """Say whether the new program has const rows in a table whose other rows can be written."""
@@ -99,11 +105,11 @@ class Job:
         return self.origin.is_writable(space) and self.schema.is_writable(space) and not comes_into_use
 
     def note_what_is_inherited(self, space: Space) -> None:
-        edit, merged = self.edit, self.merged
-        if edit.mode is not Mode.REPLACE and (filled := edit.filled.get(space)):
+        edit, merged, mode = self.edit, self.merged, self.mode_in(space)
+        if mode is not Mode.REPLACE and (filled := edit.filled.get(space)):
             merged.set_aside.filled[space] = filled
         has_file_rows = any(file.base.get(space) for file in (edit.file, edit.last_file_of(space)))
-        if edit.mode is Mode.KEEP and (has_file_rows or space == SESSIONS) and self.is_in_both(space):
+        if mode is Mode.KEEP and (has_file_rows or space == SESSIONS) and self.is_in_both(space):
             merged.kept_spaces.add(space)
 
     def note_lost_meaning(self, space: Space, row: Row | None, error: MeaningLostError | None = None) -> None:

@@ -53,7 +53,7 @@ class FromServing:
 class SpaceMerge:
     def __init__(self, job: Job, space: Space, from_serving: FromServing) -> None:
         self._job, self._space, self._from_serving = job, space, from_serving
-        self._edit, self._mode, self._own = job.edit, job.edit.mode, job.merged.set_aside
+        self._edit, self._mode, self._own = job.edit, job.mode_in(space), job.merged.set_aside
         self._originals: dict[bytes, Original] = {}
         self._written_while_held: list[bytes] = []
 
@@ -349,9 +349,10 @@ class SpaceMerge:
             successors = yield from layout.successors_of(conversion, present, followed, rows)
         if is_rekeyed:
             job.merged.successors[space.name] = successors
-        if self._mode is Mode.REPLACE or job.merged.misfits:
+        if self._edit.mode is Mode.REPLACE or job.merged.misfits:
             return
-        yield from ranking.rank(conversion, rows, present)
+        if self._mode is not Mode.REPLACE:
+            yield from ranking.rank(conversion, rows, present)
         if rates_table(job.schema, space):
             yield from layout.keep_buckets(job, rows, present, successors)
         if may_keep_its_log and job.schema.is_writable(space) and rows == present:

@@ -18,6 +18,10 @@ def stays_as_it_is(job: Job, space: Space) -> bool:
     edit, origin, schema = job.edit, job.origin, job.schema
     if edit.mode is Mode.REPLACE or space not in job.old_spaces or space not in job.new_spaces:
         return False
+    if schema.is_owned(space) and not origin.is_owned(
+        space
+    ):  # Only an owned table is sure to have no writes.
+        return False
     old, new = item_spaces(origin, space), item_spaces(schema, space)
     if old != new[: len(old)] or (space == SESSIONS and old != new):
         return False

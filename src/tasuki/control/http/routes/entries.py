@@ -45,6 +45,7 @@ _REASONS = {
     Code.NOT_FOUND: "entry_missing",
     Code.RESOURCE_EXHAUSTED: "table_full",
     Code.FAILED_PRECONDITION: "entry_does_not_fit",
+    Code.PERMISSION_DENIED: "owned_table",
 }
 _LIVE_WHERE_REACHABLE = {"model": api.Written, "description": "It is live at all but `unreachable_ports`."}
 
@@ -134,7 +135,11 @@ async def list_tables(name: str, context: Context) -> list[api.TableSummary]:
 
     def pick(view: View) -> list[api.TableSummary]:
         return [
-            summary_of(table, view.count(Space(Kind.ROW, table.name)))
+            summary_of(
+                table,
+                view.count(Space(Kind.ROW, table.name)),
+                is_owned=table.name in view.schema.owned_tables,
+            )
             for table in view.schema.tables.values()
             if table.is_declared
         ]

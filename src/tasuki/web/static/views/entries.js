@@ -92,7 +92,7 @@ function tableList(deployment, tables, trace) {
   const link = ({ name }) => h("a.name", { href: addressOf({ ...choices, table: name }) }, name);
   return table(
     [
-      { title: "Table", cell: link },
+      { title: "Table", cell: (each) => [link(each), each.is_owned && h("span.muted", " owned by the file")] },
       { title: "Keys", kind: "wide", cell: ({ keys }) => keys.map(({ name }) => name).join(", ") },
       {
         title: "Entries",
