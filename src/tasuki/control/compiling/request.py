@@ -157,7 +157,7 @@ def read_request(name: str, body: bytes) -> Request:
             msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
         )
     with Place("owned_tables"):
-        owned_tables = decode(msgspec.json.encode(rest.get("owned_tables")), tuple[str, ...] | None)
+        owned_tables = decode(msgspec.json.encode(rest.get("owned_tables") or ()), tuple[str, ...])
     with Place("key_changes"):
         key_changes = decode(changes, dict[str, tuple[KeyChange, ...]])
     text, number = _read_config(p4info, cookie)
@@ -187,7 +187,7 @@ def read_request(name: str, body: bytes) -> Request:
         kept_names=kept_names,
         removed_counters=removed_counters,
         has_strings=has_string_types(text),
-        owned_tables=owned_tables or (),
+        owned_tables=owned_tables,
     )
 
 
