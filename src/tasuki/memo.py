@@ -28,7 +28,12 @@ class _Memo:
     def __init__(self) -> None:
         self.this_job: dict[str, dict[Hashable, _Kept]] = {}
         self._by_step: dict[str, deque[dict[Hashable, _Kept]]] = {}
-        self.size_bytes = 0
+        self.left: _Kept | None = None
+        self.recalled_bytes = 0
+
+    @property
+    def size_bytes(self) -> int:
+        return self.recalled_bytes + (self.left.size_bytes if self.left else 0)
 
     def take(self, step: str, subject: Hashable) -> _Kept | None:
         for results in (self.this_job.setdefault(step, {}), *self._by_step.get(step, ())):
@@ -41,7 +46,7 @@ class _Memo:
             self._by_step.setdefault(step, deque(maxlen=_JOBS_REMEMBERED)).appendleft(results)
         self.this_job = {}
         kept = (each for jobs in self._by_step.values() for results in jobs for each in results.values())
-        self.size_bytes = _LEAST_BYTES + sum(each.size_bytes for each in kept)
+        self.recalled_bytes = _LEAST_BYTES + sum(each.size_bytes for each in kept)
 
 
 _in_use: ContextVar[_Memo | None] = ContextVar("memo", default=None)
@@ -70,6 +75,20 @@ def recall(
     memo.this_job[step][subject] = kept
     result: Result = kept.result
     return result
+
+
+def leave(inputs: object, result: object, *, size_bytes: int) -> None:
+    """Leave a result that its user will mutate, for one later job. It replaces any that was left before."""
+    if memo := _in_use.get():
+        memo.left = _Kept(inputs, result, size_bytes)
+
+
+def take_what_was_left(inputs: object) -> Any:
+    """Return the result that was left for these inputs, or None. Either way none is left afterwards."""
+    if (memo := _in_use.get()) is None:
+        return None
+    left, memo.left = memo.left, None
+    return left.result if left and left.inputs == inputs else None
 
 
 @contextmanager
@@ -103,7 +122,7 @@ class Memos:
         finally:
             _in_use.reset(token)
             memo.end_job()
-            if memo.size_bytes <= self._most_bytes // 4:
+            if memo.recalled_bytes <= self._most_bytes // 4:
                 self._by_owner[owner] = memo
             while self.size_bytes > self._most_bytes:
                 del self._by_owner[next(iter(self._by_owner))]

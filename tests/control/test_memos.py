@@ -6,9 +6,11 @@ import json
 import multiprocessing
 import os
 import signal
+import time
+from copy import deepcopy
 from dataclasses import replace
 from functools import partial
-from itertools import islice
+from itertools import islice, pairwise
 from random import Random
 from uuid import uuid4
 
@@ -16,15 +18,18 @@ import pytest
 
 from tasuki import p4
 from tasuki.control.compiling.builds import compile_version
+from tasuki.control.compiling.head_start import begin_compiling
 from tasuki.control.compiling.request import read_request
 from tasuki.control.pool.workers import Workers
 from tasuki.emulator.engine import Segment
 from tasuki.errors import InputError
 from tasuki.fabric import dump_service
-from tasuki.memo import Memos, recall
+from tasuki.memo import Memos, leave, recall, take_what_was_left, without_memo
 from tasuki.p4c import has_p4c
 from tasuki.rollout import Compiled, CompileJob
-from tasuki.split import Limits
+from tasuki.split import ALL_PASSES, Limits
+from tasuki.split.analysis import analyse
+from tasuki.split.naming import names_of_array_users, with_names
 from tasuki.workload import FAMILIES, RMT, clos
 from tasuki.workload.families import Tenant
 from tests.split.test_rewording import SERVICE
@@ -54,6 +59,9 @@ def compiled(document: dict, last: Compiled | None, target=Segment, on_draft=Non
         return compile_version(job, request, last.blobs if last else {}, target, on_draft=on_draft)
     except InputError as error:
         return str(error)
+
+
+compiled_without_a_memo = without_memo()(compiled)
 
 
 def compile_with_and_without_a_memo(versions) -> list:
@@ -113,6 +121,48 @@ def test_a_memo_misses_no_slight_edit():
     assert "does not fit" in refused
 
 
+@pytest.mark.parametrize("family", ["modular", "tangled", "chains"])
+def test_a_head_start_changes_no_result_even_if_it_was_for_another_document(family):
+    if FAMILIES[family].needs_p4c and not has_p4c():
+        pytest.skip("needs p4c-bm2-ss on PATH")
+    first, *edits = documents(family, 3 if FAMILIES[family].needs_p4c else 6)
+    last, memos = compiled(first, None), Memos(1 << 30)
+    for document in edits:
+        expected = compiled(document, last)
+        for begun in (document, edits[0], edits[-1]):
+            with memos.of("a"):
+                begin_compiling("a", json.dumps(begun).encode(), "", last.blobs[last.build.split])
+            with memos.of("a"):
+                is_equal = compiled(document, last) == expected
+            assert is_equal
+        last = expected
+
+
+def test_a_head_start_is_not_used_for_a_slightly_different_document():
+    versions, memos = [deepcopy(each) for each in slight_edits(documents("modular", 1)[0])], Memos(1 << 30)
+    last = compiled(versions[0], None)
+    for begun, document in pairwise(versions):
+        with memos.of("a"):
+            begin_compiling("a", json.dumps(begun).encode(), "", last.blobs[last.build.split])
+        with memos.of("a"):
+            is_equal = compiled(document, last) == compiled_without_a_memo(document, last)
+        assert is_equal
+
+
+def test_an_edit_uses_up_its_head_start():
+    (document,), memos = documents("modular", 1), Memos(1 << 30)
+    last = compiled(document, None)
+    document["program"]["pipelines"][0]["tables"][0]["max_size"] += 1
+    with memos.of("a"):
+        begin_compiling("a", json.dumps(document).encode(), last.build.source, last.blobs[last.build.split])
+    with memos.of("a"):
+        request = read_request("a", json.dumps(document).encode())
+        program = with_names(request.load_program(), names_of_array_users(request.load_program()))
+        (first, ahead_s), (second, again_s) = analyse(program, ALL_PASSES), analyse(program, ALL_PASSES)
+    assert ahead_s > 0 == again_s
+    assert first is not second
+
+
 def test_an_edit_of_entries_compiles_no_segment_again():
     (document,), memos, tried = documents("modular", 1), Memos(1 << 30), []
 
@@ -169,3 +219,22 @@ async def test_a_deployment_returns_to_its_own_memo_and_does_without_one_that_is
         await until(lambda: tokens[0][0] not in [child.pid for child in multiprocessing.active_children()])
         await asyncio.sleep(0.01)  # The event loop reads the end of its socket.
         assert await run("ann", deployment="a@1") not in tokens
+
+
+async def test_a_head_start_leaves_a_splitter_idle_and_hands_its_memo_to_the_next_job():
+    with contextlib.closing(Workers(clos(), preload=[], splitters=2)) as workers:
+        await until(lambda: workers.idle_splitters == 2)
+        if (head_start := workers.head_start(partial(leave_process_id, 0.3), "ann", "a@1")) is None:
+            pytest.skip("With one prompt splitter no edit gets a head start.")
+        assert workers.head_start(partial(leave_process_id, 0), "bob", "b@1") is None
+        reader = await workers.run(os.getpid, "ann", deployment="a@1")
+        await head_start.hand_over()
+        assert await workers.run(partial(take_what_was_left, ()), "ann", deployment="a@1") not in (
+            None,
+            reader,
+        )
+
+
+def leave_process_id(after_s: float) -> None:
+    time.sleep(after_s)
+    leave((), os.getpid(), size_bytes=0)

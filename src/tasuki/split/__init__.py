@@ -20,7 +20,7 @@ from tasuki.split.result import (
     Solver,
     Split,
 )
-from tasuki.split.splitter import segment_entries, sharding_for, split
+from tasuki.split.splitter import analyse_ahead, segment_entries, sharding_for, split
 from tasuki.split.unsupported import with_omissions
 
 __all__ = [
@@ -37,6 +37,7 @@ __all__ = [
     "Segment",
     "Solver",
     "Split",
+    "analyse_ahead",
     "dependency_graph",
     "names_of_array_users",
     "segment_entries",

@@ -8,6 +8,7 @@ from tasuki import p4
 from tasuki.fabric import needs_of
 from tasuki.memo import recall
 from tasuki.side_by_side import Mapper, one_by_one
+from tasuki.split.analysis import as_memo_input
 from tasuki.split.carry import Abstraction, Part
 from tasuki.split.emit import segment_program
 from tasuki.split.parsing import PREFIX, frame_limit_bytes
@@ -60,9 +61,8 @@ def plain_split(plain: PlainSplitter, places: Sequence[int]) -> Split:
 
 def segment_of(program: p4.Program, carried: Sequence[CarriedValue] = (), carried_bytes: int = 0) -> Segment:
     names = tuple(node.name for node in program.nodes())
-    # Equal mappings may differ in order, and that of a header's fields is its layout.
-    inputs = program, {name: list(header.fields) for name, header in program.headers.items()}
-    segment = recall("segment", names, inputs, partial(_written, program), size_bytes=_memory_bytes)
+    write = partial(_written, program)
+    segment = recall("segment", names, as_memo_input(program), write, size_bytes=_memory_bytes)
     return replace(segment, carried=tuple(carried), carried_bytes=carried_bytes)
 
 

@@ -33,8 +33,8 @@ from tasuki.shards import (
 )
 from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split import search
-from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
-from tasuki.split.dataflow import lower
+from tasuki.split.analysis import analyse, leave_analysis, verified
+from tasuki.split.carry import Abstraction, Part, Witness, parts_of, witness_of
 from tasuki.split.emit import outlines_of
 from tasuki.split.forking import Isolation, cannot_fork, forked
 from tasuki.split.naming import names_of_array_users, with_names
@@ -50,7 +50,7 @@ from tasuki.split.report import (
 )
 from tasuki.split.result import ALL_PASSES, Limits, Pass, Segment, Solver, Split
 from tasuki.split.shard_refusals import of_the_source, refuse_by_size
-from tasuki.split.verifier import verify, verify_segment, without_unused_arrays
+from tasuki.split.verifier import verify_segment, without_unused_arrays
 
 _SHARE_NEAR_PREVIOUS = 0.25
 _WRITING_FACTOR = 1.5
@@ -176,6 +176,15 @@ def split(
     return replace(completed(found), sharding=sharding)
 
 
+def analyse_ahead(program: p4.Program, previous: Split, clock: Callable[[], float]) -> None:
+    """Leave in the memo what an edit's `split` will probably begin with. That changes no result."""
+    memo = _memo_of(previous)
+    if memo.start and not (previous.sharding or _reserved_names(program) or verified(program)):
+        passes = ALL_PASSES if memo.parks else ALL_PASSES - {"park"}
+        with collector_paused():
+            leave_analysis(with_names(program, names_of_array_users(program)), passes, clock)
+
+
 def sharding_for(
     program: p4.Program,
     limits: Limits,
@@ -282,7 +291,7 @@ def _split(
     passes: Collection[Pass],
 ) -> Split | Refusal:
     deadline_s, limits = clock() + time_limit_s, judge.limits
-    if refusal := _reserved_names(program) or verify(program):
+    if refusal := _reserved_names(program) or verified(program):
         return refusal
     needs_the_search = bool(limits.carving or steered)
     if not needs_the_search and (whole := _unsplit(program, limits, previous)):
@@ -417,7 +426,8 @@ class _Compiler:
         mapper: Mapper,
     ) -> None:
         at_first_s = left_s()
-        self._abstraction = abstraction = abstract(lower(program), passes)
+        abstraction, ahead_s = analyse(program, passes)
+        self._abstraction = abstraction
         self._isolation, laid_out = isolation, cache(partial(parts_of, abstraction, layouts={}))
         self._parts: Callable[[_Segments], list[Part]] = lambda segments: laid_out(
             isolation.with_directories_last(segments, abstraction.problem)
@@ -430,10 +440,11 @@ class _Compiler:
         )
         self._witnesses: list[Witness] = []
         self._mapper = mapper
-        self._left_s, self.improves, self.was_misled = left_s, improves, False
+        self._left_s = lambda: left_s() - ahead_s
+        self.improves, self.was_misled = improves, False
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
         self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
-        self.analysis_s = at_first_s - left_s()
+        self.analysis_s = at_first_s - self._left_s()
 
     def search_s(self) -> float:
         return self._left_s() - _WRITING_FACTOR * self.analysis_s

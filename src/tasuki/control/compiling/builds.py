@@ -36,7 +36,6 @@ from tasuki.p4 import (
     load_externs,
     load_profiles,
     load_segment,
-    read_settings,
     signature_of,
     unused_rows,
     unused_tables,
@@ -128,8 +127,7 @@ def compile_version(
     by table, the rows that writes have put beside the earlier builds' banks. `on_draft` is called once at
     most, as soon as new segments are written. It changes no result.
     """
-    key_changes = msgspec.json.encode(request.key_changes) if request.key_changes else b""
-    source = digest(request.program + read_settings(request.entries).encode() + key_changes)
+    source = request.source()
     earlier_split = blobs.get(job.earlier[-1].split) if job.earlier else None
     earlier_split = job.split_to_carve or earlier_split
     previous = decode_split(earlier_split) if earlier_split else None

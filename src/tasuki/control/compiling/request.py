@@ -92,7 +92,8 @@ class Request:
     has_strings: bool = False
     owned_tables: tuple[str, ...] = ()
     types_outline: str | None = None
-    """It is worked out only for a document that a user has just sent."""
+    encoded_types: bytes = b""
+    """These two are worked out only for a document that a user has just sent."""
     accepts_loss: bool = False
     """Whether it was sent with `accept_loss`. No stored document has that key."""
 
@@ -105,7 +106,14 @@ class Request:
         program = p4.load_program(self.program, self.entries, without=without, is_new=is_new)
         return with_key_changes(program, self.key_changes)
 
+    def source(self) -> str:
+        """Return a digest of all that its program is loaded from."""
+        key_changes = msgspec.json.encode(self.key_changes) if self.key_changes else b""
+        return digest(self.program + p4.read_settings(self.entries).encode() + key_changes)
+
     def types(self) -> Types:
+        if self.encoded_types:
+            return msgspec.msgpack.decode(self.encoded_types, type=Types)
         return types_of(self.program, self.p4info)
 
     def with_row_texts(self, texts: bytes) -> "Request":
@@ -214,7 +222,8 @@ def read_sent_request(
     request = replace(read_request(name, plain), accepts_loss=accepts_loss)
     require_some_content(request.p4info)
     with contextlib.suppress(InputError):  # The compiler says what is wrong with the document.
-        request = replace(request, types_outline=request.types().outline())
+        types = request.types()
+        request = replace(request, types_outline=types.outline(), encoded_types=msgspec.msgpack.encode(types))
     if texts and not (earlier and texts is earlier.texts):
         request = request.with_row_texts(texts)
     return request, None if plain is sent else plain

@@ -9,12 +9,13 @@ from pathlib import Path
 from typing import cast
 
 from tasuki.control.compiling.builds import TargetCompiler, blobs_needed, compile_version, same_entries
+from tasuki.control.compiling.head_start import begin_compiling
 from tasuki.control.compiling.request import Request, read_request, read_sent_request
 from tasuki.control.leading.repeats import Compilations
 from tasuki.control.persistence.blobs import Blobs
 from tasuki.control.persistence.store_room import require_room_for_version
 from tasuki.control.pool.worker import send_interim
-from tasuki.control.pool.workers import Workers
+from tasuki.control.pool.workers import HeadStart, Workers
 from tasuki.entries import View
 from tasuki.entries.large_files import Stored
 from tasuki.errors import NotFoundError
@@ -22,6 +23,7 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.rollout import (
     Compiled,
     CompileJob,
+    Deployment,
     Draft,
     State,
 )
@@ -39,6 +41,7 @@ class Document:
     `blobs` are stored with it. Writes go on while it is compiled, so `revise` is shown each build, and
     returns the document to compile instead if they have made that build wrong. Before any of that, `trial` is
     shown the document, with its `merged_rows` if it keeps entries. Any result but None is the answer.
+    A worker may have a `head_start` on compiling it.
     """
 
     body: bytes
@@ -51,6 +54,7 @@ class Document:
     blobs: Mapping[str, bytes] = field(default_factory=dict)
     revise: "Callable[[Document, Compiled], Awaitable[Document | None]] | None" = None
     trial: "Callable[[Document], Awaitable[object]] | None" = None
+    head_start: HeadStart | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,8 +75,21 @@ class Documents:
         self, name: str, sent: bytes | Path, tenant: str | None, earlier: Stored | None = None
     ) -> Document:
         """Parse a document that a user has just sent. It may have more forms than a stored one."""
-        request, plain = await self.workers.run(partial(read_sent_request, name, sent, earlier), tenant)
-        return await self._document(plain or cast(bytes, sent), request)
+        known = self.state().named(name)
+        known = known if known and tenant in (None, known.tenant) else None
+        head_start = await self._head_start(known, sent, tenant) if known else None
+        reading = partial(read_sent_request, name, sent, earlier)
+        request, plain = await self.workers.run(reading, tenant, deployment=known.id if known else None)
+        return replace(await self._document(plain or cast(bytes, sent), request), head_start=head_start)
+
+    async def _head_start(
+        self, known: Deployment, sent: bytes | Path, tenant: str | None
+    ) -> HeadStart | None:
+        builds = [release.build for release in self.state().releases_of(known)]
+        if isinstance(sent, Path) or not builds or not (last_split := self.blobs.cached(builds[-1].split)):
+            return None
+        job = partial(begin_compiling, known.name, sent, builds[-1].source, last_split)
+        return self.workers.head_start(job, tenant, known.id)
 
     async def read_amended(self, original: Document, body: bytes, tenant: str | None) -> Document:
         """Parse a document that has the rows of the `original`. The store may not have the rows yet."""
@@ -100,6 +117,8 @@ class Documents:
                 document = await self.read(job.name, await self.blobs.get(job.document), tenant)
                 build = job.own_build or job.earlier[-1]
                 document = replace(document, kept=same_entries(build, await self.blobs.get(build.catalog)))
+        if document.head_start:
+            await document.head_start.hand_over()
         takes_a_draft = job.takes_a_draft
         while True:
             compiling = partial(

@@ -70,6 +70,20 @@ class _Member:
     worked_for_s: FIFOCache[_Owner, float] = field(default_factory=lambda: FIFOCache(_MOST_OWNERS_NOTED))
 
 
+@dataclass(frozen=True, slots=True)
+class HeadStart:
+    """A job that fills a splitter's memo for a later job."""
+
+    member: _Member
+    owner: _Owner
+    work: asyncio.Task[None]
+
+    async def hand_over(self) -> None:
+        """Wait for it, whatever its outcome. The owner's next job then prefers its splitter."""
+        await asyncio.wait([self.work])
+        self.member.worked_for_s[self.owner] = time.monotonic()
+
+
 class Workers:
     """`preload` names modules for the fork server to import once, instead of each worker."""
 
@@ -101,6 +115,7 @@ class Workers:
             lambda: asyncio.Semaphore(max(1, self.splitters // 4))
         )
         self._prompt_tenants: set[str] = set()
+        self._tenants_ahead: set[str | None] = set()
         self._is_closed = False
         self._has_failed_to_start = False
         self._start_up_to("prompt split", self._prompt_splitters)
@@ -181,6 +196,18 @@ class Workers:
 
         share = [] if tenant is None else [self._shares[tenant, is_urgent]]
         return await self._in_turn("split", [*share, self._splitting[is_urgent]], split)
+
+    def head_start(self, job: Callable[[], None], tenant: str | None, deployment: str) -> HeadStart | None:
+        """Begin a job that only fills a memo, if it leaves a splitter idle. A tenant has one at a time."""
+        kind: Kind = "prompt split" if self._prompt_splitters else "split"
+        if self._is_closed or tenant in self._tenants_ahead or len(self._idle[kind]) <= 1:
+            return None
+        owner = tenant, deployment
+        member = self._take_for(owner, kind)
+        work = self._background(self._run_on(member, partial(_with_memo, owner, job)))
+        self._tenants_ahead.add(tenant)
+        work.add_done_callback(lambda _: self._tenants_ahead.remove(tenant))
+        return HeadStart(member, owner, work)
 
     async def work_on(self, job: SituationJob) -> Any:
         """Run a job in a placer, on its mirror of the situation."""

@@ -57,7 +57,7 @@ def gates_of(conditions: Iterable[Condition]) -> list[Condition]:
 
 
 class _Gates(dict[int, Condition]):
-    """Makes a `Condition` of each gate that is wanted. Most of a circuit's gates are only steps on the way."""
+    """Makes a `Condition` of each gate that is wanted. Most gates are only steps on the way."""
 
     def __init__(self, circuit: Circuit) -> None:
         super().__init__({ALWAYS.number: ALWAYS, NEVER.number: NEVER})
@@ -72,7 +72,9 @@ class _Gates(dict[int, Condition]):
         else:
             subjects = operands[0].subjects.union(*[each.subjects for each in operands[1:]])
             order = (size, kind, *map(_ORDER, operands))
-        self[number] = gate = Condition(number, _KINDS[kind], operands, subject, values, size, subjects, order)
+        self[number] = gate = Condition(
+            number, _KINDS[kind], operands, subject, values, size, subjects, order
+        )
         return gate
 
 
