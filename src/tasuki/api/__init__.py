@@ -104,6 +104,7 @@ from tasuki.api.programs import (
     TraceStep,
 )
 from tasuki.api.rollouts import Reprogramming, Rollout, RolloutState, Wave
+from tasuki.api.tokens import NewToken, Token, TokenRequest, TokenRole
 from tasuki.api.trials import (
     LONGEST_SAMPLING_S,
     MOST_REPLAYED_PACKETS,
@@ -180,6 +181,7 @@ __all__ = [
     "Move",
     "MoveRequest",
     "NewTenant",
+    "NewToken",
     "Plan",
     "PlannedMove",
     "PlansRequest",
@@ -220,6 +222,9 @@ __all__ = [
     "Tenant",
     "TenantCapacity",
     "TenantRequest",
+    "Token",
+    "TokenRequest",
+    "TokenRole",
     "Trace",
     "TraceRequest",
     "TraceStep",

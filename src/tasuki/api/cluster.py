@@ -8,6 +8,7 @@ from pydantic import AfterValidator, Field
 from tasuki.api.base import Document, Input, Reason
 from tasuki.api.fabric import SwitchState
 from tasuki.api.hardware import FabricChange, Machine
+from tasuki.api.tokens import TokenRole
 
 Vni = Annotated[int, Field(ge=0, lt=1 << 24)]
 Cidr = Annotated[str, AfterValidator(lambda text: str(ipaddress.ip_network(text)))]
@@ -156,4 +157,6 @@ class Caller(Document):
     """Whom a token belongs to. The operator is no tenant."""
 
     name: str
+    """For a named token, `OWNER/NAME`."""
     tenant: Tenant | None
+    role: TokenRole = "write"

@@ -552,6 +552,20 @@ class Client:
     def remove_tenant(self, name: str) -> None:
         self._do("DELETE", "tenants", name)
 
+    def tokens(self) -> list[api.Token]:
+        return self._get(list[api.Token], "tokens")
+
+    def add_token(self, name: str, wanted: api.TokenRequest, *, tenant: str | None = None) -> api.NewToken:
+        """Make a named token of one's own, or as the operator for a `tenant`."""
+        content = wanted.model_dump_json().encode()
+        request = Request("PUT", _path("tokens", name), SOLVE_TIMEOUT_S, content, {"tenant": tenant})
+        return self._ask(api.NewToken, request)
+
+    def remove_token(self, name: str, *, tenant: str | None = None) -> None:
+        self._transport.send(
+            Request("DELETE", _path("tokens", name), SOLVE_TIMEOUT_S, query={"tenant": tenant})
+        )
+
     def _get(self, kind: type[Answer], *parts: str, timeout_s: float = READ_TIMEOUT_S) -> Answer:
         return self._ask(kind, Request("GET", _path(*parts), timeout_s))
 

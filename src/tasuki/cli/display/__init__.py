@@ -22,6 +22,7 @@ from tasuki.cli.display.fabric import (
     switch,
     switches,
     tenants,
+    tokens,
     waves,
 )
 from tasuki.cli.display.hardware import (
@@ -73,6 +74,7 @@ __all__ = [
     "tables",
     "tenants",
     "tested_files",
+    "tokens",
     "trace",
     "versions",
     "waves",

@@ -5,7 +5,19 @@ from collections.abc import Mapping, Sequence
 from rich.text import Text
 
 from tasuki import api
-from tasuki.cli.display.words import Cell, Lines, counted, facts, few, indented, plain, reasons, state, table
+from tasuki.cli.display.words import (
+    Cell,
+    Lines,
+    counted,
+    facts,
+    few,
+    indented,
+    moment,
+    plain,
+    reasons,
+    state,
+    table,
+)
 
 HEADINGS: Mapping[api.Resource, str] = {
     "stages": ">STAGES",
@@ -165,3 +177,19 @@ def tenants(found: Sequence[api.Tenant]) -> Lines:
     headings = ("TENANT", ">DEPLOYMENTS", ">LINKS / ROOM", "VNIS", "ENDPOINTS", "SENDERS", "RECEIVERS")
     yield table(headings, rows) if rows else "There are no tenants."
     yield from (warning for each in found for warning in each.warnings)
+
+
+def tokens(found: Sequence[api.Token]) -> Lines:
+    rows = [
+        (
+            each.name,
+            each.role,
+            each.author,
+            moment(each.created_s),
+            moment(each.expires_s) if each.expires_s else "never",
+        )
+        for each in found
+    ]
+    yield (
+        table(("TOKEN", "ROLE", "MADE BY", "MADE", "EXPIRES"), rows) if rows else "There are no named tokens."
+    )

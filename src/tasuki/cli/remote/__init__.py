@@ -14,6 +14,7 @@ from tasuki.cli.remote import (
     rollout,
     tenants,
     timeline,
+    tokens,
 )
 
 app = typer.Typer()
@@ -28,5 +29,6 @@ app.add_typer(timeline.app)
 app.add_typer(capacity.app)
 app.add_typer(machines.app, name="machines", rich_help_panel=fabric.PANEL)
 app.add_typer(tenants.app, name="tenant", rich_help_panel=fabric.PANEL)
+app.add_typer(tokens.app, name="token", rich_help_panel=fabric.PANEL)
 
 __all__ = ["app"]

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import inspect
+import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from enum import StrEnum
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from tasuki.p4c import Preprocessing
 
 _PANEL = "Finding the cluster"
+_UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 Name = Annotated[str, typer.Argument(help="The deployment.")]
 Timeout = Annotated[float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait.")]
@@ -30,6 +32,12 @@ IncludeDirs = Annotated[
     list[Path] | None,
     typer.Option("--include-dir", "-I", metavar="DIR", help="Where p4c looks for included files."),
 ]
+
+
+def duration_s(text: str) -> float | None:
+    """Read a duration such as 90m or 8h. Return None for anything else."""
+    found = re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", text)
+    return float(found[1]) * _UNITS_S[found[2]] if found else None
 
 
 def preprocessing(defines: list[str] | None, include_dirs: list[Path] | None) -> "Preprocessing":

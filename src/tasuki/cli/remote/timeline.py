@@ -1,6 +1,5 @@
 """`events` and `audit`."""
 
-import re
 import time
 from datetime import datetime
 from enum import StrEnum
@@ -9,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from tasuki.cli.remote.fabric import PANEL
-from tasuki.cli.remote.options import remote
+from tasuki.cli.remote.options import duration_s, remote
 
 if TYPE_CHECKING:
     from tasuki.cli.remote.session import Session
@@ -18,8 +17,6 @@ app = typer.Typer()
 
 OfDeployment = Annotated[str | None, typer.Argument(help="Only this deployment's.")]
 Limit = Annotated[int, typer.Option(min=1, max=4096, help="Only the latest so many.")]
-
-_UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
 
 class Severity(StrEnum):
@@ -30,8 +27,8 @@ class Severity(StrEnum):
 
 def _time_s(text: str) -> float:
     """Read an age such as 8h, or a date and time, which is local unless it names a zone."""
-    if age := re.fullmatch(r"(\d+(?:\.\d+)?)([smhd])", text):
-        return max(0.0, time.time() - float(age[1]) * _UNITS_S[age[2]])
+    if (age_s := duration_s(text)) is not None:
+        return max(0.0, time.time() - age_s)
     try:
         return max(0.0, datetime.fromisoformat(text).timestamp())
     except ValueError:

@@ -20,7 +20,7 @@ from starlette.requests import ClientDisconnect
 from starlette.types import Message, Receive, Scope, Send
 
 from tasuki.control.callers import require_token
-from tasuki.control.http import operator_tokens, page_sessions
+from tasuki.control.http import named_tokens, operator_tokens, page_sessions
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading import refusals
 from tasuki.control.leading.leader import Leader
@@ -103,6 +103,8 @@ class RequestContext:
     def has_valid_token(self, state: State) -> bool:
         if page_sessions.is_session(self.token):
             return page_sessions.caller_with(self.token, state, self.directory.keyring) is not None
+        if named_tokens.is_named(self.token):
+            return named_tokens.caller_with(self.token, state, self.directory.keyring.keys) is not None
         if self.caller.rights is None:
             return operator_tokens.is_good(self.token, state, self.directory.keyring.keys)
         tenant = state.tenants.get(self.caller.name)
@@ -126,8 +128,8 @@ class RequestContext:
         return self
 
     def keyed_by(self, key: str, request: str) -> repeats.Keyed:
-        """Scope an idempotency key to this caller. A tenant's name may later be given to another."""
-        name, rights = self.caller.name, self.caller.rights
+        """Scope an idempotency key to the token's owner. A tenant's name may later be given to another."""
+        name, rights = self.caller.owner, self.caller.rights
         return repeats.Keyed(
             name, digest(f"{name} {rights.created_s if rights else 0} {key}".encode()), request
         )
@@ -165,13 +167,15 @@ async def _context(request: Request) -> RequestContext:
 Context = Annotated[RequestContext, Depends(_context)]
 
 
-def tenant_tokens(keyring: Keyring, idempotency_key: str, salt: str) -> list[str]:
+def derived_tokens(
+    keyring: Keyring, idempotency_key: str, salt: str, prefix: str = _TENANT_TOKEN_PREFIX
+) -> list[str]:
     """Derive a request's token under each of the cluster's secrets, first under the one in use.
 
     The store, and so a backup, has only the salt. It has no secret, and only a digest of the key.
     """
     proofs = keyring.all_proofs(b"tenant", idempotency_key.encode(), salt.encode())
-    return [_TENANT_TOKEN_PREFIX + base64.urlsafe_b64encode(each).decode().rstrip("=") for each in proofs]
+    return [prefix + base64.urlsafe_b64encode(each).decode().rstrip("=") for each in proofs]
 
 
 async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
@@ -204,6 +208,7 @@ async def admit(request: Request, *, confirm: bool = True) -> RequestContext:
                 "A rotation has ended that token. Give this machine the latest cluster file."
             )
         raise _unknown_token()
+    named_tokens.require_role(caller, request.method, request.scope["path"])
     arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
     return RequestContext(caller, server, leader, Snapshot(situation), arrived_s, token)
 
@@ -217,13 +222,14 @@ def is_operator(request: Request) -> bool:
 async def is_operator_to_a_follower(request: Request) -> bool:
     """Authenticate a request that must be answered even with no leader. The leader's last verdict holds."""
     server: ServerContext = request.app.state.server
-    if not is_operator(request):
+    token, is_in_own_files = bearer_token(request.headers.get("Authorization", "")), is_operator(request)
+    if not (is_in_own_files or token.startswith(named_tokens.OPERATORS_PREFIX)):
         return False
-    token = bearer_token(request.headers["Authorization"])
     is_refused = await operator_tokens.is_refused_by_leader(token, server.store, server.settings.directory)
-    if is_refused is not None:
-        server.refused_by_leader[token] = is_refused
-    return not server.refused_by_leader.get(token)
+    verdicts = server.refused_by_leader
+    if is_refused is not None and (is_in_own_files or token in verdicts or not is_refused):
+        verdicts[token] = is_refused
+    return not verdicts.get(token, not is_in_own_files)
 
 
 def bearer_token(authorization: str) -> str:
@@ -234,11 +240,13 @@ def bearer_token(authorization: str) -> str:
 def may_be_known(server: ServerContext, token: str) -> bool:
     """Only the leader knows the tenants' tokens, and its operator's token may be newer than ours."""
     lengths = map(len, server.settings.directory.keyring.keys.operator_tokens)
-    return len(token) in lengths or token.startswith(_TENANT_TOKEN_PREFIX)
+    return len(token) in lengths or token.startswith(_TENANT_TOKEN_PREFIX) or named_tokens.is_named(token)
 
 
 def caller_with(server: ServerContext, state: State, token: str) -> Caller | None:
     """Return the operator or tenant that has this token, or None."""
+    if named_tokens.is_named(token):
+        return named_tokens.caller_with(token, state, server.settings.directory.keyring.keys)
     if operator_tokens.is_good(token, state, server.settings.directory.keyring.keys):
         return Caller(tenancy.OPERATOR)
     hashed = digest(token.encode())

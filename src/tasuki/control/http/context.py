@@ -42,7 +42,7 @@ class ServerContext:
         self.machines_heard_s: dict[str, float] = {}
         self.machines_secrets: dict[str, list[str]] = {}
         self.refused_by_leader: dict[str, bool] = {}
-        """The leader's last verdict on each operator's token of this machine's."""
+        """The leader's last verdict on each operator's token that this machine has, or has seen accepted."""
 
     def note_refusal(self, tenant: str | None, refusal: api.Refusal) -> None:
         """Record a refusal. Each tenant has its own list, so no tenant can crowd out another's refusals."""

@@ -15,7 +15,7 @@ from collections import defaultdict
 
 from cachetools import TTLCache
 
-from tasuki.control.http import operator_tokens
+from tasuki.control.http import named_tokens, operator_tokens
 from tasuki.rollout import Caller, State
 from tasuki.rollout.wishes.tenancy import OPERATOR
 from tasuki.wire.keyring import Keyring
@@ -42,6 +42,8 @@ def caller_with(session: str, state: State, keyring: Keyring) -> Caller | None:
         caller, digests = Caller(name), operator_tokens.good_digests(state, keyring.keys)
     elif tenant := state.tenants.get(name):
         caller, digests = Caller(name, name, tenant), [tenant.token_sha256]
+    elif token := named_tokens.good(state, name, keyring.keys):
+        caller, digests = named_tokens.caller_of(state, name, token), [token.sha256]
     else:
         return None
     good = (each for sha256 in digests for each in _sessions(name, sha256, keyring))

@@ -32,6 +32,7 @@ from tasuki.control.p4runtime import configs, framing, missing, numbering
 from tasuki.control.p4runtime.planning import ATOMIC, Basis, Batch, Planner
 from tasuki.control.p4runtime.switch import Switch, binding, deposed_midway
 from tasuki.control.pacing import BulkPace, Pace
+from tasuki.control.tenants import auditing
 from tasuki.entries import Verb, View
 from tasuki.entries.runs import MOST_ROWS_IN_A_RUN, Run, is_within_limits, read_updates
 from tasuki.errors import ConflictError, InputError, NotFoundError, OvertakenError
@@ -104,7 +105,8 @@ async def _outcome(planner: Planner, repeatable: Repeatable | None) -> Batch:
         switch.require_own(earlier)
         await _require_right_to_write(planner, repeatable, earlier)
         audit, author = switch.leader.write_audit, switch.context.caller.name
-        with switch.controllers.changing(), audit.noting_doubt(switch.found, author):
+        described = auditing.batch(len(planner.updates))
+        with switch.controllers.changing(), audit.noting_doubt(switch.found, author, described):
             async with numbering.numbered(switch, planner.updates):
                 claim = secrets.token_hex(8)
                 try:
@@ -112,7 +114,7 @@ async def _outcome(planner: Planner, repeatable: Repeatable | None) -> Batch:
                 finally:
                     switch.leader.entries.give_up_claim(switch.found.id, claim)
         if not batch.has_failed and len(batch.errors) < len(planner.updates):
-            await audit.note(switch.found, author)
+            await audit.note(switch.found, author, described)
     if batch.awaited_version and not (earlier and earlier.is_a_predecessors):
         await configs.until_live(switch, batch.awaited_version)
     return batch

@@ -63,6 +63,10 @@ _HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
 # These calls bypass the tenant's queue: they are long-lived, or they tell a relay that the leader is alive.
 _NEVER_QUEUED = (*calls.LASTING, service.CAPABILITIES)
 _CHANGES = (service.WRITE, service.SET_PIPELINE)
+_READS = (
+    *(service.READ, service.GET_PIPELINE, service.CAPABILITIES),
+    *(calls.GNMI_CAPABILITIES, calls.GET_PORTS, calls.WATCH_PORTS),
+)
 
 
 class P4RuntimeServer:
@@ -124,6 +128,8 @@ class P4RuntimeServer:
         await operator_tokens.store_ends(leader, self._server.settings.directory.keyring.keys)
         if (caller := access.caller_with(self._server, leader.situation().state, token)) is None:
             raise _unknown_token()
+        if caller.role != "write" and (caller.role != "read" or method not in _READS):
+            raise errors.ForbiddenError(f"The token {caller.name} has only the role {caller.role}.")
         on_admitted()
         arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
         context = access.RequestContext(caller, self._server, leader, access.Snapshot(), arrived_s, token)

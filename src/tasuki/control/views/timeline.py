@@ -9,6 +9,7 @@ from typing import get_args
 from tasuki import api
 from tasuki.errors import InputError
 from tasuki.rollout import Event, State
+from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import ROUTINE_EVENTS, WRITE_EVENT
 from tasuki.rollout.wishes import tenancy
 
@@ -32,7 +33,7 @@ _OTHER_KINDS = (
     *("acknowledged", "flipped", "live", "paused", "resumed", "rearranged", "deleted", WRITE_EVENT),
     *("maintenance_requested", "maintenance_ended", "move_requested", "move_cancelled", "moved"),
     *("fabric_requested", "fabric_changed", "upgrade_requested", "upgraded", "restarting", "machine_removed"),
-    *("stopped", "started", "rotated", "tenant_changed", "tenant_removed"),
+    *("stopped", "started", "rotated", "tenant_changed", "tenant_removed", "token_added", "token_removed"),
 )
 KINDS = frozenset({*_ERRORS, *_WARNINGS, *ROUTINE_EVENTS, *_OTHER_KINDS})
 
@@ -90,7 +91,8 @@ def _found(state: State, tenant: str | None, wanted: EventFilter) -> Iterator[tu
     for serial, event in reversed(state.events.items()):
         if serial <= wanted.after or event.at_s < added_s:
             return
-        is_visible = tenant is None or tenancy.tenant_of(state, _subject(event) or "") == tenant
+        owners = tenancy.tenant_of(state, _subject(event) or ""), owner_of_author(event.author or "")
+        is_visible = tenant is None or tenant in owners
         if is_visible and wanted.admits(event):
             yield serial, event
 

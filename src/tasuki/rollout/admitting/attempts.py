@@ -21,6 +21,7 @@ from tasuki.rollout.admitting.retries import SearchLog
 from tasuki.rollout.admitting.submissions import Proposal, Subject, Submission
 from tasuki.rollout.model.deployment_records import Build
 from tasuki.rollout.model.heritage import require_heritage
+from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, until
 from tasuki.rollout.view.situation import Situation
@@ -126,13 +127,14 @@ def _acknowledge(
     edit: intent.Edit, build: Build, situation: Situation, placement: Placement
 ) -> State | Refusal:
     """Store a version. Rights and quota are checked again, since they may have changed meanwhile."""
-    if edit.rights and (rights := situation.state.tenants.get(edit.author)):
+    owner = owner_of_author(edit.author)
+    if edit.rights and (rights := situation.state.tenants.get(owner)):
         tenancy.check_rights(rights, build.chain.service)
-        tenancy.check_quota(situation.state, edit.author, rights, edit.name, set())
+        tenancy.check_quota(situation.state, owner, rights, edit.name, set())
         # The receivers were checked before the request came here.
         if rights.receivers != edit.rights.receivers:
-            raise UnavailableError(f"The receivers of {edit.author} changed meanwhile. Send it again.")
-    if quota := quota_of(situation, edit.author, edit.deployment):
+            raise UnavailableError(f"The receivers of {owner} changed meanwhile. Send it again.")
+    if quota := quota_of(situation, owner, edit.deployment):
         quota.check(build.chain, placement)
     return intent.acknowledge(situation, edit, build, placement)
 

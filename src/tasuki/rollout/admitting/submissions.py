@@ -10,6 +10,7 @@ from tasuki.place import (
 from tasuki.rollout.admitting.making_room import PlannedMove
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
 from tasuki.rollout.model.heritage import Heritage
+from tasuki.rollout.model.records import TokenRole
 from tasuki.rollout.model.state import State, Tenant, version_key
 from tasuki.rollout.routing import rest
 from tasuki.rollout.view.situation import Situation
@@ -18,11 +19,16 @@ from tasuki.rollout.wishes import intent, tenancy
 
 @dataclass(frozen=True, slots=True)
 class Caller:
-    """Who is asking. `tenant` and `rights` are None for the operator."""
+    """Who is asking. `tenant` and `rights` are None for the operator. A named token is `OWNER/NAME`."""
 
     name: str
     tenant: str | None = None
     rights: Tenant | None = None
+    role: TokenRole = "write"
+
+    @property
+    def owner(self) -> str:
+        return self.tenant or tenancy.OPERATOR
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,10 +5,13 @@ import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 from functools import lru_cache
+from typing import Literal
 
 from tasuki.fabric import Fabric, dump_fabric, load_fabric
 from tasuki.fabric.changes import Difference, Ends, as_installed, as_planned, difference
 from tasuki.software import Software
+
+TokenRole = Literal["write", "read", "metrics"]
 
 RETIREMENT = "fabric apply"
 """The name of the maintenance that drains the switches which a change retires."""
@@ -172,3 +175,16 @@ class OperatorToken:
 
     number: int
     sha256: str
+
+
+@dataclass(frozen=True, slots=True)
+class NamedToken:
+    """A further token of a tenant or of the operator, kept as `OWNER/NAME`: see `wishes/tokens.py`."""
+
+    sha256: str
+    owners_sha256: str
+    """The digest of the owner's own token when this one was made."""
+    role: TokenRole
+    author: str
+    created_s: float
+    expires_s: float | None = None

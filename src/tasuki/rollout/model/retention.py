@@ -41,3 +41,8 @@ def name_prefix(name: str) -> str:
     """
     prefix, dot, _ = name.partition(".")
     return prefix if dot else ""
+
+
+def owner_of_author(author: str) -> str:
+    """Return the tenant, or the operator, behind an author. A named token is the author `OWNER/NAME`."""
+    return author.partition("/")[0]

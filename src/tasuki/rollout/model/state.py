@@ -21,9 +21,9 @@ from tasuki.rollout.model.deployment_records import (
 from tasuki.rollout.model.generation_records import Generation, Generations, Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, differ, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.records import Machine, NodeMove, OperatorToken, Topology
+from tasuki.rollout.model.records import Machine, NamedToken, NodeMove, OperatorToken, Topology
 from tasuki.rollout.model.refusal_records import TurnedDown
-from tasuki.rollout.model.retention import name_prefix, to_forget
+from tasuki.rollout.model.retention import name_prefix, owner_of_author, to_forget
 
 KEPT_EVENTS = 4096
 WRITE_EVENT = "written"
@@ -126,8 +126,10 @@ class Event:
 
     @property
     def owner(self) -> tuple[str | None, str]:
-        """Whose share of the stored events it takes: its author's, or else its deployment's tenant's."""
-        return self.author, "" if self.author else name_prefix(self.deployment or "")
+        """Whose share of the stored events it takes: whoever asked, or else its deployment's tenant."""
+        return (
+            (owner_of_author(self.author), "") if self.author else (None, name_prefix(self.deployment or ""))
+        )
 
 
 @dataclass(frozen=True, slots=True)
@@ -269,6 +271,7 @@ class State:
     tenants: dict[str, Tenant] = field(default_factory=dict)
     operator_tokens: dict[str, OperatorToken] = field(default_factory=dict)
     tenant_tokens: dict[str, TenantToken] = field(default_factory=dict)
+    named_tokens: IndexedTable[str, NamedToken] = field(default_factory=IndexedTable)
     deleted_versions: dict[str, int] = field(default_factory=dict)
     vni_owners: dict[str, VniOwners] = field(default_factory=dict)
     tallies: Tallies = field(default_factory=Tallies)

@@ -21,6 +21,7 @@ def keep_history(state: State, replaced: State, *, is_later: bool, now_s: float)
     _keep_tokens(state, replaced, is_later=is_later, now_s=now_s)
     _keep_version_numbers(state, replaced)
     if is_later:
+        state.named_tokens = replaced.named_tokens.copy()
         audit_trail = {serial: event for serial, event in replaced.events.items() if event.author}
         state.events = IndexedTable(sorted((audit_trail | state.events).items()))
     for deployment in tenancy.deployments_of(replaced, None):

@@ -17,6 +17,7 @@ from tasuki.place import TOLERANCE_MBPS, Chain, Load, Occupancy, Placement
 from tasuki.rollout.model.deployment_records import Release, Version
 from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.room import Wanted
 from tasuki.rollout.model.totals import owner_of
 from tasuki.rollout.view.situation import Situation
@@ -207,7 +208,7 @@ def without_waiting(situation: Situation, wanted: Wanted) -> Wanted:
 
 @inverted
 def _acknowledged_s_by_author(version: Version) -> Mapping[str, float]:
-    return {version.author: version.acknowledged_s}
+    return {owner_of_author(version.author): version.acknowledged_s}
 
 
 def _is_busy(situation: Situation, tenant: str) -> bool:

@@ -12,6 +12,7 @@ from tasuki.control.http.routes import (
     programs,
     submissions,
     tenants,
+    tokens,
 )
 
 ROUTERS = (
@@ -29,6 +30,7 @@ ROUTERS = (
     cluster.operator_router,
     cluster.open_router,
     tenants.router,
+    tokens.router,
     page.guarded_router,
     page.router,
 )

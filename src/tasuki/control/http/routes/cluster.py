@@ -127,7 +127,7 @@ async def store_registers(context: Context) -> list[str]:
 async def get_caller(context: Context) -> api.Caller:
     """The token's owner and rights."""
     tenant = views.tenant(context.state, context.tenant) if context.tenant else None
-    return api.Caller(name=context.caller.name, tenant=tenant)
+    return api.Caller(name=context.caller.name, tenant=tenant, role=context.caller.role)
 
 
 @router.get("/events")

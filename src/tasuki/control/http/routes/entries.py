@@ -18,6 +18,7 @@ from tasuki.control.http.openapi import WRITE_BODY
 from tasuki.control.http.routes.submissions import IdempotencyKey
 from tasuki.control.inspection.rows import MOST_SEARCHED_ROWS, search, summary_of
 from tasuki.control.pacing import Pace
+from tasuki.control.tenants import auditing
 from tasuki.control.tenants.entries import Reading
 from tasuki.entries import (
     Code,
@@ -75,10 +76,10 @@ def status_of(written: api.Written) -> int:
 async def write(
     context: RequestContext, name: str, body: bytes, key: str | None, age_s: float = 0
 ) -> api.Written:
-    leader = context.leader
+    leader, described = context.leader, auditing.document(body)
     try:
         deployment = intent.find(leader.state, context.full_name(name))
-        with leader.write_audit.noting_doubt(deployment, context.caller.name):
+        with leader.write_audit.noting_doubt(deployment, context.caller.name, described):
             written = await leader.entries.write_document(
                 deployment.name, body, tenant=context.tenant, idempotency_key=key, age_s=age_s
             )
@@ -90,7 +91,7 @@ async def write(
         reason = api.Reason(code=_REASONS[rejection.code], message=message, proven=True)
         raise api.RefusedError(f"The write is refused. {message}", [reason])
     if not written.is_a_predecessors:
-        await leader.write_audit.note(deployment, context.caller.name)
+        await leader.write_audit.note(deployment, context.caller.name, described)
     return api.Written(
         version=written.version, revision=written.revision, unreachable_ports=written.unreachable_ports
     )

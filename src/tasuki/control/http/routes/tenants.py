@@ -8,7 +8,7 @@ from fastapi import APIRouter, Path, Request
 
 from tasuki import api
 from tasuki.control import views
-from tasuki.control.http.access import Context, OperatorRoute, tenant_tokens
+from tasuki.control.http.access import Context, OperatorRoute, derived_tokens
 from tasuki.digests import digest
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.rollout import Situation, State, Tenant
@@ -33,7 +33,7 @@ async def put_tenant(
     # A copy of this request gets the same token, so a late one does not end the token that is in use.
     earlier = repeats.earlier(context.leader.state, context.keyed)
     salt = earlier.token_salt if earlier and earlier.token_salt else secrets.token_hex(32)
-    tokens = tenant_tokens(context.directory.keyring, request.headers.get("Idempotency-Key", ""), salt)
+    tokens = derived_tokens(context.directory.keyring, request.headers.get("Idempotency-Key", ""), salt)
     given_before = (each for each in tokens if earlier and digest(each.encode()) == earlier.token_sha256)
     token = next(given_before, tokens[0])
     hashed = digest(token.encode())

@@ -1,0 +1,59 @@
+"""Recognises named tokens, and says what each role may ask. A token's text begins with its name."""
+
+import hmac
+import re
+import time
+
+from tasuki.control.http import operator_tokens
+from tasuki.digests import digest
+from tasuki.errors import ForbiddenError
+from tasuki.rollout import Caller, State
+from tasuki.rollout.model.records import NamedToken
+from tasuki.rollout.model.retention import owner_of_author
+from tasuki.rollout.wishes import tokens
+from tasuki.rollout.wishes.tenancy import OPERATOR
+from tasuki.wire.keyring import Keys
+
+_PREFIX = "named-"
+OPERATORS_PREFIX = f"{_PREFIX}{OPERATOR}/"
+_READS_WITH_A_BODY = re.compile(
+    r"/v1/(plans|captures|fabric/plan|caller/sign-in-code|maintenance/[^/]+/plan"
+    r"|deployments/[^/]+/(plan|plan/explanation|plan/trace|trace|drop-samples))"
+)
+
+
+def prefix_of(name: str) -> str:
+    return f"{_PREFIX}{name}."
+
+
+def is_named(token: str) -> bool:
+    return token.startswith(_PREFIX)
+
+
+def good(state: State, name: str, keys: Keys) -> NamedToken | None:
+    return tokens.good(state, name, operator_tokens.good_digests(state, keys), time.time())
+
+
+def caller_of(state: State, name: str, token: NamedToken) -> Caller:
+    owner = owner_of_author(name)
+    rights = state.tenants.get(owner)
+    return Caller(name, owner if rights else None, rights, token.role)
+
+
+def caller_with(text: str, state: State, keys: Keys) -> Caller | None:
+    name = text.removeprefix(_PREFIX).partition(".")[0]
+    token = good(state, name, keys)
+    is_it = token and hmac.compare_digest(token.sha256, digest(text.encode()))
+    return caller_of(state, name, token) if token and is_it else None
+
+
+def require_role(caller: Caller, method: str, path: str) -> None:
+    """A request is refused unless it is known to change nothing, so a new route is closed to a reader."""
+    if caller.role == "metrics" and (method != "GET" or path not in ("/metrics", "/v1/caller")):
+        raise ForbiddenError(f"The token {caller.name} may only read /metrics.")
+    if (
+        caller.role == "read"
+        and method != "GET"
+        and not (method == "POST" and _READS_WITH_A_BODY.fullmatch(path))
+    ):
+        raise ForbiddenError(f"The token {caller.name} may only read.")
