@@ -35,7 +35,11 @@ def test_a_named_token_keeps_to_its_role_and_its_stream_ends_when_it_expires(rig
 
     reader, scraper = (switch.controller(token=token(role, role=role)) for role in ("read", "metrics"))
     assert reader.get_pipeline()
-    for forbidden in (scraper.get_pipeline, reader.set_pipeline, lambda: switch.primary(token=token("r", role="read"))):
+    for forbidden in (
+        scraper.get_pipeline,
+        reader.set_pipeline,
+        lambda: switch.primary(token=token("r", role="read")),
+    ):
         with pytest.raises(grpc.RpcError) as raised:
             forbidden()
         assert raised.value.code() is grpc.StatusCode.PERMISSION_DENIED

@@ -43,6 +43,7 @@ SOURCES = {
     "topologies": Source.REPLACED,
     "operator_tokens": Source.LATER,
     "tenant_tokens": Source.LATER,
+    "named_tokens": Source.LATER,
     "deleted_versions": Source.LATER,
     "hold_downs": Source.NEITHER,
     "stops": Source.NEITHER,
