@@ -37,7 +37,7 @@ from tests.support.waiting import until
 IS_THE_LEADERS_OWN_WORK = contextvars.ContextVar("is the leader's own work", default=False)
 STREAMS = 20
 CONTROLLER = """
-import contextlib, sys, grpc
+import contextlib, os, sys, grpc
 from tests.support.p4runtime import Controller
 
 address, streams, ending = sys.argv[1:]
@@ -57,6 +57,8 @@ for _ in range(int(streams)):
                 controller._requests.put(None)
             with contextlib.suppress(grpc.RpcError):
                 list(controller._stream)
+# A usual exit freezes gRPC's threads. One may hold the stream's lock, for which its finalizer then waits.
+os._exit(0)
 """
 
 
