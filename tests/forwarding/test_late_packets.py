@@ -183,7 +183,6 @@ def test_packets_that_are_resumed_from_ahead_of_a_barrier_are_counted_as_late_un
     expect_once_mended(is_in_order)
 
 
-@known_issue("An owner that yields marks none of the packets that it has run.")
 def test_packets_that_are_stuck_beyond_an_owner_are_late_if_it_passes_later_ones_to_its_standby():
     """One flow runs on b, and leaves by a. Another goes straight to the standby d, which asks to run."""
     by_the_owner, by_the_standby = 4999, 0
@@ -206,4 +205,4 @@ def test_packets_that_are_stuck_beyond_an_owner_are_late_if_it_passes_later_ones
     scene.retry("a")
     scene.run()
     assert arrivals(scene) == [1, 2, 0]
-    expect_once_mended(scene.counts("tenant") == {"entered": 3, "delivered": 3, "late": 1})
+    assert scene.counts("tenant") == {"entered": 3, "delivered": 3, "late": 1}

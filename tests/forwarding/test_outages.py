@@ -392,3 +392,16 @@ def test_a_flow_that_is_still_at_a_slow_owner_keeps_its_order_when_another_has_l
     scene.rest()
     assert len(scene.delivered) == 3
     assert (outages.REORDERED not in scene.broken) == is_in_order
+
+
+@pytest.mark.parametrize("is_out", [False, True])
+def test_an_owner_that_has_left_its_way_to_the_standby_takes_turns_after_a_failure(is_out):
+    scene = emptied("i>a|b a>P,Q b>P P>e|g g>Q Q>f e>o f>o", "g", STREAMS)
+    if is_out:
+        scene.reprogram("g")
+    scene.sever("a", "p")
+    for _ in range(2 * switchover.MOST_TURNS):
+        scene.traffic(4)
+        scene.run()
+    assert len(scene.delivered) == scene.sent
+    assert not scene.finish()

@@ -9,7 +9,8 @@ hop can pass it.
 **Packets that may be passed are counted as late.** An earlier packet may wait for a silent switch for any
 time, and the later ones have a path. So a barrier that has been behind an entry's packets for a second marks
 them, and goes on without them. They count when they go on. A node that loses a source marks its packets too,
-since that source turns to its backup at once, and sends `Passed` for the entries beyond.
+since that source turns to its backup at once, and sends `Passed` for the entries beyond. So does an owner
+that begins to pass its packets to its standby.
 
 **A barrier has no time-out on a link.** A queue is no failure, and its packets could not be marked. The link
 is probed instead.

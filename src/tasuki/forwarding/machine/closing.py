@@ -45,7 +45,7 @@ class Closing:
         self.waits = Waits()
         self.deliveries = Deliveries(traffic, custody.account)
         self.barriers = Barriers(traffic, custody, self.examine)
-        custody.quiesce = self.barriers.quiesce
+        custody.quiesce, custody.note_passed = self.barriers.quiesce, self.barriers.note_passed
         self.leaves = Leaves(traffic, custody, self.barriers, self.examine)
         self.account = custody.account
         self._traffic = traffic

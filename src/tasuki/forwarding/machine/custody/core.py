@@ -6,6 +6,7 @@ this node. There are few of them, and a steady stream of writes and receipts nee
 
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import msgspec
 
@@ -54,6 +55,7 @@ class Custody:
         self._to_ping: dict[End, None] = {}
         self._reported: dict[int, object] = {}
         self.quiesce: Quiesce = lambda _, on_reply: on_reply()
+        self.note_passed: Callable[[Vertex], None] = lambda _: None
 
     def _note_news(self) -> None:
         self._has_news = True
@@ -414,6 +416,8 @@ class Custody:
                 run.duty = duty
                 self._traffic.holds.hold_again(run)
                 self._stirred[run] = None
+                if duty is Duty.PASS and holder.switchover.may_be_passed(run):
+                    self.when_let_out(run, partial(self.note_passed, run))
 
     # Questions
 

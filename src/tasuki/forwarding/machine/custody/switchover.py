@@ -9,6 +9,7 @@ holds its packets until the other has yielded, and runs them itself. A flow goes
 only behind its source's barrier, so it stays in order. Each turn empties a hold, so the barriers get through.
 
 - An owner whose entries are vacated yields unasked. One that has returned asks with or without packets.
+- An owner that has vacated its way to the standby takes turns after a failure too. It can pass nothing on.
 - A holder that has sealed *stands aside* until the two are paired again: its entries go on leaving.
 - A failure may leave flows at both holders for good. After many turns the owner therefore *quiesces*: it
   sends barriers after the packets that it has run, yields on their replies, and passes its packets on.
@@ -43,6 +44,7 @@ class Switchover:
         self._turns_left = 0
         self._leaves_seen = self._leaves
         self._quiescing: set[Vertex] | None = None
+        self._is_quiet = False  # It has quiesced, and has not run since.
 
     @property
     def takes_turns(self) -> bool:
@@ -65,11 +67,18 @@ class Switchover:
         is_held = self.takes_turns if usual is Duty.PASS else usual is Duty.RUN and self.is_quiescing
         return Duty.HOLD if is_held else usual
 
+    def may_be_passed(self, run: Vertex) -> bool:
+        """Says whether packets that an entry has run may still be on their way, as it passes later ones on."""
+        return not (self._is_quiet or run.was_vacated)
+
     def review(self, *, is_running: bool, is_paired: bool, may_run_again: bool) -> None:
         """Begins or ends the turns. They cannot begin while packets that it has passed on are under way."""
         has_passed_none = is_running or self.takes_turns or self._is_vacated
         if self._may_take_turns and has_passed_none and self._leaves_seen != self._leaves:
             self._leaves_seen, self._turns_left = self._leaves, MOST_TURNS
+        if self._may_take_turns and not (is_running or self.takes_turns) and self._has_given_up_its_way:
+            self._turns_left = MOST_TURNS
+        self._is_quiet &= not is_running
         if not may_run_again:
             self._turns_left = 0
         if not is_running:
@@ -101,7 +110,7 @@ class Switchover:
             for run in (run for run in self._runs if run.is_open):
                 self._quiesce(run, partial(self._quiescing.discard, run))
         if all(run.closed for run in self._quiescing):
-            self._turns_left = 0
+            self._turns_left, self._is_quiet = 0, True
         return not self.takes_turns
 
     @property
@@ -111,6 +120,13 @@ class Switchover:
     @property
     def _is_vacated(self) -> bool:
         return all(run.is_vacated for run in self._runs)
+
+    @property
+    def _has_given_up_its_way(self) -> bool:
+        stranded = (run for run in self._runs if not run.ways(TO_STANDBY))
+        return any(
+            run.generation.vacated_hops.intersection(run.entry.groups.get(TO_STANDBY, ())) for run in stranded
+        )
 
     @property
     def _has_left(self) -> bool:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from tasuki.forwarding.machine.outbox import Batch
-from tasuki.forwarding.machine.vertex import Vertex
+from tasuki.forwarding.machine.vertex import Duty, Vertex
 
 MOST_BUFFERED_BYTES = 128 << 20
 TURN_BYTES = 2 << 20
@@ -87,7 +87,8 @@ class PacketBuffer:
             return False
         self._newest_lot += 1
         since_s = self._clock_s - end.vertex.waited_s
-        self._open(end).append(_Lot(self._newest_lot, batch, since_s, end.vertex.is_passed))
+        is_late = end.vertex.is_passed or end.vertex.duty is Duty.PASS  # It ran before those that pass on.
+        self._open(end).append(_Lot(self._newest_lot, batch, since_s, is_late))
         return True
 
     def put_first(self, end: NoRoute, batch: Batch) -> bool:
