@@ -10,7 +10,8 @@ hop can pass it.
 time, and the later ones have a path. So a barrier that has been behind an entry's packets for a second marks
 them, and goes on without them. They count when they go on. A node that loses a source marks its packets too,
 since that source turns to its backup at once, and sends `Passed` for the entries beyond. So does an owner
-that begins to pass its packets to its standby.
+that begins to pass its packets to its standby. A mark also follows the packets that a later generation has
+resumed from the entry.
 
 **A barrier has no time-out on a link.** A queue is no failure, and its packets could not be marked. The link
 is probed instead.
@@ -24,7 +25,7 @@ backup refuses packets, or at a holder that is stranded in superseded routes. Th
 for its heir, which cannot begin until the barrier's source has closed.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
@@ -71,8 +72,16 @@ class _Wait:
 
 
 class Barriers:
-    def __init__(self, traffic: Traffic, custody: Custody, examine: Callable[[list[Vertex]], None]) -> None:
-        self._traffic, self._custody, self._examine = traffic, custody, examine
+    """`resuming` has the buffer from which each open `Resume` takes its packets."""
+
+    def __init__(
+        self,
+        traffic: Traffic,
+        custody: Custody,
+        resuming: Mapping[Vertex, NoRoute],
+        examine: Callable[[list[Vertex]], None],
+    ) -> None:
+        self._traffic, self._custody, self._resuming, self._examine = traffic, custody, resuming, examine
         self._account = custody.account
         self._waits: list[_Wait] = []
         self._serials = count()
@@ -113,6 +122,8 @@ class Barriers:
             yield from (hop.node for hop in wait.unanswered.values() if wait.vertex.is_live(hop))
 
     def hear(self, neighbour: str, vertex: Vertex, barrier: Barrier) -> None:
+        if self._resumes_of(vertex):  # It cannot wait for resumed packets, whose turn is after its own.
+            self.note_passed(vertex, goes_on=False)
         groups = list(vertex.entry.groups)
         self._waits.append(_Wait(vertex, (neighbour, barrier), is_planned=barrier.is_planned, unsent=groups))
         self._examine([vertex])
@@ -189,6 +200,28 @@ class Barriers:
                 self._traffic.buffer.mark_late(place)
             if goes_on:
                 self.send_passed(vertex, vertex.hops())
+            for resume in self._resumes_of(vertex):
+                self._note_resumed_as_passed(resume)
+
+    def hear_passed(self, vertex: Vertex, word: Passed) -> None:
+        if word.for_resumed:
+            self._note_resumed_as_passed(vertex)
+        else:
+            self.note_passed(vertex)
+
+    def _resumes_of(self, vertex: Vertex) -> list[Vertex]:
+        return [resume for resume, end in self._resuming.items() if end.vertex is vertex]
+
+    def _note_resumed_as_passed(self, vertex: Vertex) -> None:
+        """Follows the packets that have been resumed to their port, which counts all of their turn as late."""
+        self._account()
+        if vertex.entry.groups:
+            for hop in (hop for hop in vertex.hops() if _has_sent_to(vertex, hop)):
+                self._traffic.send(hop.node, Passed(vertex.generation.number, hop.entry, for_resumed=True))
+            self.note_passed(vertex, goes_on=False)
+        elif vertex.entry.turn and not vertex.is_passed:
+            vertex.is_passed = True
+            self._traffic.books.count_late(vertex, vertex.arrivals - sum(each.packets for each in vertex.held))
 
     def send_passed(self, vertex: Vertex, hops: Iterable[Hop]) -> None:
         for hop in hops:

@@ -44,13 +44,13 @@ class Closing:
         self.firm_refusal_ticks: dict[Vertex, int] = {}
         self.waits = Waits()
         self.deliveries = Deliveries(traffic, custody.account)
-        self.barriers = Barriers(traffic, custody, self.examine)
+        self._resuming: dict[Vertex, NoRoute] = {}
+        self.barriers = Barriers(traffic, custody, self._resuming, self.examine)
         custody.quiesce, custody.note_passed = self.barriers.quiesce, self.barriers.note_passed
         self.leaves = Leaves(traffic, custody, self.barriers, self.examine)
         self.account = custody.account
         self._traffic = traffic
         self._custody = custody
-        self._resuming: dict[Vertex, NoRoute] = {}
 
     def wake(self, generation: Generation, held: Mapping[int, Generation]) -> None:
         """`held` are all the node's generations."""
@@ -155,7 +155,7 @@ class Closing:
             case Barrier():
                 self.barriers.hear(neighbour, vertex, word)
             case Passed():
-                self.barriers.note_passed(vertex)
+                self.barriers.hear_passed(vertex, word)
             case Vacated():
                 self.leaves.hear_vacated(neighbour, vertex, word)
             case Silence():
