@@ -221,7 +221,9 @@ class Barriers:
             self.note_passed(vertex, goes_on=False)
         elif vertex.entry.turn and not vertex.is_passed:
             vertex.is_passed = True
-            self._traffic.books.count_late(vertex, vertex.arrivals - sum(each.packets for each in vertex.held))
+            self._traffic.books.count_late(
+                vertex, vertex.arrivals - sum(each.packets for each in vertex.held)
+            )
 
     def send_passed(self, vertex: Vertex, hops: Iterable[Hop]) -> None:
         for hop in hops:
