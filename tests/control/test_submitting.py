@@ -23,7 +23,7 @@ from tasuki.control.leading.leader import Leader
 from tasuki.control.leading.merging import Merging
 from tasuki.control.leading.submitting import submit
 from tasuki.control.p4runtime import streams
-from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Controllers, Switch
+from tasuki.control.p4runtime.switch import Controllers, Switch
 from tasuki.control.pool.workers import Workers
 from tasuki.control.settings import OrchestratorSettings
 from tasuki.control.tenants import entries
@@ -41,6 +41,7 @@ from tasuki.rollout.model.heritage import heritage_of_next
 from tasuki.rollout.wishes import intent
 from tasuki.store import campaign, open_store
 from tasuki.wire.directory import Address, Directory
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 from tasuki.writes import DeploymentWrites, Repeatable, Write, compact
 from tasuki.writes.deployment import KEPT_RECEIPTS
 from tasuki.writes.log import Stored

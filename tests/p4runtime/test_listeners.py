@@ -13,9 +13,9 @@ import pytest
 from finsy.proto import p4r
 
 from tasuki import api
-from tasuki.control.p4runtime.switch import RETURN_WITHIN_S
 from tasuki.forwarding.controller_queue import ROOM_BYTES
 from tasuki.forwarding.cpu_port import UNREAD
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 from tests.p4runtime.test_externs import SECOND_NS, findings, members_of, turning_on, with_hosts_of
 from tests.p4runtime.test_leader_changes import deployed
 from tests.p4runtime.test_packets import TO_CONTROLLER

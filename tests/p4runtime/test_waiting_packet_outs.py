@@ -15,7 +15,7 @@ from tasuki.client import Client
 from tasuki.cluster import running_cluster
 from tasuki.control.p4runtime.outbox import Outbox
 from tasuki.control.p4runtime.packet_outs import PacketOuts
-from tasuki.rollout.counts.packet_outs import held_packet_outs
+from tasuki.rollout.counts.packet_outs import senders
 from tests.p4runtime.test_leader_changes import deployed
 from tests.support.cluster import FABRIC, Rig, running_rig
 from tests.support.p4runtime import Controller, connected, frame
@@ -35,7 +35,7 @@ def shown(switch):
 
 
 def held_in_the_store(switch) -> int:
-    return sum(sum(each.values()) for each in held_packet_outs(stored_state(switch.rig)).values())
+    return sum(sum(each.held_packet_outs.values()) for each in stored_state(switch.rig).totals.values())
 
 
 def signal_racks(switch, number: int) -> None:
@@ -105,6 +105,42 @@ def test_packet_outs_that_wait_in_a_leader_that_dies_are_counted_by_the_next(swi
     eventually(lambda: (shown(switch).drops, shown(switch).waiting) == ({"switch_failure": 5}, 0))
 
 
+def is_a_stored_sender(switch, *, is_relayed: bool) -> bool:
+    return bool(senders(stored_state(switch.rig), are_relayed=is_relayed))
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+def test_a_gap_is_reported_if_a_leader_dies_with_a_stream_that_has_sent_packet_outs(switch, has_left):
+    controller = switch.primary()
+    controller.send(packet=packet_out(0))
+    assert switch.delivered() == frame(0)
+    eventually(lambda: is_a_stored_sender(switch, is_relayed=False) and not held_in_the_store(switch))
+    if has_left:
+        controller.close()
+        eventually(lambda: not is_a_stored_sender(switch, is_relayed=False))
+    switch.rig.cluster.signal(signal.SIGKILL, "orchestrator-0")
+    switch.rig.cluster.stop("orchestrator-0")
+    switch.rig.cluster.start("orchestrator-0")
+    eventually(lambda: shown(switch).delivered and not is_a_stored_sender(switch, is_relayed=False))
+    eventually(lambda: (shown(switch).count_gaps, shown(switch).drops) == (not has_left, {}))
+
+
+@pytest.mark.parametrize("with_the_leader", [False, True])
+def test_a_gap_is_reported_if_a_relay_dies_that_has_passed_packet_outs_on(switch, tmp_path, with_the_leader):
+    relays = []
+    with connected(tmp_path, switch.name, on_started=relays.append) as address, Controller(address) as sender:
+        sender.bid(1)
+        sender.send(packet=packet_out(0))
+        eventually(lambda: is_a_stored_sender(switch, is_relayed=True))
+        if with_the_leader:
+            switch.rig.cluster.signal(signal.SIGKILL, "orchestrator-0")
+        relays[0].kill()
+    if with_the_leader:
+        switch.rig.cluster.stop("orchestrator-0")
+        switch.rig.cluster.start("orchestrator-0")
+    eventually(lambda: shown(switch).count_gaps == 1)
+
+
 class Unanswered(PacketOuts):
     """Its rack never answers an offer, and is never found to be down."""
 
@@ -151,3 +187,4 @@ def test_no_packet_out_is_lost_or_enters_twice_in_an_upgrade(tmp_path):
         eventually(
             lambda: (shown(switch).entered, shown(switch).delivered, shown(switch).drops) == (sent, sent, {})
         )
+        assert not shown(switch).count_gaps

@@ -61,6 +61,7 @@ from tasuki.rollout.counts import packet_outs
 from tasuki.rollout.focus import changing, nodes_at_rest
 from tasuki.rollout.view.route_jobs import Routings
 from tasuki.store import Term
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 
 SLOW_STEP_S = 0.5
 REPORTS_LAST_S = 0.02
@@ -335,7 +336,7 @@ class Leader:
             async with self._tasks:
                 self._tasks.create_task(self.fleet.run())
                 self._tasks.create_task(self._sweep())
-                self._tasks.create_task(self._count_held(packet_outs.held_packet_outs(self.state)))
+                self._tasks.create_task(self._report_lost_senders(self.state))
                 self._tasks.create_task(self.stored_queues.take_over())
                 self._tasks.create_task(self._refresh_mirrors())
                 self._tasks.create_task(self.checkpoints.keep_up())
@@ -509,10 +510,15 @@ class Leader:
             await asyncio.sleep(REFRESH_EVERY_S)
             self.workers.refresh_a_mirror(self.situation())
 
-    async def _count_held(self, packets: Mapping[str, Mapping[str, int]]) -> None:
-        if packets:
-            with contextlib.suppress(UnavailableError):  # The next leader finds them again.
-                await self.change(partial(packet_outs.without_held, held=packets))
+    async def _report_lost_senders(self, inherited: State) -> None:
+        """Give up earlier leaders' streams of packet-outs: at once, or when no relay can bring them back."""
+        direct, relayed = (packet_outs.senders(inherited, are_relayed=each) for each in (False, True))
+        del inherited
+        for senders, wait_s in ((direct, 0), (relayed, RETURN_WITHIN_S)):
+            await asyncio.sleep(wait_s if senders else 0)
+            if lost := senders - self.fleet.waiting_packet_outs.keys():
+                with contextlib.suppress(UnavailableError):  # The next leader finds them again.
+                    await self.change(partial(packet_outs.without_lost, lost=lost))
 
     async def _sweep(self) -> None:
         while True:

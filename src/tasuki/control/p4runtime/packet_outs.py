@@ -7,7 +7,8 @@ offer, it cannot know, and skips that packet too. So no packet enters twice.
 **A packet-out that was accepted is shown as waiting until it has entered, or has been counted as dropped**,
 even if its stream ends. It waits like any buffered packet: for as long as the control plane is at fault, and
 for 14 s if its rack is. One that is given up is counted before a relay may forget it. The
-store is told how many have waited for 0.1 s with no relay behind them, for the next leader to count.
+store is told how many have waited for 0.1 s with no relay behind them, for the next leader to count. It is
+also told of a stream's first packet-out, so that `count_gaps` rises if its leader or its relay is lost.
 
 A role's packet-outs enter in the order in which they were accepted, whichever of its primaries sent them.
 """
@@ -29,7 +30,7 @@ from grpclib.const import Status
 from grpclib.exceptions import GRPCError
 
 from tasuki.control.p4runtime.outbox import Outbox, stream_error
-from tasuki.control.p4runtime.switch import PASSING_ERRORS, RETURN_WITHIN_S, Switch
+from tasuki.control.p4runtime.switch import PASSING_ERRORS, Switch
 from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, NotFoundError, TasukiError, UnavailableError
 from tasuki.forwarding.cpu_port import MOST_PPS, Entered, Entrance
@@ -37,10 +38,11 @@ from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S
 from tasuki.forwarding.packets import ETHERNET_HEADER_BYTES
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout import DEFAULT_POLICY, Release
-from tasuki.rollout.counts.packet_outs import with_unsent
+from tasuki.rollout.counts.packet_outs import senders, with_unsent, without_lost
 from tasuki.rollout.view.giving_up import is_gone
 from tasuki.wire.p4runtime import calls
 from tasuki.wire.p4runtime.externs import NumberedPacketsOrder
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 
 INTRODUCE_WITHIN_S = 0.5
 _MOST_WAITING = 512
@@ -81,13 +83,15 @@ class PacketOuts:
         self._entrance = Entrance()
         """Where they last entered."""
         self._waiting: dict[int, _Waiting] = {}
-        self._changed = asyncio.Condition()
+        self._changed, self._has_sent = asyncio.Condition(), asyncio.Event()
         self._offering = asyncio.Lock()
         self._sending: asyncio.Task[None] | None = None
         self._storing: asyncio.Task[None] | None = None
         self._deaf_until_s = self._gave_up_s = 0.0
         self._held = 0
         """How many the store takes to be waiting."""
+        self._is_stored = False
+        """Whether the store may know of this sender."""
 
     def begin(self, call: calls.Call) -> None:
         """Go on with a relay's numbers, and begin to send."""
@@ -100,8 +104,9 @@ class PacketOuts:
         self._switch.leader.fleet.waiting_packet_outs[self._key] = self._waiting
         self._switch.controllers.next_packet_outs[self] = self._next_in_line
         self._sending = asyncio.create_task(self._send_all(), context=contextvars.Context())
-        if not self.is_relayed:
-            self._storing = asyncio.create_task(self._store_held(), context=contextvars.Context())
+        if self.is_relayed:
+            self._is_stored = self._key in senders(self._switch.leader.state, are_relayed=True)
+        self._storing = asyncio.create_task(self._store_held(), context=contextvars.Context())
 
     # Taking
 
@@ -120,6 +125,7 @@ class PacketOuts:
             await self._note_handled(())
             raise
         self._next_number += 1
+        self._has_sent.set()
         async with self._changed:
             self._changed.notify_all()
             await self._changed.wait_for(lambda: len(self._waiting) < _MOST_WAITING)
@@ -318,11 +324,18 @@ class PacketOuts:
         self._outbox.offer([stream_error(p4r.StreamMessageRequest(packet=p4r.PacketOut()), lost)])
 
     async def _store_held(self) -> None:
-        """Have the store know how many wait, even while an offer has no answer.
+        """Have the store know of this sender, and how many wait, even while an offer has no answer.
 
         The number falls only when none is left, so a stream that is always full costs few writes.
         """
-        while True:
+        await self._has_sent.wait()
+        while not self._is_stored:
+            try:
+                await self._count(held=0 if self.is_relayed else len(self._waiting))
+            except TasukiError:  # They can wait without the store.
+                self._is_stored, self._held = False, 0
+                await asyncio.sleep(_GIVE_UP_EVERY_S)
+        while not self.is_relayed:
             async with self._changed:
                 await self._changed.wait_for(lambda: len(self._waiting) > self._held)
             await asyncio.sleep(_STORE_AFTER_S)
@@ -335,8 +348,10 @@ class PacketOuts:
                     self._held = min(self._held, held)
 
     async def _count(self, doubtful: int = 0, *, pathless: int = 0, held: int = 0) -> None:
-        self._held = held
-        count = partial(with_unsent, doubtful=doubtful, pathless=pathless, held=held)
+        self._held, self._is_stored = held, True
+        count = partial(
+            with_unsent, is_relayed=self.is_relayed, doubtful=doubtful, pathless=pathless, held=held
+        )
         await self._switch.leader.change(partial(count, deployment=self._switch.found.id, sender=self.sender))
 
     def end(self, *, may_return: bool) -> None:
@@ -364,10 +379,19 @@ class PacketOuts:
             return  # The relay's next stream has them.
         shown[self._key] = left = list(self._waiting)
         self._waiting.clear()
-        if left and is_resent:
+        is_owed = bool(left) or self._is_stored or self._has_sent.is_set()
+        if is_owed and is_resent:
             await asyncio.sleep(RETURN_WITHIN_S)
         if shown.get(self._key) is left:
             del shown[self._key]
-            if left or self._held:
+            if is_owed:
                 with contextlib.suppress(TasukiError):  # The leader's term may be over.
-                    await self._count(len(left))
+                    await self._store_the_end(len(left), is_lost=is_resent)
+
+    async def _store_the_end(self, doubtful: int, *, is_lost: bool) -> None:
+        """A relay that is lost takes with it what it had read from its controller."""
+        if is_lost:
+            end = partial(without_lost, lost=[self._key])
+        else:
+            end = partial(with_unsent, deployment=self._switch.found.id, sender=self.sender, is_relayed=None)
+        await self._switch.leader.change(partial(end, doubtful=doubtful))

@@ -18,14 +18,14 @@ from tasuki.control.http import access, operator_tokens
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime import batches, configs, missing, ports, reads, streams
-from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controllers, Pipelines, Switch
+from tasuki.control.p4runtime.switch import STALL_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout.wishes import tenancy
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
-from tasuki.wire.p4runtime.relay import Relay
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S, Relay
 from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
 from tasuki.wire.security import client_context
 

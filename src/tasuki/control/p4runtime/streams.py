@@ -20,7 +20,7 @@ from tasuki.control.p4runtime import notifying
 from tasuki.control.p4runtime.listening import Listening, set_listener
 from tasuki.control.p4runtime.outbox import Outbox, stream_error
 from tasuki.control.p4runtime.packet_outs import INTRODUCE_WITHIN_S, PacketOuts
-from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, Switch
+from tasuki.control.p4runtime.switch import Switch
 from tasuki.control.pacing import Pace
 from tasuki.errors import NotFoundError, UnavailableError
 from tasuki.p4runtime.arbitration import election_id_of
@@ -28,6 +28,7 @@ from tasuki.p4runtime.pipeline import by_id
 from tasuki.p4runtime.values import invalid
 from tasuki.wire.p4runtime import calls, parcels, relay
 from tasuki.wire.p4runtime.calls import Call
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 
 _RETRY_AFTER_S = 0.05
 _TIME_TO_LEAVE_S = 2.0

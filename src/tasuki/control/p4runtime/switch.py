@@ -34,11 +34,10 @@ from tasuki.p4runtime.strings import Translator, carried_over
 from tasuki.rollout import Deployment, Generation, Release, version_key
 from tasuki.split import tables_left_out
 from tasuki.wire.p4runtime import calls
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S
 from tasuki.writes import Repeatable, Written
 
 CACHED_PIPELINES_BYTES = 192 << 20
-RETURN_WITHIN_S = 35.0
-"""For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
 PASSING_ERRORS = (ConflictError, NotFoundError, UnavailableError)
 _POLL_S = 0.01
 STALL_S = 2.0

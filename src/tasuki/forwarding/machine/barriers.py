@@ -213,7 +213,7 @@ class Barriers:
         return [resume for resume, end in self._resuming.items() if end.vertex is vertex]
 
     def _note_resumed_as_passed(self, vertex: Vertex) -> None:
-        """Follows the packets that have been resumed to their port, which counts all of their turn as late."""
+        """Follows resumed packets to their port, which counts all of their turn as late."""
         self._account()
         if vertex.entry.groups:
             for hop in (hop for hop in vertex.hops() if _has_sent_to(vertex, hop)):

@@ -174,3 +174,5 @@ class Totals:
     """How often any cells of its counters have been set."""
     held_packet_outs: Mapping[str, int] = field(default_factory=dict)
     """By stream, the packet-outs that wait in the leader for their rack, and that no relay would resend."""
+    packet_out_senders: Mapping[str, bool] = field(default_factory=dict)
+    """For each open stream that has sent a packet-out, whether it comes through a relay."""

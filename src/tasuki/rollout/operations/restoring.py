@@ -315,6 +315,7 @@ def _keep_packet_counts(state: State, latest: State, now_s: float) -> None:
             unsettled=so_far.unsettled,
             overestimate=so_far.overestimate,
             held_packet_outs=so_far.held_packet_outs,
+            packet_out_senders=so_far.packet_out_senders,
         )
         if lost := sum(generation.lost for generation in latest.generations_of(name)):
             restarted = frozenset[str]().union(*(each.restarted for each in latest.generations_of(name)))

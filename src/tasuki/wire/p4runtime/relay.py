@@ -36,6 +36,8 @@ from tasuki.wire.peers import require_listener
 
 PATIENCE_S = 30.0
 """For how long to try again: longer than it takes to elect a new leader."""
+RETURN_WITHIN_S = 35.0
+"""For how long a primary is waited for when a leader has failed it: a little longer than a relay tries."""
 PROBE_EVERY_S = 1.0
 PROBE_TIMEOUT_S = 3.0
 TAKE_LEAVE_WITHIN_S = 1.0

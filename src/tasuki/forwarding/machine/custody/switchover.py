@@ -68,7 +68,7 @@ class Switchover:
         return Duty.HOLD if is_held else usual
 
     def may_be_passed(self, run: Vertex) -> bool:
-        """Says whether packets that an entry has run may still be on their way, as it passes later ones on."""
+        """Says whether the packets that an entry has run may still be on their way."""
         return not (self._is_quiet or run.was_vacated)
 
     def review(self, *, is_running: bool, is_paired: bool, may_run_again: bool) -> None:
