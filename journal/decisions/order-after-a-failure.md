@@ -40,8 +40,14 @@ Seed 61004 of `--order`, one of 40 fresh seeds, fails with and without that chan
 The resumed ones are now counted as late. To keep the order, the leader would have to resume those behind the barrier too, in a later turn, and their node does not report them. That was not built, so the seed still fails.
 
 Seed 791031 of `--order` passes 8 packets, and counts 1 of them as late. They had been run by a register's owner, and waited for a way to their rack. The owner then yielded, and passed later packets to its standby, which had a way.
-So that is one more place that lets later packets go on, and it marks nothing. As a trial, `Custody._assign` called `Barriers.note_passed` for an entry whose duty became `PASS`, once its gate's last lot had left.
-The seed then counted all 8, and the test in `forwarding/test_late_packets.py` passed. It is not in the code: it also fires after a planned `quiesce`, which passes no packet, and the simulator's other worlds have not been run with it.
+So that is one more place that lets later packets go on, and it marked nothing. It now does, once its gate's last lot has left, and whatever a dead link later gives back to it is late too.
+A first trial also fired after a planned `quiesce`, which passes no packet. The holder now records that it has quiesced.
+
+A mark used to stop at a buffer that a flip had emptied, and so missed the packets that had been resumed. It now follows them to their port, which counts their whole turn.
+That may count too many. To count at the port whenever old routes deliver first would need no message, but would call every resumed packet late in nearly every repair.
+
+Seed 820002 was taken for the owner's case, and is not. Its one packet had been written to the link to its rack in the instant before a cut of 2 s. Nothing else awaited that link, so neither end fenced it,
+and the packet arrived on the healing. It was in flight behind the hop that failed, which the promises leave uncounted. The world's judge allows such a packet only 0.5 s, and was not changed, so that seed failed after this change too.
 
 Packets in flight behind a hop that dies can lose a race with the backup, and no node sees it. `late` is an upper bound: a switch that was cut off cannot know whether its source had a backup.
 A port gives up its order when its holds are nearly full, since the packets would otherwise be dropped.

@@ -55,4 +55,4 @@ Other timings brought out two older faults. After a rack's restart, its packets 
 ## A backup that drops
 
 `--liveness` seed 820030 lost a packet with no fault at all. A detour had a spare copy whose groups had no hop, and the check passed over empty groups, so it took that copy for a way.
-The check now refuses a ride that would bring any entry with an empty group into use. Why the router lays such a backup was not traced.
+The check now refuses a ride that would bring any entry with an empty group into use. The router [no longer lays such a backup](../bugs/buffering/a-bypass-led-to-a-copy-with-no-way-on.md).

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.machine.traffic.buffering import STALE_AFTER_S, NoRoute, PacketBuffer
+from tasuki.forwarding.machine.vertex import Duty
 from tasuki.forwarding.packets import ORIGIN_BYTES, record
 
 FIRST, SECOND = (Batch(record(0, frame), bytes(ORIGIN_BYTES)) for frame in (b"first", b"second"))
@@ -16,6 +17,7 @@ class Entry(NamedTuple):
     index: int
     waited_s = 0.0
     is_passed = False
+    duty = Duty.RUN
     generation = SimpleNamespace(buffered=set(), routes=SimpleNamespace(deployment="a"))
 
 

@@ -1,9 +1,9 @@
 import random
-from itertools import product
+from itertools import combinations, product
 
 import pytest
 
-from tasuki.place import Outage
+from tasuki.place import Network, Occupancy, Outage, route
 from tasuki.workload import clos
 from tests.place.chains import (
     chain_of,
@@ -158,3 +158,16 @@ def test_in_any_outage_the_stranded_pairs_are_exactly_those_that_do_not_arrive(s
     if any(len(part) > 1 and all(part & switches for switches in needed) for part in whole):
         assert not lost
         check_every_failure(left, chain, hosts, routing)
+
+
+@pytest.mark.parametrize("stateful", [False, True])
+@pytest.mark.parametrize("seed", range(10))
+def test_no_bypass_leads_to_a_copy_that_full_switches_leave_with_no_way_on(seed, stateful):
+    fabric = wan(seed)
+    chain = chain_of([segment("a", 600), segment("b", 600, stateful)], list(fabric.endpoints), mbps=5)
+    placement = placed(fabric, chain)
+    for full in combinations(sorted(fabric.switches), 2):
+        given = Network(fabric), chain, hosts_of(placement), placement.routes, Occupancy()
+        routing = route(*given, outage=Outage(), holders={}, without_bypasses=frozenset(full))
+        entries = [entry for on_a_node in routing.entries.values() for entry in on_a_node]
+        assert all(all(entry.groups.values()) for entry in entries), full

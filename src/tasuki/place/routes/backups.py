@@ -13,7 +13,8 @@ found dead from a second side, the packet has no path, or it needs a register's 
 gets packets only once its owner is unreachable, and never because one link to the owner failed.
 
 A copy that stands in may have no way on but the failed link itself. It is then routed over that link, where
-its packets wait. A bypass stays in use after its link has returned, so it must not be a dead end.
+its packets wait. A bypass stays in use after its link has returned, so it must not be a dead end. A copy
+that has no way on at all, as where switches are full, does not stand in. It would drop what can wait.
 """
 
 from collections import defaultdict
@@ -24,6 +25,7 @@ from itertools import pairwise
 from tasuki.fabric import RiskGroup
 from tasuki.forwarding import TO_STANDBY, Deliver, Ingress, Run
 from tasuki.p4 import PASS_PORT
+from tasuki.place.network import FAR
 from tasuki.place.routes.graph import Graph, NextHopGroups, NextHops
 from tasuki.place.routes.paths import (
     BYPASS_SLACK_HOPS,
@@ -166,6 +168,8 @@ class Protector:
         )
         for obstacles in self._ways_round(start, failure):
             for host in (primary, *others):
+                if host != primary and not self._has_ways_on(course, segment, host):
+                    continue
                 if path := self._path(start, host, failure, course.mbps, obstacles):
                     end = course.runs[segment]
                     if host != primary:
@@ -216,7 +220,8 @@ class Protector:
 
     def _to_standby(self, course: _Course, segment: int, start: str, failure: _Failure) -> NextHops:
         """Adds a way to the standby, if there is one without the failed neighbour."""
-        if not (standby := self._hosts[segment].standby):
+        standby = self._hosts[segment].standby
+        if not (standby and self._has_ways_on(course, segment, standby)):
             return ()
         for obstacles in self._ways_round(start, failure, or_link=False):
             if path := self._path(start, standby, failure, course.mbps, obstacles):
@@ -229,11 +234,28 @@ class Protector:
         It serves only until the next generation, so no capacity is reserved for it.
         """
         standby = self._hosts[segment].standby
-        if not standby or not (path := self._finder.find(owner, standby, slack_hops=BYPASS_SLACK_HOPS)):
+        if not (standby and self._has_ways_on(course, segment, standby)):
+            return ()
+        if not (path := self._finder.find(owner, standby, slack_hops=BYPASS_SLACK_HOPS)):
             return ()
         # Going on as if the owner were dead shares the entries of its bypasses. No link is ruled out.
         run = self._stand_in(course.unloaded(), segment, standby, _Failure(owner, owner))
         return ((TO_STANDBY, (self._graph.follow(path, run),)),)
+
+    def _has_ways_on(self, course: _Course, segment: int, host: str) -> bool:
+        """Says whether bypasses could lead from a copy to all that the ECMP path's own copy reaches."""
+        legs, hops = course.ecmp_path.legs, self._finder.view.hops
+        if segment < len(self._hosts) - 1:
+            goals = [legs[each][-1] for each in self._traffic.forks.following(segment)]
+        else:
+            goals = [rack for rack in self._traffic.endpoints.values() if hops(legs[-1][-1], rack) < FAR]
+            goals += [legs[0][-1]] if course.next_pass else []
+        return all(self._reaches(host, goal) for goal in goals)
+
+    def _reaches(self, start: str, goal: str) -> bool:
+        if self._finder.view.hops(start, goal) >= FAR:
+            return False
+        return not self._closed or bool(self._finder.closest(start, goal, Obstacles(self._closed - {goal})))
 
     def _stand_in(self, course: _Course, segment: int, host: str, failure: _Failure) -> int:
         """Runs a segment on a copy that is not the ECMP path's, and bypasses onward from there."""
