@@ -14,7 +14,7 @@ gets packets only once its owner is unreachable, and never because one link to t
 
 A copy that stands in may have no way on but the failed link itself. It is then routed over that link, where
 its packets wait. A bypass stays in use after its link has returned, so it must not be a dead end. A copy
-that has no way on at all, as where switches are full, does not stand in. It would drop what can wait.
+whose way on is closed by full switches does not stand in. It would drop packets that can wait.
 """
 
 from collections import defaultdict
@@ -243,19 +243,16 @@ class Protector:
         return ((TO_STANDBY, (self._graph.follow(path, run),)),)
 
     def _has_ways_on(self, course: _Course, segment: int, host: str) -> bool:
-        """Says whether bypasses could lead from a copy to all that the ECMP path's own copy reaches."""
-        legs, hops = course.ecmp_path.legs, self._finder.view.hops
+        """Says whether the closed switches leave a copy every way on that the fabric gives it."""
+        if not self._closed:
+            return True
+        legs, finder = course.ecmp_path.legs, self._finder
         if segment < len(self._hosts) - 1:
             goals = [legs[each][-1] for each in self._traffic.forks.following(segment)]
         else:
-            goals = [rack for rack in self._traffic.endpoints.values() if hops(legs[-1][-1], rack) < FAR]
-            goals += [legs[0][-1]] if course.next_pass else []
-        return all(self._reaches(host, goal) for goal in goals)
-
-    def _reaches(self, start: str, goal: str) -> bool:
-        if self._finder.view.hops(start, goal) >= FAR:
-            return False
-        return not self._closed or bool(self._finder.closest(start, goal, Obstacles(self._closed - {goal})))
+            goals = [*self._traffic.endpoints.values(), *([legs[0][-1]] if course.next_pass else [])]
+        in_reach = (goal for goal in goals if finder.view.hops(host, goal) < FAR)
+        return all(finder.closest(host, goal, Obstacles(self._closed - {goal})) for goal in in_reach)
 
     def _stand_in(self, course: _Course, segment: int, host: str, failure: _Failure) -> int:
         """Runs a segment on a copy that is not the ECMP path's, and bypasses onward from there."""
