@@ -183,7 +183,24 @@ def test_packets_that_are_resumed_from_ahead_of_a_barrier_are_counted_as_late_un
     expect_once_mended(is_in_order)
 
 
-@known_issue("An owner that yields marks none of the packets that it has run.")
+def test_resumed_packets_are_late_if_a_barrier_comes_to_their_entry_after_they_have_left():
+    """The barrier of a is still on its way to d when that hears of the flip."""
+    scene, second = on_a_long_backup(), without_backups(2, "c", "b")
+    scene.cut("d", "east")
+    send(scene, 2)
+    scene.run()
+    resume_along(second, Resume(1, 0, 0), "dcb")
+    scene.prepare(second.routes())
+    scene.retry("a")
+    for step in (lambda: None, lambda: send(scene, 2), lambda: scene.commit("d", "tenant", (1, 2))):
+        step()
+        while links := [link for link in scene.busy_links() if link != ("a", "c")]:
+            scene.step(*links[0])
+    ticks(scene, 2)
+    assert arrivals(scene) == [2, 3, 0, 1]
+    assert scene.counts("tenant") == {"entered": 4, "delivered": 4, "late": 2}
+
+
 def test_packets_that_are_stuck_beyond_an_owner_are_late_if_it_passes_later_ones_to_its_standby():
     """One flow runs on b, and leaves by a. Another goes straight to the standby d, which asks to run."""
     by_the_owner, by_the_standby = 4999, 0
@@ -206,4 +223,4 @@ def test_packets_that_are_stuck_beyond_an_owner_are_late_if_it_passes_later_ones
     scene.retry("a")
     scene.run()
     assert arrivals(scene) == [1, 2, 0]
-    expect_once_mended(scene.counts("tenant") == {"entered": 3, "delivered": 3, "late": 1})
+    assert scene.counts("tenant") == {"entered": 3, "delivered": 3, "late": 1}

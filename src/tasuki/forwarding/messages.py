@@ -170,10 +170,14 @@ class BarrierReply(_Message, frozen=True):
 
 
 class Passed(_Message, frozen=True):
-    """Later packets have taken another way, and may pass those that are ahead of this on one edge."""
+    """Later packets have taken another way, and may pass those that are ahead of this on one edge.
+
+    If it is `for_resumed` packets, it goes as far as their port, where they may be waiting for their turn.
+    """
 
     generation: int
     entry: int
+    for_resumed: bool = False
 
 
 class Silence(_Message, frozen=True):
