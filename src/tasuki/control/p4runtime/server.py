@@ -18,14 +18,14 @@ from tasuki.control.http import access, operator_tokens
 from tasuki.control.http.context import ServerContext
 from tasuki.control.leading.leader import Leader
 from tasuki.control.p4runtime import batches, configs, missing, ports, reads, streams
-from tasuki.control.p4runtime.switch import RETURN_WITHIN_S, STALL_S, Controllers, Pipelines, Switch
+from tasuki.control.p4runtime.switch import STALL_S, Controllers, Pipelines, Switch
 from tasuki.digests import digest
 from tasuki.p4runtime.arbitration import Arbiter
 from tasuki.p4runtime.values import invalid
 from tasuki.rollout.wishes import tenancy
 from tasuki.wire.p4runtime import calls, service
 from tasuki.wire.p4runtime.calls import Call, GrpcConnection
-from tasuki.wire.p4runtime.relay import Relay
+from tasuki.wire.p4runtime.relay import RETURN_WITHIN_S, Relay
 from tasuki.wire.p4runtime.service import AUTHORIZATION, Method
 from tasuki.wire.security import client_context
 
@@ -63,6 +63,10 @@ _HANDLERS: Mapping[Method, Callable[[Switch, Call], Awaitable[None]]] = {
 # These calls bypass the tenant's queue: they are long-lived, or they tell a relay that the leader is alive.
 _NEVER_QUEUED = (*calls.LASTING, service.CAPABILITIES)
 _CHANGES = (service.WRITE, service.SET_PIPELINE)
+_READS = (
+    *(service.READ, service.GET_PIPELINE, service.CAPABILITIES),
+    *(calls.GNMI_CAPABILITIES, calls.GET_PORTS, calls.WATCH_PORTS),
+)
 
 
 class P4RuntimeServer:
@@ -124,6 +128,8 @@ class P4RuntimeServer:
         await operator_tokens.store_ends(leader, self._server.settings.directory.keyring.keys)
         if (caller := access.caller_with(self._server, leader.situation().state, token)) is None:
             raise _unknown_token()
+        if caller.role != "write" and (caller.role != "read" or method not in _READS):
+            raise errors.ForbiddenError(f"The token {caller.name} has only the role {caller.role}.")
         on_admitted()
         arrived_s = leader.situation().now_s - (time.monotonic() - began_s)
         context = access.RequestContext(caller, self._server, leader, access.Snapshot(), arrived_s, token)
