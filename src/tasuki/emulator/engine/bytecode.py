@@ -10,7 +10,6 @@ at a time.
 """
 
 import enum
-import itertools
 import math
 import struct
 from array import array
@@ -122,7 +121,8 @@ class Assembler:
         self._code: list[int] = []
         self._jumps: list[tuple[int, Label]] = []
         self._constant_slots: dict[tuple[int, ...], int] = {(0,) * LANES: ZERO}
-        self._next_temporary = _FIRST_TEMPORARY
+        self._word_slots: dict[int, int] = {}
+        self.temporaries_used = 0
         self._placed: list[Label] = []
         self.effort = 0
 
@@ -159,19 +159,18 @@ class Assembler:
         )
 
     def temporaries(self, count: int = 1) -> int:
-        first = self._next_temporary
-        self._next_temporary = _within(first + count, FIRST_CONSTANT, "operations in one statement")
+        first = _FIRST_TEMPORARY + self.temporaries_used
+        _within(first + count, FIRST_CONSTANT, "operations in one statement")
+        self.temporaries_used += count
         return first
 
-    @property
-    def temporaries_used(self) -> int:
-        return self._next_temporary - _FIRST_TEMPORARY
-
     def release_temporaries(self, kept: int = 0) -> None:
-        self._next_temporary = _FIRST_TEMPORARY + kept
+        self.temporaries_used = kept
 
     def constant(self, word: int) -> int:
-        return self.table((word,) * LANES)
+        if (slot := self._word_slots.get(word)) is None:
+            slot = self._word_slots[word] = self.table((word,) * LANES)
+        return slot
 
     def table(self, words: tuple[int, ...]) -> int:
         """Returns the first of the consecutive constant slots whose lanes hold these words."""
@@ -212,8 +211,10 @@ class Assembler:
         while self._jumps and self._jumps[-1] == (len(self._code) - 1, label):
             del self._jumps[-1], self._code[-1]
         label.address = len(self._code)
-        for beyond in itertools.takewhile(lambda each: each.address > label.address, reversed(self._placed)):
-            beyond.address = label.address
+        for earlier in reversed(self._placed):
+            if earlier.address <= label.address:
+                break
+            earlier.address = label.address
         self._placed.append(label)
 
     def finish(self) -> "array[int]":
@@ -226,8 +227,9 @@ class Assembler:
     def zones(self) -> "array[int]":
         """The start and the end of each zone, in order. A loop that enters a zone lies inside it."""
         uses: dict[int, tuple[int, int]] = {}
+        accesses = Opcode.LOAD.value, Opcode.STORE.value
         for at, word in enumerate(self._code):
-            if word & 0xFF in (Opcode.LOAD, Opcode.STORE):
+            if word & 0xFF in accesses:
                 uses[word >> 48] = (uses.get(word >> 48, (at,))[0], at + 1)
         loops = _merged((label.address, at + 1) for at, label in self._jumps if label.address <= at)
         entered = [

@@ -20,9 +20,11 @@ def arguments_of(table: Table) -> dict[str, tuple[Argument, ...]]:
     """Return how the table's rows hold the arguments of each action."""
     signed, arguments = table.signed_parameters(), {}
     for action in table.actions:
-        signs = [(action.name, position) in signed for position in range(len(action.parameters))]
-        pairs = zip(action.parameters, signs, strict=True)
-        arguments[action.name] = tuple(Argument(parameter.bits + sign, sign) for parameter, sign in pairs)
+        forms = []
+        for position, parameter in enumerate(action.parameters):
+            sign = (action.name, position) in signed
+            forms.append(Argument(parameter.bits + sign, sign))
+        arguments[action.name] = tuple(forms)
     return arguments
 
 

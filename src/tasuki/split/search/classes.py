@@ -6,7 +6,8 @@ cut is watched from then on.
 """
 
 from collections.abc import Sequence
-from itertools import accumulate, chain
+from itertools import accumulate, chain, repeat
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +20,9 @@ _FEW = 8
 Integers = NDArray[np.int64]
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
+_Words = NDArray[np.uint64]
+"""Sets of small numbers, with a column for each set and a row for each 64 bits."""
+_LITTLE: Literal["little"] = "little"
 
 
 class Classes:
@@ -40,13 +44,16 @@ class Classes:
         It works from the last segment back. A value is live before a segment that reads it or passes it on,
         unless that segment makes it anew. Of several writers, only the first does.
         """
-        does_run = _as_matrix([*runs, 1 << segments[0]], segments[-1] + 1)[:, segments]
-        first_written = self._writers.least_of(does_run.argmax(axis=1))
+        by_unit = _as_words([*runs, 1 << segments[0]], segments[-1] + 1)
+        writes, reads = (
+            _bits_at(each.union_of(by_unit), segments) for each in (self._writers, self._readers)
+        )
+        was_written = np.logical_or.accumulate(writes)
         is_live = np.zeros(len(self.whole_bits), bool)
         crossing = np.zeros((len(segments) - 1, len(is_live)), bool)
         for k in reversed(range(1, len(segments))):
-            is_made = (self._writers.any_of(does_run[:, k]) & self._has_one_writer) | (first_written >= k)
-            crossing[k - 1] = is_live = (is_live | self._readers.any_of(does_run[:, k])) & ~is_made
+            is_passed_on = was_written[k - 1] & ~(writes[k] & self._has_one_writer)
+            crossing[k - 1] = is_live = (is_live | reads[k]) & is_passed_on
         return self._bits_of(crossing)
 
     def _bits_of(self, crossing: Flags) -> Integers:
@@ -108,10 +115,23 @@ class _Lists:
         found: Flags = np.logical_or.reduceat(by_unit[self._units], self._starts)
         return found
 
-    def least_of(self, by_unit: Integers) -> Integers:
-        """For each list, the least number of its units."""
-        found: Integers = np.minimum.reduceat(by_unit[self._units], self._starts)
+    def union_of(self, by_unit: _Words) -> _Words:
+        """For each list, the union of its units' sets."""
+        found: _Words = np.bitwise_or.reduceat(by_unit.take(self._units, axis=1), self._starts, axis=1)
         return found
+
+
+def _as_words(sets: Sequence[int], bits: int) -> _Words:
+    words = -(-bits // 64)
+    packed = b"".join(map(int.to_bytes, sets, repeat(8 * words), repeat(_LITTLE)))
+    return np.frombuffer(packed, "<u8").reshape(-1, words).T
+
+
+def _bits_at(sets: _Words, positions: Sequence[int]) -> Flags:
+    """Return a row for each position, with a column for each set."""
+    words, shifts = np.divmod(np.array(positions, np.uint64), 64)
+    found: Flags = sets[words] & np.uint64(1) << shifts[:, np.newaxis] != 0
+    return found
 
 
 def _as_matrix(sets: Sequence[int], columns: int) -> Flags:

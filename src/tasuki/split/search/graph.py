@@ -4,7 +4,7 @@ from collections.abc import Collection, Container, Iterable, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
 from functools import cached_property, reduce
-from itertools import pairwise
+from itertools import compress, pairwise
 from operator import or_
 
 import msgspec
@@ -193,10 +193,13 @@ class Graph:
     def runs(self, assignment: Assignment) -> list[int]:
         """For each unit, the set of segments in which it runs."""
         runs = [1 << segment for segment in assignment.segment_of]
-        for unit in reversed(range(len(runs))):
-            if reruns := assignment.reruns[unit]:
-                own = runs[unit]
-                runs[unit] = sources_of(union_of(runs, self.consumers[unit]), own | reruns & -own)
+        consumers = self.consumers
+        for unit in compress(reversed(range(len(runs))), reversed(assignment.reruns)):
+            own, readers = runs[unit], 0
+            for reader in consumers[unit]:
+                readers |= runs[reader]
+            sites = own | assignment.reruns[unit] & -own
+            runs[unit] = sources_of(readers, sites) if readers & ~sites else readers
         return runs
 
     def live_cuts(self, runs: Sequence[int]) -> list[int]:
@@ -212,7 +215,7 @@ class Graph:
         """Turn an assignment into a solution, without empty segments. Its bytes are only an estimate."""
         runs = self.runs(assignment)
         occupied = occupied_segments(runs)
-        segments = tuple(units_in(segment, runs) for segment in occupied)
+        segments = tuple(map(tuple, units_by_segment(runs).values()))
         live_cuts = self.live_cuts(runs)
         cut_bits = tuple(self.classes.cut_bits(runs, occupied).max(axis=1).tolist())
         carried = tuple(values_on(cut, live_cuts) for cut in occupied[:-1])
@@ -229,7 +232,7 @@ class Graph:
 
 def occupied_segments(runs: Iterable[int]) -> list[int]:
     """List the segments in which something runs."""
-    return sorted(members(reduce(or_, runs, 0))) or [0]
+    return sorted(members(reduce(or_, set(runs), 0))) or [0]
 
 
 def first_of(segments: int) -> int:
@@ -246,11 +249,22 @@ def sources_of(readers: int, sites: int) -> int:
 
 
 def units_in(segment: int, runs: Sequence[int]) -> tuple[int, ...]:
-    return tuple([unit for unit, where in enumerate(runs) if where >> segment & 1])
+    bit = 1 << segment
+    return tuple([unit for unit, where in enumerate(runs) if where & bit])
+
+
+def units_by_segment(runs: Sequence[int]) -> dict[int, list[int]]:
+    """As `units_in` for every occupied segment, in their order."""
+    found: dict[int, list[int]] = {segment: [] for segment in occupied_segments(runs)}
+    lists = {where: [found[segment] for segment in members(where)] for where in set(runs)}
+    for unit, where in enumerate(runs):
+        for units in lists[where]:
+            units.append(unit)
+    return found
 
 
 def values_on(cut: int, live_cuts: Sequence[int]) -> tuple[int, ...]:
-    return tuple(value for value, live in enumerate(live_cuts) if live >> cut & 1)
+    return units_in(cut, live_cuts)
 
 
 def union_of(runs: Sequence[int], units: Iterable[int]) -> int:

@@ -22,9 +22,9 @@ from tasuki.split.search.graph import (
     ANYWHERE,
     Assignment,
     Graph,
-    first_of,
     occupied_segments,
     union_of,
+    units_by_segment,
     units_in,
 )
 
@@ -98,10 +98,11 @@ class Recutter:
     def _merged(self, assignment: Assignment, closed: Container[int]) -> Assignment:
         """Join neighbouring segments that fit one switch together."""
         runs = self._graph.runs(assignment)
-        for one, other in pairwise(occupied_segments(runs)):
+        units = units_by_segment(runs)
+        for one, other in pairwise(units):
             if one in closed or other in closed:
                 continue
-            if self._graph.fits({*units_in(one, runs), *units_in(other, runs)}):
+            if self._graph.fits({*units[one], *units[other]}):
                 moved = [where & ~(1 << other) | 1 << one if where >> other & 1 else where for where in runs]
                 return self._merged(_running_in(moved, assignment.reruns), closed)
         return assignment
@@ -109,8 +110,8 @@ class Recutter:
     def _with_better_cut(self, split: _Split, cut: int, *, moves_tables: bool) -> _Split:
         classes, best = self._graph.classes, split
         behind = 1 << split.segments[cut + 1]
-        is_after = np.array([where >= behind for where in split.runs])
-        is_late = np.array([where % behind == 0 for where in split.runs])
+        runs = np.array(split.runs)
+        is_after, is_late = runs >= behind, runs % behind == 0
         is_pinned = (
             self._pinned(split, cut, is_late) if moves_tables else self._is_table | ~self._is_repeatable
         )
@@ -167,24 +168,22 @@ class Recutter:
         """
         graph = self._graph
         before, behind = split.segments[cut : cut + 2]
-        segment_of = [first_of(where) for where in split.runs]
-        reruns = [0] * len(segment_of)
-        for unit, where in enumerate(split.runs):
-            if split.assignment.reruns[unit] == ANYWHERE:
-                segment_of[unit], reruns[unit] = 0, ANYWHERE
-            elif graph.repeatable[unit]:
-                # It may run before its present first segment, for a reader that has come forward.
-                segment_of[unit], reruns[unit] = 0, where | (1 << min(segment_of[unit], before + 1)) - 1
+        runs, is_anywhere = np.array(split.runs), np.array(split.assignment.reruns) == ANYWHERE
+        firsts = runs & -runs
+        # A unit may run before its present first segment, for a reader that has come forward.
+        sites = np.where(self._is_repeatable, runs | (firsts - 1) & (2 << before) - 1, 0)
+        segment_of = np.where(is_anywhere | self._is_repeatable, 0, _logarithms(firsts)).tolist()
+        reruns = np.where(is_anywhere, ANYWHERE, sites).tolist()
         for unit in units:
             last = before if split.runs[unit] >> behind else behind
             segment_of[unit], reruns[unit] = (0, (2 << last) - 1) if graph.repeatable[unit] else (last, 0)
 
-        runs = graph.runs(Assignment(tuple(segment_of), tuple(reruns)))
+        new_runs = graph.runs(Assignment(tuple(segment_of), tuple(reruns)))
         for unit in units:
-            if graph.repeatable[unit] and runs[unit] == union_of(runs, graph.consumers[unit]):
+            if graph.repeatable[unit] and new_runs[unit] == union_of(new_runs, graph.consumers[unit]):
                 reruns[unit] = ANYWHERE
-        assignment = _running_in(runs, reruns)
-        return _Split(assignment, split.segments, runs, graph.classes.cut_bits(runs, split.segments))
+        cut_bits = graph.classes.cut_bits(new_runs, split.segments)
+        return _Split(_running_in(new_runs, reruns), split.segments, new_runs, cut_bits)
 
     def _blamed(self, old: _Split, new: _Split) -> list[int]:
         """List the units that are to pay more, since the segment that they have come into does not pack."""
@@ -223,9 +222,13 @@ def _worst_of(cuts: Collection[int], split: _Split) -> int | None:
 
 def _running_in(runs: Sequence[int], reruns: Sequence[int]) -> Assignment:
     """Return the assignment with just these runs. A unit that `reruns` lets run anywhere still may."""
-    later_runs = [where & where - 1 for where in runs]
-    later_runs = [ANYWHERE if old == ANYWHERE else new for old, new in zip(reruns, later_runs, strict=True)]
-    return Assignment(tuple(map(first_of, runs)), tuple(later_runs))
+    where = np.array(runs)
+    later_runs = np.where(np.array(reruns) == ANYWHERE, ANYWHERE, where & where - 1)
+    return Assignment(tuple(_logarithms(where & -where).tolist()), tuple(later_runs.tolist()))
+
+
+def _logarithms(powers_of_two: Integers) -> Integers:
+    return np.bitwise_count(powers_of_two - 1).astype(np.int64)
 
 
 def _worst_classes(bits: Integers) -> Floats:

@@ -8,11 +8,11 @@ An operation with no cheap form, such as the upper words of a product, falls bac
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
 from functools import partial, reduce
 
 from tasuki.emulator.engine.bytecode import ZERO, Assembler, Label, Opcode
 from tasuki.emulator.engine.codegen.values import (
+    TESTS,
     Applied,
     Number,
     Piece,
@@ -24,7 +24,7 @@ from tasuki.emulator.engine.codegen.values import (
     in_words,
 )
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK, words_for
-from tasuki.p4 import COMPARISONS, CONNECTIVES, apply_operator
+from tasuki.p4 import apply_operator
 from tasuki.p4.limits import MAX_VALUE_BITS
 
 _WIDEST_UNROLLED_BITS = 1024
@@ -57,7 +57,7 @@ class Arithmetic:
         if (slot := self._known.get(key)) is None:
             known, used = len(self._known), self._code.temporaries_used
             slot = self._window(value, low, bits, None)
-            if self._code.temporaries_used > max(used + 1, _MOST_TEMPORARIES_KEPT):
+            if _MOST_TEMPORARIES_KEPT < self._code.temporaries_used > used + 1:
                 # A huge statement would run out of slots, so from here on only results are kept.
                 self._rewind(known, used)
                 slot = self._code.move(self._code.temporaries(), slot)
@@ -96,14 +96,8 @@ class Arithmetic:
                         Opcode.DEPOSIT, piece.slot, self.window(value, low), piece.shift, piece.bits
                     )
 
-    @contextmanager
-    def _skippable(self) -> Iterator[None]:
-        """For code that may be jumped over, whose windows later code therefore cannot use."""
-        known, used = len(self._known), self._code.temporaries_used
-        yield
-        self._rewind(known, used)
-
     def _rewind(self, known: int, used: int) -> None:
+        """Forgets the latest windows. Later code cannot use those of code that may be jumped over."""
         while len(self._known) > known:
             self._known.popitem()
         self._code.release_temporaries(used)
@@ -113,36 +107,43 @@ class Arithmetic:
         condition, then, otherwise = choice.operands
         second, after = Label(), Label()
         self._jump(condition, second, when=False)
-        with self._skippable():
-            yield then
+        known, used = len(self._known), self._code.temporaries_used
+        yield then
+        self._rewind(known, used)
         self._code.jump(after)
         self._code.place(second)
-        with self._skippable():
-            yield otherwise
+        yield otherwise
+        self._rewind(known, used)
         self._code.place(after)
 
     def _jump(self, condition: Value, to: Label, *, when: bool) -> None:
         """Jumps where the condition's truth is `when`, looking at no more of it than it must."""
-        match condition:
-            case Number(value):
-                if bool(value) == when:
-                    self._code.jump(to)
-            case Applied("not", (inner,)):
-                self._jump(inner, to, when=not when)
-            case Applied("==" | "!=" as operator, (inner, Number(0))):
-                self._jump(inner, to, when=when == (operator == "!="))
-            case Applied("and" | "or" as operator, (first, second)):
+        if type(condition) is Number:
+            if bool(condition.value) == when:
+                self._code.jump(to)
+            return
+        operator, operands = (
+            (condition.operator, condition.operands) if type(condition) is Applied else ("", (condition,))
+        )
+        a, b = operands[0], operands[-1]
+        match operator:
+            case "not":
+                self._jump(a, to, when=not when)
+            case "==" | "!=" if type(b) is Number and not b.value:
+                self._jump(a, to, when=when == (operator == "!="))
+            case "and" | "or":
                 settling, after = operator == "or", Label()
-                self._jump(first, to if settling == when else after, when=settling)
-                with self._skippable():
-                    self._jump(second, to, when=when)
+                self._jump(a, to if settling == when else after, when=settling)
+                known, used = len(self._known), self._code.temporaries_used
+                self._jump(b, to, when=when)
+                self._rewind(known, used)
                 self._code.place(after)
-            case Applied("==" | "!=" as operator, (a, b)) if fits_unsigned(a) and fits_unsigned(b):
+            case "==" | "!=" if fits_unsigned(a) and fits_unsigned(b):
                 opcode = Opcode.JUMP_EQUAL if when == (operator == "==") else Opcode.JUMP_UNEQUAL
                 self._code.jump(to, opcode, self.window(a), self.window(b))
-            case Applied("<", (a, Number(limit))) if limit > 0:
-                self._jump(apply("<=", a, limit - 1), to, when=when)
-            case Applied("<=", (a, b)) if fits_unsigned(a) and fits_unsigned(b) and not when:
+            case "<" if type(b) is Number and b.value > 0:
+                self._jump(apply("<=", a, b.value - 1), to, when=when)
+            case "<=" if fits_unsigned(a) and fits_unsigned(b) and not when:
                 self._code.jump(to, Opcode.JUMP_LESS, self.window(b), self.window(a))
             case _:
                 self._code.jump(
@@ -166,7 +167,7 @@ class Arithmetic:
             return self._emit(Opcode.SHIFT_LEFT, self.window(value), self._code.constant(-low), bits, into)
         if isinstance(value, Stored):
             return self._read(value, low, bits, into)
-        if value.operator in COMPARISONS or value.operator in CONNECTIVES:
+        if value.operator in TESTS:
             return self._truth(value, into)
         slot = self._bit_by_bit(value, low, bits, into)
         if slot is None:
@@ -175,9 +176,11 @@ class Arithmetic:
 
     def _read(self, stored: Stored, low: int, bits: int, into: int | None) -> int:
         """A window lies in one piece, or runs on into the bottom of the next."""
-        number, skipped = stored.find(low)
+        number, skipped = stored.find(low) if low else (0, 0)
         piece = stored.pieces[number]
-        held, shift = min(bits, piece.bits - skipped), self._code.constant(piece.shift + skipped)
+        if (held := piece.bits - skipped) > bits:
+            held = bits
+        shift = self._code.constant(piece.shift + skipped)
         if held == bits or number + 1 == len(stored.pieces):
             whole = piece.alone and held == piece.bits
             return piece.slot if whole else self._emit(Opcode.SHIFT_RIGHT, piece.slot, shift, held, into)
@@ -187,18 +190,19 @@ class Arithmetic:
 
     def _bit_by_bit(self, value: Applied, low: int, bits: int, into: int | None) -> int | None:
         """Operators whose every window is made from one window of each operand."""
-        match value.operator, value.operands:
-            case "&", (inner, Number(mask)) if _is_all_ones(kept := mask >> low & (1 << bits) - 1):
-                return self._window(inner, low, kept.bit_length(), into) if kept else ZERO
-            case "&" | "|" | "^", (a, b):
+        a, b = value.operands[0], value.operands[-1]
+        match value.operator:
+            case "&" if type(b) is Number and _is_all_ones(kept := b.value >> low & (1 << bits) - 1):
+                return self._window(a, low, kept.bit_length(), into) if kept else ZERO
+            case "&" | "|" | "^":
                 return self._emit(
                     _BITWISE[value.operator], self.window(a, low), self.window(b, low), bits, into
                 )
-            case "~", (a,):
+            case "~":
                 return self._emit(Opcode.XOR, self.window(a, low), self._code.constant(WORD_MASK), bits, into)
-            case "<<" | ">>", (a, Number(count)) if value.bits < MAX_VALUE_BITS:
-                return self._window(a, low + count if value.operator == ">>" else low - count, bits, into)
-            case "?", _:
+            case "<<" | ">>" if type(b) is Number and value.bits < MAX_VALUE_BITS:
+                return self._window(a, low + b.value if value.operator == ">>" else low - b.value, bits, into)
+            case "?":
                 chosen = self._code.temporaries() if into is None else into
                 for arm in self._arms(value):
                     self._into(chosen, arm, low, bits)
@@ -268,7 +272,9 @@ class Arithmetic:
         """A word that is 0 only if the value is."""
         if value.bits > _WIDEST_UNROLLED_BITS:
             return self._escape(apply("!=", value, 0), 0, 1)
-        lows = range(0, max(1, value.bits + value.signed), WORD_BITS)
+        if value.bits + value.signed <= WORD_BITS:
+            return self.window(value)
+        lows = range(0, value.bits + value.signed, WORD_BITS)
         return reduce(partial(self._emit, Opcode.OR), [self.window(value, low) for low in lows])
 
     def _less(self, a: Value, b: Value) -> int:

@@ -11,7 +11,7 @@ from tasuki.emulator.engine.bytecode import LENGTH, LIMIT, ZERO, Assembler, Labe
 from tasuki.emulator.engine.codegen.arithmetic import Arithmetic
 from tasuki.emulator.engine.codegen.hashes import Hashes
 from tasuki.emulator.engine.codegen.storage import Storage
-from tasuki.emulator.engine.codegen.values import Number, Value, apply, in_words
+from tasuki.emulator.engine.codegen.values import Number, Value, apply, apply_to, in_words
 from tasuki.emulator.engine.memory import WORD_BITS, WORD_MASK, words_for
 from tasuki.errors import UnsupportedError
 
@@ -56,19 +56,19 @@ class Statements:
         self.arithmetic.forget()
 
     def value(self, expression: p4.Expression) -> Value:
-        match expression:
-            case p4.Field():
-                return self.storage.value(expression)
-            case p4.Op():
-                return apply(expression.operator, *map(self.value, expression.operands))
-            case p4.Const():
-                return Number(expression.value)
-            case p4.Param(index):
-                return self.arguments[index]
-            case p4.NextIndex(stack):
-                return self.storage.next_index[stack]
-            case _:
-                raise TypeError(f"The parser must resolve {expression} first.")
+        if type(expression) is p4.Op:
+            if len(parts := expression.operands) == 2:
+                return apply_to(expression.operator, (self.value(parts[0]), self.value(parts[1])))
+            return apply_to(expression.operator, tuple(map(self.value, parts)))
+        if type(expression) is p4.Field:
+            return self.storage.value(expression)
+        if type(expression) is p4.Const:
+            return Number(expression.value)
+        if type(expression) is p4.Param:
+            return self.arguments[expression.index]
+        if type(expression) is p4.NextIndex:
+            return self.storage.next_index[expression.stack]
+        raise TypeError(f"The parser must resolve {expression} first.")
 
     def put(self, target: p4.Field, value: Value) -> None:
         kind = self.program.type_of(target)
@@ -83,10 +83,12 @@ class Statements:
     def run(self, body: Iterable[p4.Statement]) -> None:
         for statement in body:
             match statement:
-                case p4.Assign(target, p4.Field() as source) if self.storage.varbit(target):
-                    self._copy_varbit(target, source)
-                case p4.Assign(target, value):
-                    self.put(target, self.value(value))
+                case p4.Assign() if type(statement.value) is p4.Field and self.storage.varbit(
+                    statement.target
+                ):
+                    self._copy_varbit(statement.target, statement.value)
+                case p4.Assign():
+                    self.put(statement.target, self.value(statement.value))
                 case p4.If():
                     self._branch(statement)
                 case p4.Drop():

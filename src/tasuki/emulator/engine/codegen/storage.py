@@ -52,6 +52,7 @@ class Storage:
         self._program = program
         self._code = code
         self._fields: dict[Field, Stored] = {}
+        self._plain: dict[Field, Stored] = {}
         self._varbits: dict[Field, Span] = {}
         self._lengths: dict[Field, Stored] = {}
         self._headers: dict[str, HeaderSlots] = {}
@@ -96,7 +97,11 @@ class Storage:
         return apply(">>", stored, apply("-", stored.bits, varbit.length)) if varbit else stored
 
     def value(self, field: Field) -> Value:
+        if plain := self._plain.get(field):
+            return plain
         kind = self._program.type_of(field)
+        if not (kind.signed or kind.varbit):
+            self._plain[field] = self.stored(field)
         return as_signed(self.stored(field), kind.bits) if kind.signed else self.unsigned(field)
 
     def is_valid(self, header: str) -> Value:

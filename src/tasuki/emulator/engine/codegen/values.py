@@ -8,6 +8,8 @@ from tasuki.p4 import COMPARISONS, CONNECTIVES, Operator, apply_operator
 from tasuki.p4.limits import MAX_VALUE_BITS
 from tasuki.records import Record
 
+TESTS = COMPARISONS | CONNECTIVES
+
 
 class Piece(NamedTuple):
     """`bits` bits of a slot, from bit `shift` up. A piece that is `alone` has only zeros around it."""
@@ -44,7 +46,7 @@ class Number(Record, frozen=True):
 
     @property
     def bits(self) -> int:
-        return max(self.value, ~self.value).bit_length()
+        return (self.value if self.value >= 0 else ~self.value).bit_length()
 
     @property
     def signed(self) -> bool:
@@ -65,6 +67,8 @@ Value = Stored | Number | Applied
 
 def in_words(first_slot: int, bits: int = WORD_BITS) -> Stored:
     """A number with slots of its own, least significant first."""
+    if 0 < bits <= WORD_BITS:
+        return Stored((Piece(first_slot, 0, bits, True),), bits)
     lows = range(0, bits, WORD_BITS)
     pieces = (Piece(first_slot + low // WORD_BITS, 0, min(WORD_BITS, bits - low), True) for low in lows)
     return Stored(tuple(pieces), bits)
@@ -103,8 +107,11 @@ def fits_signed(value: Value) -> bool:
 
 
 def apply(operator: Operator, *given: Value | int) -> Value:
+    return apply_to(operator, tuple([Number(each) if isinstance(each, int) else each for each in given]))
+
+
+def apply_to(operator: Operator, operands: tuple[Value, ...]) -> Value:
     """Folds constants, and spells a cast to a known width in simpler operators."""
-    operands = [Number(operand) if isinstance(operand, int) else operand for operand in given]
     first, last = operands[0], operands[-1]
     if type(first) is Number:
         numbers = [operand.value for operand in operands if type(operand) is Number]
@@ -124,16 +131,22 @@ def apply(operator: Operator, *given: Value | int) -> Value:
             case "!=" if not number and _is_a_bit(first):
                 return first
             case "<<" | ">>":
-                operands[1] = Number(max(0, min(number, MAX_VALUE_BITS)))
+                operands = (
+                    first,
+                    last if 0 <= number <= MAX_VALUE_BITS else Number(MAX_VALUE_BITS * (number > 0)),
+                )
             case "two_comp_mod" if 0 < number <= MAX_VALUE_BITS:
                 return as_signed(apply("&", first, (1 << number) - 1), number)
             case "sat_cast" if 0 < number <= MAX_VALUE_BITS:
                 return _clamp(first, -(1 << number - 1), (1 << number - 1) - 1)
             case "usat_cast" if 0 < number <= MAX_VALUE_BITS:
                 return _clamp(first, 0, (1 << number) - 1)
+    if operator in TESTS:
+        return Applied(operator, operands, 1, False)
     bits, signed = _bound(operator, operands)
-    wraps = operator in ("*", "<<") and bits > MAX_VALUE_BITS - signed
-    return Applied(operator, tuple(operands), *((MAX_VALUE_BITS, True) if wraps else (bits, signed)))
+    if bits > MAX_VALUE_BITS - signed and operator in ("*", "<<"):
+        bits, signed = MAX_VALUE_BITS, True
+    return Applied(operator, operands, bits, signed)
 
 
 def _is_a_bit(value: Value) -> bool:
@@ -153,13 +166,12 @@ def _clamp(value: Value, lowest: int, highest: int) -> Value:
 
 
 def _bound(operator: Operator, operands: Sequence[Value]) -> tuple[int, bool]:
-    if operator in COMPARISONS or operator in CONNECTIVES:
-        return 1, False
-    if operator == "?":
-        operands = operands[1:]
-    left, right = operands[0], operands[-1]
-    widest, signed = max(left.bits, right.bits), left.signed or right.signed
+    left, right = operands[operator == "?"], operands[-1]
+    left_bits, right_bits, signed = left.bits, right.bits, left.signed or right.signed
+    widest = left_bits if left_bits > right_bits else right_bits
     match operator:
+        case "&" if not signed:
+            return left_bits + right_bits - widest, False
         case "&":
             unsigned_bits = [operand.bits for operand in operands if not operand.signed]
             return min(unsigned_bits, default=widest), not unsigned_bits
@@ -170,7 +182,7 @@ def _bound(operator: Operator, operands: Sequence[Value]) -> tuple[int, bool]:
         case "-" | "~":
             return widest + (signed and operator == "-"), True
         case "*":
-            return left.bits + right.bits + signed, signed
+            return left_bits + right_bits + signed, signed
         case "<<" | ">>":
             return _shifted_bits(operator, left, right), left.signed
         case "/" | "%":
