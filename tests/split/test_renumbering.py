@@ -17,10 +17,10 @@ pytestmark = pytest.mark.skipif(not has_p4c(), reason="needs p4c-bm2-ss on PATH"
 NUMBERED = [rb"\b(node_)(\d+)", rb"(tmp_|key_)(\d+)", rb"(tenant)(\d+)"]
 
 
-def split_for_edits(document: bytes, previous=None):
-    program, limits = p4.load_program(document), Limits(replace(RMT, stages=6), 1000)
+def split_for_edits(document: bytes, previous=None, stages: int = 6):
+    program, limits = p4.load_program(document), Limits(replace(RMT, stages=stages), 1000)
     return split(
-        program, limits, time_limit_s=0, clock=count().__next__, previous=previous, renames_array_users=True
+        program, limits, time_limit_s=0, clock=count().__next__, previous=previous, renames_statements=True
     )
 
 
@@ -35,4 +35,15 @@ def test_other_numbers_change_no_segment_and_the_chain_does_what_the_program_doe
         edited = split_for_edits(renumbered, first)
         changed = {each.program for each in edited.segments} ^ {each.program for each in first.segments}
         assert len(changed) == 0, pattern
+    assert not differences(version.program, first, version.entries, version.packets)
+
+
+def test_other_lines_do_not_change_a_program_that_fits_one_switch():
+    version = first_version("chains")
+    document = version.files[".json"]
+    moved = re.sub(NUMBERED[-1], lambda found: b"%b%d" % (found[1], int(found[2]) + 93), document)
+    first = split_for_edits(document, stages=60)
+    assert len(first.segments) == 1
+    is_the_same = split_for_edits(moved, first, stages=60).segments == first.segments
+    assert is_the_same
     assert not differences(version.program, first, version.entries, version.packets)

@@ -37,7 +37,7 @@ from tasuki.split.analysis import analyse, leave_analysis, verified
 from tasuki.split.carry import Abstraction, Part, Witness, parts_of, witness_of
 from tasuki.split.emit import outlines_of
 from tasuki.split.forking import Isolation, cannot_fork, forked
-from tasuki.split.naming import names_of_array_users, with_names
+from tasuki.split.naming import names_of_array_users, stable_names, with_names
 from tasuki.split.packaging import Writer, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
@@ -109,7 +109,7 @@ def split(
     passes: Collection[Pass] = ALL_PASSES,
     try_segment: Callable[[Segment, p4.Program], object] = lambda *_: None,
     sharding: Sharding | None = None,
-    renames_array_users: bool = False,
+    renames_statements: bool = False,
     on_draft: Callable[[Split], object] | None = None,
     mapper: Mapper = one_by_one,
     on_tried: Callable[[Segment, Any], object] = lambda *_: None,
@@ -120,8 +120,8 @@ def split(
     `try_segment` is given each new segment, also as loaded, and raises `UnsupportedError` to turn it down.
     What no switch can hold is first cut into shards: as `sharding` says, or else as `sharding_for` does. A
     table that is to be steered has its shards in a row if no split is found for that. A split that will be
-    edited `renames_array_users`, so that p4c's line numbers change no segment. An offline plan does not, so
-    that its reader finds each use of an array under the source's name. `on_draft` is given the likely result
+    edited `renames_statements`, so that p4c's line numbers change no segment. An offline plan does not, so
+    that its reader finds each table under the source's name. `on_draft` is given the likely result
     as soon as there is one, untried. It changes no result. The `mapper` writes and tries segments, perhaps
     in other processes. So what `try_segment` returns is given to `on_tried`, in this one.
     """
@@ -132,7 +132,7 @@ def split(
         sharding = sharding_for(program, limits, None if improve else previous)
     if sharding and (refusal := refuse_by_size(program, sharding, limits)):
         return refusal
-    names = names_of_array_users(program) if renames_array_users and not sharding.arrays else {}
+    names = None if not renames_statements else {} if sharding.arrays else names_of_array_users(program)
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
     completed = partial(
         replace,
@@ -279,7 +279,7 @@ class _Judge:
 
 def _split(
     program: p4.Program,
-    new_names: dict[str, str],
+    new_names: dict[str, str] | None,
     steered: Sequence[str],
     judge: _Judge,
     time_limit_s: float,
@@ -294,9 +294,9 @@ def _split(
     if refusal := _reserved_names(program) or verified(program):
         return refusal
     needs_the_search = bool(limits.carving or steered)
-    if not needs_the_search and (whole := _unsplit(program, limits, previous)):
+    if not needs_the_search and (whole := _unsplit(program, new_names, limits, previous)):
         return judge.loaded(whole, replays_the_parser=False)
-    program = with_names(program, new_names)
+    program = with_names(program, new_names or {})
     with collector_paused():
         if solver == "plain":
             return judge.decide(_propose_plainly(program, limits))
@@ -561,12 +561,16 @@ def _reserved_names(program: p4.Program) -> Refusal | None:
     return Refusal((Reason("unsupported", message, subjects=reserved, remedy="Rename them."),))
 
 
-def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Split | None:
+def _unsplit(
+    program: p4.Program, new_names: dict[str, str] | None, limits: Limits, previous: Split | None
+) -> Split | None:
     """A program that fits one switch runs as it was written. A tight fit is worth one thorough look."""
     if _overflows(program, limits.model):
         return None
     if not limits.holds(needs_of(program), thorough=previous is None or len(previous.segments) <= 1):
         return None
+    if new_names is not None:
+        program = with_names(program, stable_names(program) | new_names)
     return Split((segment_of(without_unused_arrays(program)),), 0)
 
 

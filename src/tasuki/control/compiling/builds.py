@@ -371,7 +371,7 @@ def _split(
         improve=job.improve,
         try_segment=targets.compile,
         sharding=sharding_for(program, job.limits, None if job.improve else previous, registers, steers=True),
-        renames_array_users=True,
+        renames_statements=True,
         on_draft=on_draft,
         mapper=partial(side_by_side, fewest_items=_WORTH_FORKS_SEGMENTS)
         if on_draft and is_dear
