@@ -21,7 +21,7 @@ from tasuki.control.leading.leader import SWEEP_EVERY_S
 from tasuki.control.persistence.blobs import Blobs
 from tasuki.digests import digest
 from tasuki.rollout import Build, Release, State, Version, version_key
-from tasuki.rollout.model.history import KEPT_VERSIONS
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tasuki.store import Store, Term
 from tasuki.store.backends.interface import KeyRange, Write
 from tasuki.store.backends.urls import open_store

@@ -4,7 +4,7 @@ import httpx
 import pytest
 
 from tasuki.control.http.access import LARGEST_BODY_BYTES
-from tasuki.rollout.model.history import KEPT_VERSIONS
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tests.support.cluster import FABRIC, RACKS, body
 from tests.support.programs import samples
 from tests.support.waiting import eventually

@@ -3,7 +3,7 @@
 import pytest
 
 from tasuki.errors import ConflictError
-from tasuki.rollout.model.history import KEPT_VERSIONS
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tests.cluster.test_backups import store
 from tests.support.cluster import body, running_rig
 

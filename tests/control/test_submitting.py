@@ -36,7 +36,7 @@ from tasuki.place import Network, first_limits
 from tasuki.rollout import Caller, CompileJob, State, Submission
 from tasuki.rollout.admitting.fitting import Fitter
 from tasuki.rollout.admitting.submissions import Subject
-from tasuki.rollout.model import history
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tasuki.rollout.model.heritage import heritage_of_next
 from tasuki.rollout.wishes import intent
 from tasuki.store import campaign, open_store
@@ -309,7 +309,7 @@ async def test_a_repeated_undo_gets_its_first_answer_after_its_source_version_ha
     await app.write(insert=[route(1)])
     undo = partial(app.http.post, f"{PATH}/versions/1/restore", headers={"Idempotency-Key": "k"})
     first = (await undo()).json()
-    for _ in range(history.KEPT_VERSIONS - 2):
+    for _ in range(KEPT_VERSIONS - 2):
         await app.put(PLAIN.keys())
     assert (await app.http.get(f"{PATH}/versions/1")).status_code == 404
     assert first["discarded_rows"] == 1 and (await undo()).json() == first

@@ -14,7 +14,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from tasuki import api
-from tasuki.rollout.model.history import KEPT_VERSIONS
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tests.p4runtime.entries_model import Change, RefusedError, Version
 from tests.p4runtime.one_switch import CHOICES, Comparison, comparison
 from tests.p4runtime.test_keeping import submit

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tasuki.rollout.model.history import KEPT_VERSIONS
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tests.p4runtime.test_keeping import NO_RULES, PLAIN, submit, write
 from tests.support.programs.lab import Shape, route, rule
 

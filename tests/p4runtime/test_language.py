@@ -11,7 +11,7 @@ from tasuki import p4
 from tasuki.client.changes import changes_from_live
 from tasuki.errors import InputError, TasukiError
 from tasuki.p4c import compile_p4, has_p4c
-from tasuki.rollout.model.history import KEPT_VERSIONS
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS
 from tests.support import language
 from tests.support.language import IDS, KEYS, frame, kind_row, marks_in
 from tests.support.p4runtime import DELETE, INSERT, MODIFY, Set, document, number

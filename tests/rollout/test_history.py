@@ -5,14 +5,14 @@ from types import SimpleNamespace
 
 from tasuki.rollout import Deployment, State, version_key
 from tasuki.rollout.model import history
-from tasuki.rollout.model.deployment_records import Version
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS, Version
 
 
 def hold(*blobs: str) -> State:
     """Version 1 serves. One version is held for each blob, and then ten that set nothing aside."""
     state, deployment = State(), Deployment("d", "d", "", 0, target=None, serving=1)
     state.releases[1] = SimpleNamespace(serial=1, version=1)
-    for number, blob in enumerate(("", *blobs, *[""] * history.KEPT_VERSIONS), 1):
+    for number, blob in enumerate(("", *blobs, *[""] * KEPT_VERSIONS), 1):
         state.versions[version_key("d", number)] = Version("d", number, "file", "me", 0, 0.0, set_aside=blob)
         history.forget_versions(state, replace(deployment, version=number, target=1))
     return state

@@ -82,6 +82,7 @@ from tasuki.api.hardware import (
     Software,
     SpeedChange,
 )
+from tasuki.api.history import DeletedDeployment, HistoryRequest
 from tasuki.api.programs import (
     CarriedValue,
     CounterCell,
@@ -137,6 +138,7 @@ __all__ = [
     "Controller",
     "CounterCell",
     "Counters",
+    "DeletedDeployment",
     "Demand",
     "Deployment",
     "DeploymentRequest",
@@ -163,6 +165,7 @@ __all__ = [
     "GraphEdge",
     "GraphTable",
     "GrownValue",
+    "HistoryRequest",
     "Home",
     "Hop",
     "Host",

@@ -50,6 +50,8 @@ class DeploymentRequest(Input):
     """By action and parameter, the value that rows get which were written before it had that parameter."""
     tests: list[dict[str, Any]] | dict[str, Any] | None = None
     """Packets and their expected outcomes, or a vectors file. If a test fails, the version is refused."""
+    sources: dict[str, str] | None = None
+    """The program's source files by name, which are only kept for `tasuki rollout diff`."""
     ports: list[Port] = Field(min_length=1)
     demand: list[Demand] = Field(default_factory=list)
     max_hops: int | None = Field(default=None, ge=1)
@@ -113,6 +115,7 @@ class Deployment(Document):
     """The latest that was acknowledged."""
     live_version: int | None
     """No packet that enters from now on gets an older version."""
+    kept_versions: int = 10
     reachable_version: int | None = None
     """The live version for packets that enter at any port except the `unreachable_ports`."""
     unreachable_ports: tuple[int, ...] = ()
@@ -201,6 +204,8 @@ class Version(Document):
     """Whether a controller's Write made it. An edit that overtakes such a version keeps its change."""
     is_rejected: bool = False
     """Whether a guard has undone it."""
+    is_cosmetic: bool = False
+    """Whether it changed only what no switch gets, such as comments. It pushes no other version out."""
     phases_s: dict[str, float]
     """Seconds in each phase that has ended: read, split, place, drain, reprogram, install and flip."""
     others_detoured: int

@@ -119,13 +119,17 @@ def restore(
     state: State,
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list what it would take back.")] = False,
+    only: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Only this deployment, while the others run on.")
+    ] = None,
 ) -> None:
     """Replace the store's content with a backup, from either kind of store.
 
     It first checks the backup, and lists each deployment, version and tenant that it would take back.
 
-    Example:
+    Examples:
       tasuki store restore monday.backup --state fresh
+      tasuki store restore monday.backup --state run --only acme.firewall
     """
     from tasuki import api, store
     from tasuki.cluster import StateFolder, ended_token
@@ -134,6 +138,9 @@ def restore(
     from tasuki.fabric import load_fabric
 
     copy, blueprint = store.read_backup(file), _blueprint(state)
+    if only is not None:
+        _restore_one(copy, only, state, asks=not yes, is_dry_run=dry_run)
+        return
     lost = recovery.losses(copy)
     if any(loss.vital for loss in lost):
         raise _damaged(f"{file} is incomplete, so nothing was restored.", lost, "Use an earlier backup.")
@@ -175,6 +182,32 @@ def restore(
     if oldest := recovery.state_of(copy).operator_tokens.get(blueprint.id):
         _warn(ended_token.after_a_restore(blueprint, StateFolder(state), oldest.number))
     typer.echo(f"Restored {_summary(copy)} from {file}.")
+
+
+def _restore_one(copy: "Backup", name: str, state: Path, *, asks: bool, is_dry_run: bool) -> None:
+    """It is an edit like any other, which the leader makes and `rollout undo` takes back."""
+    import msgspec
+
+    from tasuki.cli.remote.deployments import submit
+    from tasuki.cli.remote.session import Session
+    from tasuki.client import Client
+    from tasuki.control import recovery
+    from tasuki.control.leading.parcels import parcel_of
+
+    copy, faults = asyncio.run(recovery.converted(copy))
+    _warn(faults)
+    parcel = asyncio.run(parcel_of(copy, name))
+    with Client.from_state(state) as client:
+        present = [f"version {each.version}" for each in client.deployments() if each.name == name]
+        instead = f"instead of its {present[0]} and its present rows" if present else "as a new deployment"
+        typer.echo(f"{name} gets the backup's version {parcel.remains.version} and rows, {instead}.")
+        if is_dry_run:
+            return
+        if asks:
+            typer.confirm("Restore it?", abort=True)
+        send = partial(client.restore_from_backup, name, msgspec.json.encode(parcel))
+        if not submit(Session(client, as_json=False), name, send, wait_s=None):
+            raise typer.Exit(ExitCode.REFUSED)
 
 
 @app.command()

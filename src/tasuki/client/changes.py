@@ -1,5 +1,6 @@
 """What differs between two versions of a deployment, by meaning and not by text."""
 
+import difflib
 from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields, replace
 from typing import Any, Literal, TypeVar
@@ -45,6 +46,8 @@ class Change:
     sign: Literal["+", "-", "~"]
     subject: str
     detail: str = ""
+    lines: tuple[str, ...] = ()
+    """For a source file, its unified diff."""
 
 
 def changes_from_live(client: Client, name: str, body: bytes) -> list[Change]:
@@ -139,7 +142,18 @@ def changes(
         *_of_entries(before, after, programs, has_all_rows=has_all_rows),
         *_of_settings(*settings),
         *_of_services(read_service(old), read_service(new)),
+        *_of_sources(old.get("sources") or {}, new.get("sources") or {}),
     ]
+
+
+def _of_sources(old: Mapping[str, str], new: Mapping[str, str]) -> Iterator[Change]:
+    """A version that was sent as JSON has no sources, and then there is nothing to compare."""
+    for name in sorted(old.keys() | new.keys()) if old and new else ():
+        before, after = (each.get(name, "").splitlines() for each in (old, new))
+        if lines := tuple(difflib.unified_diff(before, after, lineterm="", n=2))[2:]:
+            yield Change(
+                "+" if name not in old else "~" if name in new else "-", f"source {name}", lines=lines
+            )
 
 
 def _of_owned_tables(old: set[str], new: set[str]) -> list[Change]:

@@ -23,7 +23,7 @@ from tasuki.p4.limits import LARGE_ROWS_BYTES
 
 READ_TIMEOUT_S = 5.0
 SOLVE_TIMEOUT_S = 180.0
-_STOP_TIMEOUT_S = 3600.0
+_LONG_TIMEOUT_S = 3600.0
 PATIENCE_S = 15.0
 """For how long to try again: longer than it takes to elect a new leader."""
 POLL_S = 0.05
@@ -242,6 +242,27 @@ class Client:
 
     def delete(self, name: str) -> None:
         self._do("DELETE", "deployments", name)
+
+    def deleted(self) -> list[api.DeletedDeployment]:
+        return self._get(list[api.DeletedDeployment], "deleted")
+
+    def undelete(self, name: str) -> api.Acknowledgement:
+        return self._ask(
+            api.Acknowledgement, Request("POST", _path("deleted", name, "restore"), _LONG_TIMEOUT_S)
+        )
+
+    def purge(self, name: str) -> None:
+        """Forget a deleted deployment, so that its deletion can no longer be undone."""
+        self._do("DELETE", "deleted", name)
+
+    def restore_from_backup(self, name: str, parcel: bytes) -> api.Acknowledgement:
+        return self._ask(
+            api.Acknowledgement, Request("PUT", _path("restored", name), _LONG_TIMEOUT_S, parcel)
+        )
+
+    def keep_versions(self, name: str, count: int) -> None:
+        content = msgspec.json.encode({"kept_versions": count})
+        self._transport.send(Request("PUT", _path("deployments", name, "history"), SOLVE_TIMEOUT_S, content))
 
     def pause(self, name: str) -> None:
         self._do("POST", "deployments", name, "pause")
@@ -526,7 +547,7 @@ class Client:
         Raises ConflictError if any could not be saved. With a lease, traffic starts again by itself.
         """
         query = {"lease_s": lease_s}
-        self._transport.send(Request("POST", _path("cluster", "stop"), _STOP_TIMEOUT_S, query=query))
+        self._transport.send(Request("POST", _path("cluster", "stop"), _LONG_TIMEOUT_S, query=query))
 
     def start_cluster(self) -> None:
         self._do("POST", "cluster", "start")

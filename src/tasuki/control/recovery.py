@@ -203,6 +203,9 @@ def _possible_losses(state: State) -> Iterator[Loss]:
         for index, (program, bank) in enumerate(zip(build.programs, build.banks, strict=True)):
             yield Loss(program, f"Segment {index} of {version} is damaged.", vital=True)
             yield Loss(bank, f"The entries of segment {index} of {version} are damaged.", vital=True)
+    for name, deleted in state.trash.items():
+        for digest in deleted.remains.blobs:
+            yield Loss(digest, f"What would undo the deletion of {name} is damaged.", vital=False)
     for kept in state.versions.values():
         deployment = state.deployments[kept.deployment]
         message = f"The request for version {kept.number} of {deployment.name} is damaged."

@@ -25,7 +25,8 @@ Steps = Generator[None, None, Result]
 """Work that yields now and then, so that the leader can do other work in between."""
 Items = Mapping[bytes, bytes]
 
-_UNLIMITED = items.encode_body(Body((), items.pack_calls(rate_row(0, None).calls)))
+UNLIMITED = items.encode_body(Body((), items.pack_calls(rate_row(0, None).calls)))
+"""The body of a meter's cell that has no rates."""
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -79,7 +80,7 @@ def rows_in(spaces: Mapping[Space, Items], schema: Schema, space: Space) -> Step
     """Read one of the `spaces_of` a schema."""
     held, *others = (spaces.get(each, {}) for each in item_spaces(schema, space))
     rates = others[0] if rates_table(schema, space) else {}
-    rows, step, left_out = {}, items.Step(ITEMS_IN_A_STEP), _UNLIMITED if is_a_meter(space) else None
+    rows, step, left_out = {}, items.Step(ITEMS_IN_A_STEP), UNLIMITED if is_a_meter(space) else None
     for key, value in held.items():
         if step.is_full_after(value):
             yield
@@ -98,7 +99,7 @@ def items_for(rows: Rows, schema: Schema, space: Space, given: Items) -> Steps[d
     for key, value in given.items() if is_a_meter(space) else ():
         if step.is_full_after(value):
             yield
-        held[key] = items.value_of(items.order_in(value), _UNLIMITED)
+        held[key] = items.value_of(items.order_in(value), UNLIMITED)
     for key, row in rows.items():
         if step.is_full_after(row.body):
             yield

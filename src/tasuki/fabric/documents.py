@@ -27,6 +27,7 @@ _PASSED_OVER = (
     "accept_loss",
     "added_params",
     "owned_tables",
+    "sources",
     "key_changes",
     "kept_names",
     "removed_counters",

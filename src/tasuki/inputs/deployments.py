@@ -16,6 +16,7 @@ from tasuki.inputs.bounds import require_bounded
 from tasuki.inputs.commands import are_commands, entries_from_commands
 from tasuki.inputs.packet_tests import read_tests
 from tasuki.inputs.runtime_files import is_plain, plain_entries
+from tasuki.inputs.sources import read_sources
 from tasuki.json_text import as_utf8, compact, parse_json, reject_repeated_keys
 from tasuki.p4 import BINARY_P4INFO_PREFIX, require_within_limits
 from tasuki.p4.limits import LARGE_ROWS_BYTES
@@ -108,6 +109,8 @@ def inline_deployment(
         case str(pointer) if pointer:
             program = read_program(file.parent / pointer, preprocessing)
             inlined["program"] = _decode_program(program, file.parent / pointer)
+            if Path(pointer).suffix.lower() == ".p4" and "sources" not in keys:
+                inlined["sources"] = read_sources(file.parent / pointer, preprocessing.include_dirs)
         case dict(inline):
             _refuse_preprocessing(preprocessing, f"The program in {file}")
             program = _encode(inline, file)

@@ -3,6 +3,7 @@
 from tasuki.cli.display.contents import entries, tables
 from tasuki.cli.display.deployments import (
     Overview,
+    deleted,
     deployment,
     differences,
     drops,
@@ -44,6 +45,7 @@ __all__ = [
     "audit",
     "capacity",
     "counters",
+    "deleted",
     "deployment",
     "differences",
     "drain_progress",

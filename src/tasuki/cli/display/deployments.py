@@ -24,6 +24,7 @@ from tasuki.cli.display.words import (
 )
 from tasuki.client.changes import Change, drift_in_words
 
+_SOURCE_LINES_IN_A_PLAN = 40
 _MEANINGS = {
     "program": "the program's own verdict",
     "too_many_passes": "it needed more passes through the program than max_passes allows",
@@ -235,11 +236,16 @@ def refusal(name: str, found: Sequence[api.Reason]) -> Lines:
     yield from reasons(found)
 
 
-def differences(found: Sequence[Change]) -> Lines:
+def differences(found: Sequence[Change], *, most_lines: int | None = None) -> Lines:
+    """`most_lines` is for each source file."""
     colours = {"+": "green", "-": "red", "~": "yellow"}
     for change in found:
         detail = f": {change.detail}" if change.detail else ""
         yield indented(plain(f"{change.sign} {change.subject}{detail}", colours[change.sign]))
+        for line in change.lines[:most_lines]:
+            yield indented(plain(line.expandtabs(4), colours.get(line[0], "dim")), 6)
+        if (left_out := len(change.lines) - len(change.lines[:most_lines])) > 0:
+            yield indented(plain(f"and {counted(left_out, 'more line')}", "dim"), 6)
     if not found:
         yield indented(plain("no change to its program, entries or ports", "dim"))
 
@@ -257,7 +263,7 @@ def plan(shown: api.Plan, changes: Sequence[Change], *, is_unchanged: bool = Fal
     condition = " only with --force, since it is unchanged" if is_unchanged else ""
     yield plain(f"{shown.name} would go to version {shown.version}{condition}.", "bold")
     if shown.base_version and (changes or not shown.drift):
-        yield from differences(changes)
+        yield from differences(changes, most_lines=_SOURCE_LINES_IN_A_PLAN)
     if shown.drift:
         yield indented(plain("Written rows stay, so its entries would differ from the file's:", "yellow"))
         yield from (indented(plain(f"! {line}", "yellow")) for line in drift_in_words(shown.drift))
@@ -322,6 +328,18 @@ def versions(found: Sequence[api.Version]) -> Lines:
             )
             for v in found
         ),
+    )
+
+
+def deleted(found: Sequence[api.DeletedDeployment]) -> Lines:
+    rows = [
+        (each.name, each.version, moment(each.deleted_s), each.author, moment(each.expires_s))
+        for each in found
+    ]
+    yield (
+        table(("NAME", ">VERSION", "DELETED", "BY", "KEPT UNTIL"), rows)
+        if rows
+        else "No deletion can be undone."
     )
 
 

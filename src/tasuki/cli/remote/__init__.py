@@ -5,6 +5,7 @@ import typer
 from tasuki.cli.remote import (
     capacity,
     connect,
+    deleting,
     deployments,
     entries,
     fabric,
@@ -19,6 +20,7 @@ from tasuki.cli.remote import (
 
 app = typer.Typer()
 app.add_typer(deployments.app)
+app.add_typer(deleting.app)
 app.add_typer(connect.app)
 app.add_typer(page.app)
 app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)

@@ -1,4 +1,4 @@
-"""`init`, `test`, `apply`, `plan`, `status` and `delete`."""
+"""`init`, `test`, `apply`, `plan` and `status`."""
 
 import contextlib
 from pathlib import Path
@@ -11,7 +11,6 @@ from tasuki.cli.exits import ExitCode
 from tasuki.cli.remote.options import (
     Defines,
     IncludeDirs,
-    Name,
     Output,
     OutputOption,
     Rename,
@@ -472,15 +471,3 @@ def status(
         deployments=client.deployments(),
     )
     session.show(overview, display.overview)
-
-
-@app.command(rich_help_panel=PANEL)
-@remote
-def delete(session: "Session", name: Name) -> None:
-    """Remove a deployment, with its versions, counters and registers.
-
-    Example:
-      tasuki delete firewall
-    """
-    session.client.delete(name)
-    session.say({"name": name, "deleted": True}, f"{name} is deleted.")

@@ -38,14 +38,24 @@ def status(session: "Session", name: Name, wait: Wait = False, timeout_s: Timeou
 
 @app.command()
 @remote
-def history(session: "Session", name: Name) -> None:
+def history(
+    session: "Session",
+    name: Name,
+    keep: Annotated[
+        int | None,
+        typer.Option(min=10, max=200, metavar="N", help="Keep so many from now on. It is 10 at first."),
+    ] = None,
+) -> None:
     """List the versions that can be restored.
 
-    Example:
+    Examples:
       tasuki rollout history firewall
+      tasuki rollout history firewall --keep 100
     """
     from tasuki.cli import display
 
+    if keep:
+        session.client.keep_versions(name, keep)
     session.show(session.client.versions(name), display.versions)
 
 
@@ -75,7 +85,7 @@ def diff(
     old: Annotated[int | None, typer.Argument(help="By default the one before NEW.")] = None,
     new: Annotated[int | None, typer.Argument(help="By default the latest.")] = None,
 ) -> None:
-    """Compare two versions as they were submitted: their tables, entries and ports.
+    """Compare two versions as they were submitted: their tables, entries, ports and lines of source.
 
     Examples:
       tasuki rollout diff firewall
@@ -84,8 +94,10 @@ def diff(
     from tasuki.cli import display
     from tasuki.client.changes import changes_between
 
-    new = new or session.client.deployment(name).version
-    session.show(changes_between(session.client, name, old or new - 1, new), display.differences)
+    kept = [each.number for each in session.client.versions(name)]
+    new = new or kept[-1]
+    old = old or max((number for number in kept if number < new), default=new - 1)
+    session.show(changes_between(session.client, name, old, new), display.differences)
 
 
 @app.command()

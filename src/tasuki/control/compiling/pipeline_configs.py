@@ -37,6 +37,7 @@ _REPLACED_KEYS = (
     "p4info",
     "cookie",
     "tests",
+    "sources",
     "key_changes",
     "kept_names",
     "removed_counters",

@@ -156,6 +156,8 @@ def read_request(name: str, body: bytes) -> Request:
         added_params = decode(
             msgspec.json.encode(rest.get("added_params") or {}), dict[str, dict[str, Value]]
         )
+    with Place("sources"):
+        decode(msgspec.json.encode(rest.get("sources") or {}), dict[str, str])
     with Place("owned_tables"):
         owned_tables = decode(msgspec.json.encode(rest.get("owned_tables") or ()), tuple[str, ...])
     with Place("key_changes"):

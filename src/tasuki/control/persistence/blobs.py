@@ -111,7 +111,8 @@ def _successive_requests(state: State) -> Iterator[tuple[str, str]]:
 
 
 def _named_by(state: State) -> set[str]:
-    return _named_by_releases(state).union(_versions_by_blob(state.versions))
+    of_deleted = (each.remains.blobs for each in state.trash.values())
+    return _named_by_releases(state).union(_versions_by_blob(state.versions), *of_deleted)
 
 
 @inverted

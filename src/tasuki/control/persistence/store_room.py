@@ -17,6 +17,7 @@ _TENANTS_SHARE, _OPERATORS_SHARE = 1 / 2, 3 / 4
 _SHARE_WITH_A_CHECKPOINT = 7 / 8
 """A checkpoint is a second copy of all written entries, so a store that holds mostly those fills sooner."""
 _ONE_TENANTS_SHARE = 1 / 8
+_DELETED_SHARE = 1 / 32
 _SMALL_SHARE = 1 / 8192
 """A tenant that has its share may still make an edit that adds so little, such as an undo."""
 
@@ -52,3 +53,8 @@ def require_room_for_version(
             f"The kept versions of {tenant} take {held_bytes >> 20} MiB of the store, and a tenant may have "
             f"{most_bytes >> 20} MiB. Delete a deployment to make room."
         )
+
+
+def room_for_deleted_bytes(term: Term) -> int:
+    """Return how much one owner's deleted deployments may take. Its latest deletion may take more."""
+    return int(_DELETED_SHARE * term.usage.capacity_bytes)

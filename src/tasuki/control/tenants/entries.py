@@ -30,7 +30,7 @@ from tasuki.entries import (
     read_write,
 )
 from tasuki.entries.drift import Drift
-from tasuki.entries.edits import Edit, Merged, Mode, Serving
+from tasuki.entries.edits import Edit, Merged, Mode, Serving, SetAside
 from tasuki.entries.excerpts import Excerpt
 from tasuki.entries.keeping import rates_of_direct_meters
 from tasuki.entries.runs import Checked, Run, count_updates
@@ -92,6 +92,7 @@ class Entries:
         self._byte_rates = ByteRates()
         self._turns: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._holds: set[str] = set()
+        self._deletions: list[str] = []
         self._claims: dict[str, str] = {}
         """By deployment, the claim of the write that others wait for."""
         self._writing = Writing(
@@ -442,12 +443,29 @@ class Entries:
     def release_writes(self, deployment: Deployment) -> None:
         self._holds.discard(deployment.id)
 
+    @contextlib.asynccontextmanager
+    async def being_deleted(self, deployment: Deployment) -> AsyncIterator[None]:
+        """Block writes, so that none is answered after the rows have been read for the last time."""
+        self._deletions.append(deployment.id)
+        try:
+            async with self._turn(deployment):
+                pass
+            yield
+        finally:
+            self._deletions.remove(deployment.id)
+
+    async def written_rows(self, deployment: Deployment, file: Catalog) -> SetAside:
+        """Return all that the latest version's entries differ by from a file."""
+        async with self._opened(deployment) as writes:
+            return await in_steps(writes.writes_to(writes.latest.version, file))
+
     def give_up_claim(self, deployment: str, claim: str) -> None:
         if self._claims.get(deployment) == claim:
             del self._claims[deployment]
 
     def _is_held(self, deployment: Deployment, how: Write) -> bool:
-        return deployment.id in self._holds or self._claims.get(deployment.id, how.claim) != how.claim
+        is_blocked = deployment.id in self._holds or deployment.id in self._deletions
+        return is_blocked or self._claims.get(deployment.id, how.claim) != how.claim
 
     def oldest_version(self, deployment: str) -> int:
         """Return the oldest version that a write would have to fit."""

@@ -134,6 +134,7 @@ def deployment(situation: Situation, shown: Deployment, counts: Counts, tenant: 
         health_reasons=reasons(health.reasons),
         version=shown.version,
         live_version=shown.live_version,
+        kept_versions=shown.kept_versions,
         reachable_version=shown.reachable_version or shown.live_version,
         unreachable_ports=shown.unreachable_ports,
         serving=is_serving,
@@ -233,6 +234,7 @@ def _version(version: Version) -> api.Version:
         has_served=version.flipped_s is not None or version.live_s is not None,
         is_a_write=version.amends,
         is_rejected=version.is_rejected,
+        is_cosmetic=version.is_cosmetic,
         phases_s=phases_of(version),
         others_detoured=len(version.detoured),
     )

@@ -24,6 +24,9 @@ from tasuki.rollout.model.run_states import RunState
 from tasuki.shards import Sharding
 from tasuki.split.result import COMPILER_VERSION
 
+KEPT_VERSIONS = 10
+"""Unless a deployment asks for more."""
+
 KeptFiles = Mapping[str, tuple[Space, ...]]
 """By an earlier file's digest, the spaces in which a version with `keep_entries` has that file's rows."""
 DisputedNumbers = tuple[tuple[tuple[str, ...], tuple[int, ...]], ...]
@@ -88,6 +91,8 @@ class Version:
     """Whether every write to it has left its notes: see `entries/written_arguments.py`."""
     ranked_by: tuple[str, ...] = ()
     """If it was passed over, the blobs that have the order of its rows, the earliest first."""
+    is_cosmetic: bool = False
+    """Whether its document differs from the last one's only in what no switch gets, such as a comment."""
 
     @property
     def submitted(self) -> str:
@@ -356,6 +361,7 @@ class Deployment:
     """The counter epoch of the last clearing that was committed, and that no undo has called off."""
     reverted_version: int = 0
     """No version that a restore has taken back had a higher number. Later versions skip those numbers."""
+    kept_versions: int = KEPT_VERSIONS
 
     @property
     def highest_version(self) -> int:
@@ -379,3 +385,34 @@ class Deployment:
 
     def is_stuck_on(self, release: Release | None) -> bool:
         return bool(self.stuck and release and release.serial == self.stuck_release)
+
+
+@dataclass(frozen=True, slots=True)
+class Remains:
+    """What brings a deployment back. `document`, `row_texts` and `written_rows` name blobs.
+
+    `written_rows` is a `SetAside` with all that the entries differed by from the document's, or is empty.
+    """
+
+    version: int
+    document: str
+    row_texts: tuple[str, ...] = ()
+    written_rows: str = ""
+    strings: Mapping[str, Mapping[bytes, int]] = field(default_factory=dict)
+    string_types: Mapping[str, str] = field(default_factory=dict)
+    kept_versions: int = KEPT_VERSIONS
+
+    @property
+    def blobs(self) -> set[str]:
+        return {self.document, *self.row_texts, self.written_rows} - {""}
+
+
+@dataclass(frozen=True, slots=True)
+class Deleted:
+    """A deletion that can still be undone: see `wishes/trash.py`."""
+
+    tenant: str
+    author: str
+    deleted_s: float
+    remains: Remains
+    stored_bytes: int

@@ -1,8 +1,8 @@
 """Which versions of a deployment are kept, and what an undo needs of those that are not.
 
-The latest ten are kept, and so is any that packets may still meet. A long pause therefore leaves a gap behind
-the version that serves. **What a version has set aside is kept for as long as an earlier version is**, since
-an undo to the earlier one must bring it back. The version before a gap holds it.
+The latest `kept_versions` are kept, as many that are not cosmetic, and any that packets may still meet. So
+comments, or a long pause, leave gaps. **What a version has set aside is kept for as long as an earlier
+version is**, since an undo to the earlier one must bring it back. The version before a gap holds it.
 """
 
 from dataclasses import replace
@@ -11,7 +11,6 @@ from itertools import pairwise
 from tasuki.rollout.model.deployment_records import Deployment, Version
 from tasuki.rollout.model.state import State, version_key
 
-KEPT_VERSIONS = 10
 MOST_FORGOTTEN_SET_ASIDES = 100
 """Bounds what an endless pause can store. An undo across a gap with more is refused."""
 
@@ -22,7 +21,8 @@ def forget_versions(state: State, deployment: Deployment) -> None:
     running = [*state.releases_of(deployment), *(state.release(each.release) for each in generations)]
     in_use = {release.version for release in running if release}
     earlier, kept = None, _kept(state, deployment.id)
-    staying = in_use.union(version.number for version in kept[-KEPT_VERSIONS:])
+    most, substantial = deployment.kept_versions, [each for each in kept if not each.is_cosmetic]
+    staying = in_use.union(version.number for version in (*kept[-most:], *substantial[-most:]))
     for version in kept:
         if version.number in staying:
             earlier = version

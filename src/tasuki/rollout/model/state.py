@@ -11,6 +11,7 @@ from tasuki.forwarding.node import QueueSummary
 from tasuki.rollout.model.count_records import Checkpoint, StoredQueue, Tallies, Totals
 from tasuki.rollout.model.deployment_records import (
     CarriedOut,
+    Deleted,
     Deployment,
     ExplicitRoutes,
     Receipt,
@@ -273,6 +274,7 @@ class State:
     tenant_tokens: dict[str, TenantToken] = field(default_factory=dict)
     named_tokens: IndexedTable[str, NamedToken] = field(default_factory=IndexedTable)
     deleted_versions: dict[str, int] = field(default_factory=dict)
+    trash: IndexedTable[str, Deleted] = field(default_factory=IndexedTable)
     vni_owners: dict[str, VniOwners] = field(default_factory=dict)
     tallies: Tallies = field(default_factory=Tallies)
     checkpoints: dict[str, Checkpoint] = field(default_factory=dict)

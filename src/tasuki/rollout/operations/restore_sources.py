@@ -30,6 +30,7 @@ SOURCES = {
     "deployments": Source.BACKUP,
     "versions": Source.BACKUP,
     "receipts": Source.BACKUP,
+    "trash": Source.BACKUP,
     "carried_out": Source.BACKUP,
     "turned_down": Source.BACKUP,
     "releases": Source.BACKUP,

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 
 from tasuki.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from tasuki.fabric import Fabric, Reason, Refusal, Service
@@ -190,7 +191,9 @@ def acknowledge(given: Situation, edit: Edit, build: Build, placement: Placement
         situation.update_deployment(deployment, committed_epoch=build.counter_epoch)
     elif build.counter_epoch < deployment.committed_epoch:  # An undo has called the clearing off.
         situation.update_deployment(deployment, committed_epoch=0)
-    _remember(situation, edit, build, follows=deployment.version)
+    _remember(
+        situation, edit, build, follows=deployment.version, is_cosmetic=_is_cosmetic(given.state, edit, build)
+    )
     if edit.heritage and edit.heritage.entries_of < deployment.version and not edit.pauses:
         return _without_the_saved_config(situation, edit, edit.heritage)
     return (
@@ -273,7 +276,18 @@ def _fabrics_passed_on(_chain: Chain, _placement: Placement, _after: Release | N
     return []
 
 
-def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int) -> None:
+def _is_cosmetic(before: State, edit: Edit, build: Build) -> bool:
+    """Say whether another document gives the switches just what the latest version gave them."""
+    known = before.named(edit.name)
+    latest = known and before.versions.get(version_key(known.id, known.version))
+    if not (known and latest) or edit.restores or edit.entries.set_aside or latest.document == edit.document:
+        return False
+    last = before.target(known).build
+    parts = attrgetter("programs", "banks", "counter_epoch", "chain.service")
+    return parts(last) == parts(build)
+
+
+def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, is_cosmetic: bool) -> None:
     state, metadata_bytes = situation.state, build.chain.metadata_bytes
     state.versions[version_key(edit.deployment, edit.version)] = Version(
         edit.deployment,
@@ -299,6 +313,7 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int) -
         strands_writes=edit.entries.strands_writes,
         disputed=edit.entries.disputed,
         notes_arguments=True,
+        is_cosmetic=is_cosmetic,
     )
     if edit.rejects:
         undone = version_key(edit.deployment, follows)
@@ -441,6 +456,17 @@ def delete(given: Situation, name: str, author: str) -> State:
     situation.update_deployment(deployment, target=None, interim=None, paused=False)
     note_deleted(situation.state, deployment)
     situation.record("deleted", f"{name} is deleted.", deployment=deployment.id, author=author)
+    return situation.state
+
+
+def keep_versions(given: Situation, name: str, author: str, *, count: int) -> State:
+    situation = given.draft()
+    deployment = find(situation.state, name)
+    situation.update_deployment(deployment, kept_versions=count)
+    forget_versions(situation.state, situation.state.deployments[deployment.id])
+    situation.record(
+        "history_changed", f"{name} keeps {count} versions.", deployment=deployment.id, author=author
+    )
     return situation.state
 
 

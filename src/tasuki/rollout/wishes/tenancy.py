@@ -177,5 +177,7 @@ def remove_tenant(given: Situation, name: str, author: str) -> State:
         raise ConflictError(f"{name} still has deployments: {', '.join(d.name for d in remaining)}.")
     _note_token(situation, name, situation.state.tenants.pop(name), "")
     forget_refusals(situation.state, name)
+    for deleted in [key for key, each in situation.state.trash.items() if each.tenant == name]:
+        del situation.state.trash[deleted]
     situation.record("tenant_removed", f"Tenant {name} is removed.", author=author)
     return situation.state

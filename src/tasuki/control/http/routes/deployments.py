@@ -11,10 +11,11 @@ from tasuki.control import views
 from tasuki.control.compiling.file_rows import list_chunks
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext, hold_until
 from tasuki.control.http.polls import LONGEST_POLL_S
+from tasuki.control.leading import deleting
 from tasuki.control.leading.files import Files
 from tasuki.entries.large_files import as_sent
 from tasuki.rollout import Deployment, Situation
-from tasuki.rollout.wishes import intent, tenancy
+from tasuki.rollout.wishes import intent, repeats, tenancy
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=GuardedRoute)
 
@@ -62,8 +63,18 @@ async def list_deployments(context: Context, allow_stale: AllowStale = False) ->
 
 @router.delete("/{name}", status_code=204)
 async def delete_deployment(name: str, context: Context) -> None:
-    """Answered once it is durable. Packets that are under way still arrive."""
-    await context.change_once(lambda now: intent.delete(now, context.full_name(name), context.caller.name))
+    """Answered once it is durable. Packets that are under way still arrive. See `/v1/deleted`."""
+    if not repeats.earlier(context.leader.state, context.keyed):
+        await deleting.delete(context.leader, context.full_name(name), context.caller, context.change_once)
+
+
+@router.put("/{name}/history", status_code=204)
+async def keep_versions(name: str, wanted: api.HistoryRequest, context: Context) -> None:
+    """Set how many versions it keeps. A lower number forgets the oldest at once."""
+    name, author = context.full_name(name), context.caller.name
+    await context.change_once(
+        partial(intent.keep_versions, name=name, author=author, count=wanted.kept_versions)
+    )
 
 
 @router.get("/{name}/versions")

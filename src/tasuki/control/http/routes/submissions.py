@@ -346,14 +346,17 @@ async def submit_version(
     has_a_file: bool = True,
     amends: bool = False,
     rows_of: int | None = None,
+    was_stored: bool = False,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
 
     If the body was made from a deployment's own, `of` is that deployment's id, and `sent` may be the digest
-    of what the caller sent instead.
+    of what the caller sent instead. A body that `was_stored` is of a deployment that may be gone.
     """
     with context.leader.reading_an_edit(context.full_name(name)):
-        wanted, document = await _read(context, name, body, is_sent=of is None, rows_of=rows_of)
+        wanted, document = await _read(
+            context, name, body, is_sent=of is None and not was_stored, rows_of=rows_of
+        )
     caller = context.caller
     wanted = replace(
         wanted,

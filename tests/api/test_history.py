@@ -1,0 +1,208 @@
+"""Versions that are kept, their source, and deployments that come back."""
+
+import itertools
+import json
+import os
+import pty
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from tasuki.client import Client
+from tasuki.errors import ConflictError, InputError, NotFoundError
+from tasuki.inputs.sources import read_sources
+from tasuki.p4c import has_p4c
+from tasuki.place import Network
+from tasuki.rollout import Situation, State
+from tasuki.rollout.model.deployment_records import KEPT_VERSIONS, Deleted, Remains
+from tasuki.rollout.view.observed import Observed
+from tasuki.rollout.wishes import trash
+from tests.api.test_entries import LAST, chain, row
+from tests.support.cluster import FABRIC, body, deployment
+from tests.support.waiting import eventually
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+def numbers(client, name="app"):
+    return [each.number for each in client.versions(name)]
+
+
+def rows(client, name="app"):
+    return client.entries(name).table_entries
+
+
+def test_a_deployment_keeps_as_many_versions_as_it_is_told(app, command):
+    command("rollout history app --keep 12")
+    for mark in range(12):
+        app.client.apply("app", app.body(mark=10 + mark))
+    assert (numbers(app.client), app.client.deployment("app").kept_versions) == (list(range(2, 14)), 12)
+    app.client.wait_until_live("app", app.client.restore("app", 2).version)
+    assert app.answer_to(1) == 10
+    app.client.keep_versions("app", 10)
+    assert len(numbers(app.client)) == 10
+    for wrong in (9, 201, "12"):
+        with pytest.raises(InputError, match="kept_versions"):
+            app.client.keep_versions("app", wrong)
+
+
+def test_comments_push_no_version_out_and_an_undo_reaches_across_them(app, command):
+    app.client.write("app", insert=chain(5, 55))
+    app.edit(mark=8, keep_entries=False)
+    for number in range(KEPT_VERSIONS + 2):
+        app.edit(mark=8, sources={"app.p4": f"// {number}"})
+    assert numbers(app.client) == [1, 2, *range(5, 15)]
+    assert "source" not in command("rollout diff app 2 5")
+    app.client.wait_until_live("app", app.client.restore("app", 1).version)
+    assert (app.answer_to(1), app.answer_to(5)) == (7, 55)
+
+
+@pytest.mark.skipif(not has_p4c(), reason="needs p4c")
+def test_plan_and_diff_show_the_lines_of_source_that_changed(rig, command, tmp_path):
+    source = Path(shutil.copy(EXAMPLES / "controller/learning.p4", tmp_path / "mine.p4"))
+    (header := tmp_path / "notes.p4").write_text("// Monday\n")
+    source.write_text('#include "notes.p4"\n' + source.read_text())
+    keys = {"program": "mine.p4", "ports": deployment(rig.vni())["ports"]}
+    (file := tmp_path / "mine.json").write_text(json.dumps(keys))
+    command(f"apply {file} --wait")
+    header.write_text("// Tuesday\n")
+    source.write_text(source.read_text() + "// The end.\n")
+    assert "+// Tuesday" in command(f"plan {file}")
+    command(f"apply {file} --wait")
+    shown = [line.strip() for line in command("rollout diff mine").splitlines()]
+    assert {"~ source mine.p4", "+// The end.", "-// Monday"} <= set(shown)
+    assert [each.is_cosmetic for each in rig.client.versions("mine")] == [False, True]
+
+
+def test_sources_follow_includes_once_and_leave_out_what_is_missing(tmp_path):
+    (tmp_path / "include").mkdir()
+    (tmp_path / "a.p4").write_text('#include <core.p4>\n#include <b.p4>\n#include "gone.p4"\n')
+    (tmp_path / "include/b.p4").write_text('#include "../a.p4"\n')
+    assert list(read_sources(tmp_path / "a.p4", [tmp_path / "include"])) == ["a.p4", "include/b.p4"]
+
+
+def test_sources_that_are_no_text_are_bad_input(rig):
+    with pytest.raises(InputError, match="sources"):
+        rig.client.apply("odd", body(rig.vni(), sources={"a.p4": 4}))
+
+
+def test_a_deletion_is_undone_with_its_rows_which_stay_written_ones(app, command):
+    app.client.write("app", insert=chain(5, 55), delete=[row("step0", 1)], modify=[row("step1", 1001, 9)])
+    before, drift = rows(app.client), app.client.drift("app")
+    assert "tasuki undelete app" in command("delete app")
+    assert "app" in command("undelete")
+    assert "It brings back 8 rows" in command("undelete app --wait")
+    assert (rows(app.client), app.client.drift("app"), app.answer_to(5)) == (before, drift, 55)
+    app.edit(mark=8)
+    assert app.answer_to(5) == 55
+    assert "app" not in [each.name for each in app.client.deleted()]
+
+
+def test_an_undone_deletion_has_every_write_that_was_answered(app):
+    answered = []
+
+    def write_until_deleted():
+        for table, key in itertools.product(range(6), range(2, 60)):
+            app.client.write("app", insert=[row(f"step{table}", key, 5)])
+            answered.append(row(f"step{table}", key, 5))
+
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(write_until_deleted)
+        eventually(lambda: answered)
+        app.client.delete("app")
+        assert isinstance(writing.exception(), NotFoundError)
+    app.client.undelete("app")
+    present = rows(app.client)
+    assert [each for each in answered if each not in present] == []
+
+
+def test_a_deletion_stays_undoable_while_its_name_or_its_vni_is_taken(app):
+    app.client.delete("app")
+    app.rig.deploy("squatter", app.vni)
+    with pytest.raises(InputError, match="in use"):
+        app.client.undelete("app")
+    app.client.delete("squatter")
+    http, key = app.rig.http(), {"Idempotency-Key": "back"}
+    assert [http.post("/v1/deleted/app/restore", headers=key).json()["version"] for _ in range(2)] == [1, 1]
+    app.rig.deploy("squatter", app.rig.vni())
+    with pytest.raises(ConflictError, match="Another deployment"):
+        app.client.undelete("squatter")
+
+
+def test_a_purged_deployment_is_gone_for_good(app, command):
+    command("delete app")
+    assert "for good." in command("delete app --purge")
+    assert "has been deleted and kept" in command("undelete app", exits=1)
+    command("delete app --purge", exits=1)
+
+
+def test_deletions_are_their_tenants_alone_and_end_with_it(app):
+    rig = app.rig
+    app.client.delete("app")
+    with Client(rig.cluster.api, rig.add_tenant("acme", vni := rig.vni())) as acme:
+        acme.apply("app", body(vni))
+        acme.delete("app")
+        assert [each.name for each in acme.deleted()] == ["acme.app"]
+    rig.client.remove_tenant("acme")
+    with Client(rig.cluster.api, rig.add_tenant("acme", vni)) as successor, pytest.raises(NotFoundError):
+        successor.undelete("app")
+
+
+def test_on_a_terminal_delete_asks_first(app):
+    def answer(typed: bytes) -> int:
+        ours, theirs = pty.openpty()
+        os.write(ours, typed)
+        line = [sys.executable, "-m", "tasuki", "delete", "app", "--state", app.rig.cluster.state.path]
+        done = subprocess.run(line, stdin=theirs, capture_output=True)
+        os.close(ours), os.close(theirs)
+        return done.returncode
+
+    assert (answer(b"n\n"), len(app.client.deployments())) == (1, 1)
+    assert (answer(b"y\n"), len(app.client.deployments())) == (0, 0)
+
+
+def test_the_trash_is_bounded_for_each_owner_and_emptied_after_a_day():
+    state = State()
+    for at_s, name in enumerate(("other.a", "acme.a", "acme.b", "acme.c")):
+        trash.put(state, name, Deleted(name[:-2], "", at_s, Remains(1, "document"), 40), most_bytes=100)
+    assert list(state.trash) == ["other.a", "acme.b", "acme.c"]
+    later = Situation(Network(FABRIC), state, Observed(), trash.KEPT_FOR_S + 2.5)
+    assert list(trash.visible(later, None)) == list(trash.without_expired(later).trash) == ["acme.c"]
+    assert list(trash.visible(replace(later, now_s=5), "other")) == ["other.a"]
+
+
+def test_one_deployment_is_restored_from_a_backup_and_no_other_is_touched(app, command, tmp_path):
+    client, backup = app.client, tmp_path / "backup"
+    app.rig.deploy("other", other_vni := app.rig.vni())
+    client.write("app", insert=chain(5, 55))
+    saved = rows(client)
+    command(f"store backup {backup}")
+    app.rig.deploy("other", other_vni, mark=9)
+    client.write("app", delete=[row(LAST, 55)], insert=chain(6, 66))
+    app.edit(mark=8, size=65)
+    later = rows(client)
+
+    assert "instead of its version 2" in command(f"store restore {backup} --only app --dry-run")
+    assert "It has: app, other" in command(f"store restore {backup} --only ap", exits=1)
+    command(f"store restore {backup} --only app", typed="y\n")
+    client.wait_until_live("app", 3)
+    assert (rows(client), app.answer_to(5), client.deployment("other").version) == (saved, 55, 2)
+
+    client.wait_until_live("app", client.restore("app", 2).version)
+    assert app.answer_to(6) == 66
+    assert [each for each in later if each not in rows(client)] == []
+
+    command("delete app --purge")
+    command(f"store restore {backup} --only app --yes")
+    client.wait_until_live("app", 1)
+    assert (rows(client), app.answer_to(5)) == (saved, 55)
+
+
+@pytest.mark.parametrize("wrong", [{}, {"remains": {"version": 1, "document": "0"}, "blobs": {"0": ""}}])
+def test_a_body_that_is_from_no_backup_is_bad_input(rig, wrong):
+    assert rig.http().put("/v1/restored/app", json=wrong).status_code == 422
