@@ -24,7 +24,7 @@ def test_definitions_and_folders_reach_p4c_as_they_are_written(tmp_path):
     sent = json.loads(body)
     sizes = {table["name"]: table["max_size"] for table in sent["program"]["pipelines"][0]["tables"]}
     assert sizes["Firewall.reputations"] == 128
-    assert sent.keys() == {"name", "program"}
+    assert sent.keys() == {"name", "program", "sources"}
     assert str(tmp_path).encode() not in body
 
 
