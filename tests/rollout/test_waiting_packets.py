@@ -221,6 +221,27 @@ def test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap(has_new_le
     expect_once_mended(not cluster.leader.state.totals.get("a", Totals()).count_gaps)
 
 
+@pytest.mark.parametrize("kept_counts_percent", [0, 100])
+@pytest.mark.parametrize("is_heard_for_s", [0.3, 3])
+def test_a_rack_that_leaves_in_order_leaves_no_gap_in_routes_that_it_never_joined(
+    is_heard_for_s, kept_counts_percent
+):
+    cluster, rack = deployed(), RACKS[0]
+    cluster.wiring.kept_counts_percent = kept_counts_percent
+    cut_off(cluster, {rack})
+    cluster.send_version("a", cluster.build("a", "x", entries="edit"))
+    idle(cluster, 6)
+    assert rack in cluster.leader.state.current("a").invited
+    process = cluster.wiring.processes[rack]
+    process.has_left = process.stirred = True
+    heal(cluster)
+    idle(cluster, is_heard_for_s)
+    cluster.wiring.kill(rack)
+    cluster.wiring.start(rack)
+    idle(cluster, 10)
+    assert not cluster.leader.state.totals.get("a", Totals()).count_gaps
+
+
 @pytest.mark.parametrize("leaf_has_both", [False, True])
 def test_a_woken_rack_ends_the_session_only_if_its_leaf_would_use_a_withdrawn_invitation(leaf_has_both):
     cluster = deployed()

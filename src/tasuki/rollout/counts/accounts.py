@@ -23,7 +23,7 @@ from tasuki.forwarding.node import (
 from tasuki.rollout.counts import last_counts
 from tasuki.rollout.counts.counters import retire_pipeline, take_last_counters
 from tasuki.rollout.model.count_records import Tally
-from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.generation_records import Generation, Stage
 from tasuki.rollout.model.indexed import differences, inverted, mapped
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import Event, State
@@ -46,12 +46,21 @@ def absorb_report(situation: Situation, node: str) -> None:
     if (tally := state.tallies.get(node)) and tally.boot != report.boot:
         if before_restart and before_restart.boot == tally.boot:
             absorb(state, node, before_restart, now_s)
+        _note_final_counts(state, node)
         state.tallies[node] = structs.replace(
             _with_last_counts(situation, node, report),
             void_queues=tally.void_queues,
             are_queues_written_off=tally.are_queues_written_off,
         )
     absorb(state, node, report, now_s)
+
+
+def _note_final_counts(state: State, node: str) -> None:
+    """A boot that has left in order has also said all of the generations that it never had."""
+    if (tally := state.tallies[node]).boot and tally.left_boot == tally.boot:
+        committed = (each for each in state.generations.on(node) if each.stage is not Stage.PENDING)
+        final = {each.number for each in committed if node not in each.restarted | each.recounted}
+        state.tallies[node] = structs.replace(tally, left=tuple(sorted(final.union(tally.left))))
 
 
 def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
@@ -102,6 +111,7 @@ def absorb(state: State, node: str, report: NodeReport, now_s: float) -> None:
         copier_exits=copier_exits,
         closed=tuple(sorted(closed)),
         left=tuple(sorted(left)),
+        left_boot=report.boot if report.has_left else tally.left_boot,
         counting=_counting(state, node, tally, report),
         strays=report.strays,
         recovered_boots=tally.recovered_boots,

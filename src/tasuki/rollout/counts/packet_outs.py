@@ -23,7 +23,7 @@ def with_unsent(
     deployment: str,
     sender: str,
     *,
-    is_relayed: bool | None,
+    is_relayed: bool | None = None,
     doubtful: int = 0,
     pathless: int = 0,
     held: int = 0,

@@ -149,7 +149,8 @@ def _after_news(situation: Situation, unsettled: Unsettled) -> Unsettled:
     for node, stored in unsettled.awaited.items():
         is_present_boots = _boot(state, node) != stored.boot and has_run_since(situation, node, stored.since)
         counts = replace(stored, boot=_boot(state, node)) if is_present_boots else stored
-        if _has_given_final_counts(state, node, counts.generation):
+        has_left = counts.boot and counts.boot == state.tallies.get(node, Tally()).left_boot
+        if has_left or _has_given_final_counts(state, node, counts.generation):
             continue
         if counts.boot in state.tallies.get(node, Tally()).recovered_boots:
             if node in situation.fabric.endpoints:

@@ -47,6 +47,8 @@ class Tally(msgspec.Struct, frozen=True, omit_defaults=True):
     closed: tuple[int, ...] = ()
     left: tuple[int, ...] = ()
     """The generations of which it gave its final counts as it left, to be restarted."""
+    left_boot: str = ""
+    """The last boot that has left so. It had no part in any other generation."""
     counting: tuple[str, ...] = ()
     is_loss_booked: bool = False
     """Whether the node is known to have died while it was counting, and that has been reported."""
