@@ -141,9 +141,7 @@ def apply_to(operator: Operator, operands: tuple[Value, ...]) -> Value:
                 return _clamp(first, -(1 << number - 1), (1 << number - 1) - 1)
             case "usat_cast" if 0 < number <= MAX_VALUE_BITS:
                 return _clamp(first, 0, (1 << number) - 1)
-    if operator in TESTS:
-        return Applied(operator, operands, 1, False)
-    bits, signed = _bound(operator, operands)
+    bits, signed = (1, False) if operator in TESTS else _bound(operator, operands)
     if bits > MAX_VALUE_BITS - signed and operator in ("*", "<<"):
         bits, signed = MAX_VALUE_BITS, True
     return Applied(operator, operands, bits, signed)
