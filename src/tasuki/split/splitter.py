@@ -440,7 +440,7 @@ class _Compiler:
         )
         self._witnesses: list[Witness] = []
         self._mapper = mapper
-        self._left_s = lambda: left_s() - ahead_s
+        self._left_s: Callable[[], float] = lambda: left_s() - ahead_s
         self.improves, self.was_misled = improves, False
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
         self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
