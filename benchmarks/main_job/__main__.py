@@ -34,7 +34,7 @@ from tasuki import api
 from tasuki.client import Client
 from tasuki.cluster import RunningCluster, running_cluster
 from tasuki.cluster.exercise import Exercise
-from tasuki.workload.families import DEFAULT_FAMILY, FAMILIES
+from tasuki.workload.families import FAMILIES
 
 PAUSE_S = 2.0
 """Between two parts of a run, so that one does not pay for the end of the last."""
@@ -192,7 +192,7 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument
     add("workload")
     add("--seed", type=int, default=0, help="of a preset")
-    add("--family", choices=FAMILIES, default=DEFAULT_FAMILY, help="of a preset's programs")
+    add("--family", choices=FAMILIES, help="of a preset's programs")
     add("--tangled", dest="family", action="store_const", const="tangled", help="short for that family")
     add("--edits", type=int, default=300, help="how many of the workload's to submit")
     add("--gap", type=float, default=1, help="seconds between them")

@@ -7,11 +7,10 @@ from random import Random
 
 from tasuki.fabric import Fabric, load_fabric
 from tasuki.workload import PRESETS, write_workload
-from tasuki.workload.families import DEFAULT_FAMILY
 
 
 def prepare(
-    name: str, scratch: Path, *, seed: int, family: str = DEFAULT_FAMILY, edits: int = 0
+    name: str, scratch: Path, *, seed: int, family: str | None = None, edits: int = 0
 ) -> tuple[Path, Fabric]:
     """`name` is a folder, or else a preset, which is then written under `scratch`."""
     workload = Path(name)

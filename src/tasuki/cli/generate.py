@@ -27,20 +27,23 @@ def workload(
         str,
         typer.Argument(
             help="tiny, small, medium, mixed, wan, kestrel, crowd, giant, planted-clos, planted-wan,"
-            " full-small, full-clos, full-mixed or full-wan."
+            " full-small, full-clos, full-shared, full-packed, full-mixed or full-wan."
         ),
     ],
     out: Annotated[Path, typer.Argument(help="A new or empty folder.", file_okay=False)],
     family: Annotated[
-        str,
-        typer.Option(help="Of programs: modular, tangled, tangled-guarded, chains (needs p4c) or planted."),
-    ] = "modular",
+        str | None,
+        typer.Option(
+            help="Of programs: modular, tangled, tangled-guarded, chains (needs p4c) or planted.",
+            show_default="the preset's",
+        ),
+    ] = None,
     seed: Annotated[int, typer.Option(help="Each seed gives another workload.")] = 0,
     edits: Annotated[int | None, typer.Option(min=0, help="How many.", show_default="the preset's")] = None,
     flows: Annotated[int, typer.Option(min=0, help="In all.", show_default="a few dozen a tenant")] = 0,
     fill: Annotated[int, typer.Option(min=0, help="Rows in each table.", show_default="a dozen")] = 0,
     sram_percent: Annotated[
-        int | None, typer.Option(min=5, max=90, help="How full a full-* preset is.", show_default="80")
+        int | None, typer.Option(min=5, max=90, help="How full a full-* preset is.", show_default="the preset's")
     ] = None,
 ) -> None:
     """Generate a fabric, programs, edits, maintenance sets, and packets with their expected outputs.
@@ -56,7 +59,7 @@ def workload(
 
     if preset not in PRESETS:
         raise typer.BadParameter(f"the presets are {', '.join(PRESETS)}", param_hint="PRESET")
-    if family not in FAMILIES:
+    if family is not None and family not in FAMILIES:
         raise typer.BadParameter(f"the families are {', '.join(FAMILIES)}", param_hint="--family")
     chosen = PRESETS[preset] if edits is None else replace(PRESETS[preset], edits=edits)
     if sram_percent and not chosen.fill:

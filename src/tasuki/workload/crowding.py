@@ -14,7 +14,7 @@ from tasuki.fabric import Fabric, needs_of
 from tasuki.place import Network, Placed, first_limits
 from tasuki.workload.families import Family, Tenant, Version
 from tasuki.workload.greedy import GreedyPlacer
-from tasuki.workload.sizing import Sizes, draw_sizes, redraw_sizes, resized, spread_over
+from tasuki.workload.sizing import Sizes, Sizing, draw_sizes, redraw_sizes, resized, spread_over
 
 _SWING = 0.01
 """Edits keep the fabric within about this share of all SRAM below the fill."""
@@ -51,6 +51,7 @@ class _Resident:
 def crowd(
     fabric: Fabric,
     fill: float,
+    sizing: Sizing,
     edits: int,
     family: Family,
     draw_tenant: Callable[[int], Tenant],
@@ -58,7 +59,7 @@ def crowd(
 ) -> dict[Tenant, list[Sized]]:
     """Return each tenant with its files. `draw_tenant` is given the number of tenants so far."""
     crowding = _Crowding(fabric, fill, family, random)
-    crowding.fill_up(draw_tenant)
+    crowding.fill_up(draw_tenant, sizing)
     for place in range(1, edits + 1):
         crowding.edit(place)
     return {resident.tenant: resident.files for resident in crowding.residents}
@@ -72,13 +73,13 @@ class _Crowding:
         self._all_blocks = sum(s.model.totals.sram_blocks for s in fabric.switches.values())
         self.residents: list[_Resident] = []
 
-    def fill_up(self, draw_tenant: Callable[[int], Tenant]) -> None:
+    def fill_up(self, draw_tenant: Callable[[int], Tenant], sizing: Sizing) -> None:
         misses = 0
         while misses < _MOST_MISSES and self._share() < self._fill - _SWING / 2:
             tenant = draw_tenant(len(self.residents))
             upcoming = self._family.versions(tenant, self._fabric, Random(tenant.seed))
             program, model = next(upcoming).program, first_limits(self._network, tenant.service).model
-            resident = _Resident(tenant, upcoming, program, draw_sizes(program, model, self._random))
+            resident = _Resident(tenant, upcoming, program, draw_sizes(program, model, sizing, self._random))
             if self._admit(resident, program, resident.sizes):
                 self.residents.append(resident)
             else:

@@ -19,7 +19,7 @@ from tasuki.place import Chain
 from tasuki.split import Limits
 from tasuki.workload.chains import chain_of
 from tasuki.workload.crowding import Sized, crowd
-from tasuki.workload.families import DEFAULT_FAMILY, FAMILIES, Family, Tenant, Version
+from tasuki.workload.families import FAMILIES, Family, Tenant, Version
 from tasuki.workload.maintenance import draw_maintenance
 from tasuki.workload.planting import Planting, plant
 from tasuki.workload.presets import Preset
@@ -28,9 +28,10 @@ from tasuki.workload.vectors import record_vectors
 
 
 def write_workload(
-    preset: Preset, folder: Path, *, family: str = DEFAULT_FAMILY, seed: int = 0, cores: int = 1
+    preset: Preset, folder: Path, *, family: str | None = None, seed: int = 0, cores: int = 1
 ) -> None:
-    """The preset gives the fabric and the sizes, and `family`, one of `FAMILIES`, the programs."""
+    """The preset gives the fabric and the sizes. `family`, one of `FAMILIES`, replaces its programs."""
+    family = family or preset.family
     chosen = FAMILIES[family]
     if chosen.needs_p4c and not has_p4c():
         raise InputError(f"The family {family} is P4 source, and {P4C} is not on PATH. Install p4c.")
@@ -43,7 +44,7 @@ def write_workload(
     sized: Mapping[Tenant, Sequence[Sized]] = {}
     if preset.fill:
         draw_tenant = partial(_draw_one_tenant, preset, fabric, random)
-        sized = crowd(fabric, preset.fill, preset.edits, chosen, draw_tenant, random)
+        sized = crowd(fabric, preset.fill, preset.sizing, preset.edits, chosen, draw_tenant, random)
         tenants: Sequence[Tenant] = list(sized)
         _write_witnesses(sized, folder)
     elif preset.planting:

@@ -1,12 +1,14 @@
 """Workloads by name, from a moment's test to Kestrel Fabric's size."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from random import Random
 
 from tasuki.fabric import Fabric
 from tasuki.workload.fabrics import RMT, clos, mixed, wan
+from tasuki.workload.families import DEFAULT_FAMILY
 from tasuki.workload.planting import Planting
+from tasuki.workload.sizing import Sizing
 
 _SLOW = replace(RMT, reprogram_ms=1000)
 
@@ -29,6 +31,8 @@ class Preset:
     busy_editors: int = 0
     """This many tenants make half of the edits. With 0, all tenants take turns."""
     fill: float | None = None
+    sizing: Sizing = field(default_factory=Sizing)
+    family: str = DEFAULT_FAMILY
 
 
 def _medium(_: Random) -> Fabric:
@@ -49,6 +53,15 @@ def _full(fabric: Callable[[Random], Fabric], *, edits: int = 300) -> Preset:
     return Preset(fabric, 100, (50, 150), 100_000, edits, fill=0.8)
 
 
+def _full_clos(_: Random) -> Fabric:
+    return clos(pods=12, racks=9, planes=4, spines=10, model=_SLOW)
+
+
+def _shared(fill: float) -> Preset:
+    """Small programs, so that most switches hold segments of several tenants."""
+    return replace(_full(_full_clos), fill=fill, sizing=Sizing(7, 1.3), family="tangled")
+
+
 PRESETS: Mapping[str, Preset] = {
     "tiny": Preset(lambda _: clos(), 2, (30, 50), 2_000, 4),
     "small": Preset(lambda _: clos(pods=4, racks=3, spines=4, model=_SLOW), 5, (50, 120), 20_000, 30),
@@ -58,7 +71,9 @@ PRESETS: Mapping[str, Preset] = {
     "planted-clos": _planted(lambda _: clos(pods=6, racks=4, planes=3, spines=3)),
     "planted-wan": _planted(lambda random: wan(36, random)),
     "full-small": _full(lambda _: clos(pods=6, racks=2, spines=2, model=_SLOW), edits=50),
-    "full-clos": _full(lambda _: clos(pods=12, racks=9, planes=4, spines=10, model=_SLOW)),
+    "full-clos": _full(_full_clos),
+    "full-shared": _shared(0.8),
+    "full-packed": _shared(0.86),
     "full-mixed": _full(lambda random: mixed(_medium(random), random)),
     "full-wan": _full(lambda random: wan(40, random, model=_SLOW)),
     "kestrel": Preset(_kestrel, 60, (50, 400), 3_000_000, 360),

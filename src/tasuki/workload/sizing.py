@@ -1,7 +1,7 @@
 """Gives any family's exact tables sizes of their own, so that SRAM is what its programs run out of."""
 
 from collections.abc import Mapping
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from random import Random
 
 from tasuki import p4
@@ -11,12 +11,17 @@ from tasuki.fabric.cost import SRAM_BLOCK_BITS
 Sizes = Mapping[str, int]
 """The SRAM blocks that exact tables are to take, by their names."""
 
-_LEAST_BLOCKS_PER_TABLE = 13
-_LEAD_OF_SRAM = 1.5
-"""A program takes at least this many times the share of SRAM that it takes of any other resource."""
-
 _LARGEST_SHARE_OF_A_SWITCH = 0.3
 _SPREAD = 1.0
+
+
+@dataclass(frozen=True, slots=True)
+class Sizing:
+    """How much SRAM a first version takes at least."""
+
+    blocks_per_table: int = 13
+    lead_of_sram: float = 1.5
+    """This many times the share that it takes of any other resource."""
 
 
 def resized(program: p4.Program, sizes: Sizes) -> p4.Program:
@@ -35,7 +40,7 @@ def resized(program: p4.Program, sizes: Sizes) -> p4.Program:
     return replace(program, ingress=ingress, egress=egress)
 
 
-def draw_sizes(program: p4.Program, model: SwitchModel, random: Random) -> Sizes:
+def draw_sizes(program: p4.Program, model: SwitchModel, sizing: Sizing, random: Random) -> Sizes:
     """Draw uneven sizes for a first version."""
     tables, _, tcam_blocks, arrays = needs_of(program).totals()
     stages = max(
@@ -43,7 +48,7 @@ def draw_sizes(program: p4.Program, model: SwitchModel, random: Random) -> Sizes
         tcam_blocks / model.tcam_blocks_per_stage,
         arrays / model.registers_per_stage,
     )
-    blocks = max(_LEAST_BLOCKS_PER_TABLE * tables, _LEAD_OF_SRAM * stages * model.sram_blocks_per_stage)
+    blocks = max(sizing.blocks_per_table * tables, sizing.lead_of_sram * stages * model.sram_blocks_per_stage)
     weights = {name: random.lognormvariate(0, _SPREAD) for name in _resizable(program)}
     scale = blocks / (sum(weights.values()) or 1)
     return {name: _capped(scale * weight, model) for name, weight in weights.items()}
