@@ -1,7 +1,8 @@
 """Plays a full workload to the real leader and compiler, on nodes that only obey: waits, bytes and hops.
 
-    tasuki workload full-clos work --sram-percent 80
+    tasuki workload full-shared work
     python -m benchmarks.control.fullness work [--edits 300] [--gap 2] [--drain random domains]
+    python -m benchmarks.control.fullness work --start first.pickle --reprogram-ms 25000 --gap 50
 
 Each decision and each job takes as much simulated time as it took of the processor, and workers never run
 short. A node takes a tenth of a second over each config. No packets are sent, and no better splits are sought
@@ -12,19 +13,21 @@ import argparse
 import gc
 import json
 import math
+import pickle
 import time
-from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
+from itertools import count
 from pathlib import Path
 from random import Random
 from statistics import fmean
 from types import SimpleNamespace
 
+from benchmarks.control.edit_waits import TimedEdit, summary
 from benchmarks.creep.cluster import Cluster
 from benchmarks.creep.scale import RIDES
-from benchmarks.main_job.summary import quantile
+from benchmarks.main_job.workloads import with_reprogramming
 from tasuki.client.files import read_deployment
 from tasuki.control.compiling.builds import compile_version
 from tasuki.control.compiling.request import Request, read_request
@@ -36,39 +39,74 @@ from tasuki.rollout import (
     CompileJob,
     Policy,
     Receipt,
+    Reconciler,
     State,
     Submission,
     maintenance_progress,
     reconciler,
 )
 from tasuki.rollout.background.shortening import mean_hops
-from tasuki.rollout.routing.phases import phases_of
 from tasuki.rollout.view.jobs import Job
 from tasuki.rollout.wishes import intent
+from tasuki.workload.maintenance import draw_maintenance
 
-SLOWEST_SHOWN = 5
 NODE_S = 0.1
 LONGEST_WAIT_S = 120.0
 REST_S = 7.0
+TICKS_IN_AN_OUTAGE = 25
 
 
 class FullFabric(Cluster):
-    def __init__(self, folder: Path, policy: Policy, *, is_verbose: bool = False) -> None:
-        self._folder, self._is_verbose = folder, is_verbose
+    def __init__(self, folder: Path, policy: Policy, reprogram_ms: int, *, is_verbose: bool = False) -> None:
+        self._folder, self._is_verbose, self.outage_s = folder, is_verbose, reprogram_ms / 1000
+        self._files: dict[str, Path] = {}
         self._requests: dict[str, Request] = {}
         self._blobs: dict[str, bytes] = {}
         self._impossible = json.loads((folder / "expect.json").read_bytes())["refused_edits"]
-        self._above_witness_bytes: list[int] = []
-        self._timed: list[tuple[float, str]] = []
+        self._above_witness_bytes = [0]
+        self._waiting: dict[int, TimedEdit] = {}
+        self._timed_s = 0.0
         fabric = load_fabric((folder / "fabric.json").read_bytes())
-        super().__init__(fabric, replace(policy, improve_after_s=math.inf))
+        tick_s = max(
+            policy.tick_s, self.outage_s / TICKS_IN_AN_OUTAGE
+        )  # Idle ticks would take most of a run.
+        self._policy = replace(policy, improve_after_s=math.inf, tick_s=tick_s)
+        super().__init__(with_reprogramming(fabric, reprogram_ms, share=1), self._policy)
+
+    def save_to(self, path: Path) -> None:
+        self.wait(REST_S + 2 * self.outage_s)
+        kept = self.state, self._blobs, self._files, self.nodes.reports, self.now_s, next(self._serials)
+        path.write_bytes(pickle.dumps(kept))
+
+    def resume_from(self, path: Path) -> None:
+        state, self._blobs, self._files, reports, self.now_s, serial = pickle.loads(path.read_bytes())
+        self._serials = count(serial)
+        self._reconciler = Reconciler(self.network, state, self.now_s, splitters=1, policy=self._policy)
+        self._observer = type(self._observer)(self.network.fabric.neighbours)
+        self.nodes.resume(reports)
+        self.wait(2)
 
     def _note(self, text: str) -> None:
         if self._is_verbose:
             print(f"  {self.now_s:.2f} {text}")
 
     def _solve(self, ticket: int, job: Job) -> tuple[object, float]:
-        return self._work("splitters", job) if isinstance(job, CompileJob) else super()._solve(ticket, job)
+        if isinstance(job, CompileJob):
+            kind, (outcome, took_s) = "carve" if job.limits.carving else "split", self._work("splitters", job)
+        else:
+            kind, (outcome, took_s) = "place and rehearse", super()._solve(ticket, job)
+        if edit := self._waiting.get(ticket):
+            edit.job, edit.job_ends_s = kind, self.now_s + took_s
+        return outcome, took_s
+
+    def _turn(self) -> None:
+        due = {ticket: edit for ticket, edit in self._waiting.items() if edit.due_s <= self.now_s}
+        for edit in filter(lambda each: each.cause, due.values()):
+            edit.spent_s[edit.cause] += self.now_s - self._timed_s
+        self._timed_s = self.now_s
+        super()._turn()
+        for ticket, edit in due.items():
+            edit.note_cause(self.state, self.answers.get(ticket), self.now_s)
 
     def _work(self, kind: str, job: Job) -> tuple[object, float]:
         began_s = time.process_time()
@@ -77,6 +115,8 @@ class FullFabric(Cluster):
         return outcome, took_s
 
     def _compile(self, job: CompileJob) -> Compiled | Refusal:
+        if job.document not in self._requests:
+            self._requests[job.document] = read_request(*read_deployment(self._files[job.document]))
         no_target = SimpleNamespace(load_bank=lambda _: None)
         compiled = compile_version(job, self._requests[job.document], self._blobs, lambda _: no_target)
         self.counts["carvings"] += job.limits.carving is not None
@@ -97,72 +137,81 @@ class FullFabric(Cluster):
             self.counts["reprogrammings"] += event.kind == "reprogrammed"
             self._note(f"{event.deployment or ''} {event.message} {' '.join(event.switches)}")
 
-    def submit_all(self, files: list[Path], gap_s: float) -> Iterator[str]:
-        """Submit each at its own random moment, and say how long they took to go live or to be refused."""
-        random, due_s = Random(0), self.now_s
-        waiting: dict[int, tuple[Path, str, float]] = {}
-        waits_s: dict[str, list[float]] = defaultdict(list)
+    def submit_all(self, files: list[Path], gap_s: float) -> list[TimedEdit]:
+        """Submit each at its own random moment, and time it until it is live or refused."""
+        random, due_s, waiting = Random(0), self.now_s, self._waiting
         for file in files:
             name, body = read_deployment(file)
             request, ticket = read_request(name, body), next(self._serials)
-            self._requests[request.digest] = request
-            submission = Submission(name, request.service, request.digest, Caller(""), name, arrived_s=due_s)
+            self._requests[request.digest], self._files[request.digest] = request, file
+            submission = Submission(
+                name, request.service, request.digest, Caller(""), name, arrived_s=due_s, accepts_loss=True
+            )
             asked = reconciler.Asked(ticket, reconciler.Submit(submission))
             self.later(due_s - self.now_s, partial(self._post, asked))
-            waiting[ticket] = file, name, due_s
+            waiting[ticket] = TimedEdit(file, name, due_s)
             due_s += random.expovariate(1 / gap_s) if gap_s else 0
+        edits = list(waiting.values())
 
         def have_all_ended() -> bool:
             for ticket in waiting.keys() & self.answers.keys():
-                file, name, sent_s = waiting[ticket]
-                if outcome := self._outcome(file, name, self.answers[ticket]):
-                    waits_s[outcome].append(self.now_s - sent_s)
-                    del waiting[ticket]
-            return not waiting or self.now_s > due_s + LONGEST_WAIT_S
+                edit = waiting[ticket]
+                edit.took_s = self.now_s - edit.due_s
+                if outcome := self._outcome(edit.file, edit.name, self.answers[ticket]):
+                    waiting.pop(ticket).outcome = outcome
+            return not waiting or self.now_s > due_s + self._longest_wait_s()
 
         self.run_until(have_all_ended)
-        for outcome, each in sorted(waits_s.items()):
-            spread = ", ".join(f"p{rank} {quantile(each, rank / 100):.1f}" for rank in (50, 90, 99))
-            yield f"    {len(each)} {outcome}: {spread}, worst {max(each):.1f} s"
-        if waiting:
-            yield f"    {len(waiting)} UNFINISHED"
+        waiting.clear()
+        return edits
+
+    def _longest_wait_s(self) -> float:
+        return LONGEST_WAIT_S + 10 * self.outage_s
 
     def _outcome(self, file: Path, name: str, answer: object) -> str | None:
         if not isinstance(answer, Receipt):
-            self._note(f"{file.stem}: {str(answer)[:300]}")
-            return (
-                "refused"
-                if isinstance(answer, Refusal) and file.stem in self._impossible
-                else "WRONGLY REFUSED"
-            )
+            if isinstance(answer, Refusal) and file.stem in self._impossible:
+                return "refused"
+            print(f"    {file.stem}: {str(answer)[:300]}")
+            return "WRONGLY REFUSED"
         if (self.state.deployments[name].live_version or 0) < answer.version:
             return None
         witness = json.loads((self._folder / "witness" / file.name).read_bytes())
         self._above_witness_bytes.append(answer.metadata_bytes - witness["metadata_bytes"])
-        for version in self.state.versions.of(name).values():
-            if 1 < version.number == answer.version:
-                phases_s = phases_of(version)
-                spent = ", ".join(f"{phase} {spent_s:.1f}" for phase, spent_s in phases_s.items())
-                self._timed.append((sum(phases_s.values()), f"    {name} version {version.number}: {spent}"))
         return "live"
 
-    def slowest_edits(self) -> list[str]:
-        return [line for _, line in sorted(self._timed, reverse=True)[:SLOWEST_SHOWN]]
-
     def drain(self, case: str) -> str:
-        switches = tuple(json.loads((self._folder / "maintenance" / f"{case}.json").read_bytes())["switches"])
-        self.wait(REST_S)
+        """Drain a set of the workload's. A number is the seed of another random set."""
+        if case.isdigit():
+            fabric = self.network.fabric
+            switches = tuple(draw_maintenance(fabric, fabric.endpoints, Random(int(case)))["random"])
+        else:
+            switches = tuple(
+                json.loads((self._folder / "maintenance" / f"{case}.json").read_bytes())["switches"]
+            )
+        self.wait(REST_S + 2 * self.outage_s)
+        self.take_costs()
         asked_s = self.now_s
 
         def progress() -> str:
             return maintenance_progress(self._reconciler.situation(), self.state.maintenance["m"]).state
 
         self.change(lambda now: intent.request_maintenance(now, "m", switches, "", allow_drops=False))
-        self.run_until(lambda: progress() != "draining" or self.now_s > asked_s + LONGEST_WAIT_S)
-        stuck = sum(bool(deployment.stuck) for deployment in self.state.deployments.values())
-        outcome = f"{progress()} after {self.now_s - asked_s:.1f} s, {stuck} could not move"
+        self.run_until(lambda: progress() != "draining" or self.now_s > asked_s + self._longest_wait_s())
+        return f"drain {case}, {len(switches)} switches: {progress()} after {self.now_s - asked_s:.1f} s"
+
+    def undrain(self, after_s: float) -> str:
+        """Say how many segments have one copy at the grant, and again before the switches return."""
+        at_first = self._lone_segments()
+        self.wait(after_s)
+        outcome = f"    segments on one copy: {at_first}, and {self._lone_segments()} after {after_s:.0f} s"
         self.change(lambda now: intent.end_maintenance(now, "m", ""))
-        return f"drain {case}, {len(switches)} switches: {outcome}"
+        return outcome
+
+    def _lone_segments(self) -> int:
+        situation = self._reconciler.situation()
+        serving = (self.state.release(each.serving) for each in self.state.deployments.values())
+        return sum(len(hosts) == 1 for release in filter(None, serving) for hosts in situation.hosts(release))
 
     def take_costs(self) -> str:
         """Say what has been spent since the last call."""
@@ -197,20 +246,34 @@ def main() -> None:
     parser.add_argument("--edits", type=int, default=300)
     parser.add_argument("--gap", type=float, default=2, help="seconds between them, on average")
     parser.add_argument("--drain", metavar="CASE", nargs="*", default=["random"])
+    parser.add_argument("--drained-for", type=float, default=0, metavar="S", help="after each grant")
+    parser.add_argument("--reprogram-ms", type=int, default=1000, help="every switch's outage")
+    parser.add_argument("--start", type=Path, help="a file that keeps the first versions for later runs")
     parser.add_argument("--rides", choices=RIDES, default="all", help="the outages that are ridden out")
     parser.add_argument("--verbose", action="store_true", help="print every split and event")
     options = parser.parse_args()
     gc.disable()  # A collection would charge the leader for its workers' heaps.
-    cluster = FullFabric(options.workload, RIDES[options.rides], is_verbose=options.verbose)
-    for title, files, gap_s in (
-        ("first versions", sorted((options.workload / "deployments").iterdir()), 0),
-        ("edits", sorted((options.workload / "edits").iterdir())[: options.edits], options.gap),
-    ):
-        waits = list(cluster.submit_all(files, gap_s))
-        lines = f"{title}: {cluster.describe()}", *waits, *cluster.slowest_edits(), cluster.take_costs()
-        print(*lines, sep="\n", flush=True)
+    cluster = FullFabric(
+        options.workload, RIDES[options.rides], options.reprogram_ms, is_verbose=options.verbose
+    )
+
+    def play(title: str, files: list[Path], gap_s: float) -> None:
+        waits = [f"    {line}" for line in summary(cluster.submit_all(files, gap_s), cluster.outage_s)]
+        print(f"{title}: {cluster.describe()}", *waits, cluster.take_costs(), sep="\n", flush=True)
+
+    if options.start and options.start.exists():
+        cluster.resume_from(options.start)
+    else:
+        play("first versions", sorted((options.workload / "deployments").iterdir()), 0)
+        if options.start:
+            cluster.save_to(options.start)
+    cluster.take_costs()
+    if options.edits:
+        play("edits", sorted((options.workload / "edits").iterdir())[: options.edits], options.gap)
     for case in options.drain:
         print(cluster.drain(case), cluster.take_costs(), sep="\n", flush=True)
+        print(cluster.undrain(options.drained_for), flush=True)
+    cluster.close()
 
 
 if __name__ == "__main__":

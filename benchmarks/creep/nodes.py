@@ -1,6 +1,6 @@
 """Nodes that do what they are told at no cost, and carry no packets. Only reprogramming takes its time."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
 from itertools import count
@@ -24,19 +24,24 @@ class InstantNodes:
     ) -> None:
         self.reprogrammings = 0
         self._fabric, self._later, self._report = fabric, later, report
-        self._reports: dict[str, NodeReport] = {}
+        self.reports: dict[str, NodeReport] = {}
         self._boots = count(1)
 
     def start(self, name: str) -> None:
         self._say(name, NodeReport(f"boot {next(self._boots)}", 0))
 
+    def resume(self, reports: Mapping[str, NodeReport]) -> None:
+        """Go on from the `reports` of an earlier run."""
+        for name, report in reports.items():
+            self._say(name, report)
+
     def kill(self, name: str) -> None:
-        del self._reports[name]
+        del self.reports[name]
         self._report(name, None)
 
     def obey(self, name: str, config: NodeConfig, state: State) -> None:
         """`state` is the one that the config came from. It stands in for what neighbours would tell."""
-        last = self._reports.get(name)
+        last = self.reports.get(name)
         if last is None or last.boot != config.boot:
             return
         if config.reprogram and config.reprogram.number != last.pipeline:
@@ -65,11 +70,11 @@ class InstantNodes:
         kept = {each: last.registers[each] for each in config.kept_registers & last.registers.keys()}
         registers = _holdings(name, map(state.generations.__getitem__, progress), kept)
         report = structs.replace(last, generations=progress, registers=registers)
-        if report != self._reports[name]:
+        if report != self.reports[name]:
             self._say(name, structs.replace(report, revision=config.revision))
 
     def _finish_loading(self, name: str) -> None:
-        if last := self._reports.get(name):
+        if last := self.reports.get(name):
             ready = {
                 n: replace(each, phase=max(each.phase, Phase.READY), is_unloaded=False)
                 for n, each in last.generations.items()
@@ -77,8 +82,8 @@ class InstantNodes:
             self._say(name, structs.replace(last, reprogramming=False, generations=ready))
 
     def _say(self, name: str, report: NodeReport) -> None:
-        self._reports[name] = structs.replace(report, sequence=report.sequence + 1)
-        self._report(name, self._reports[name])
+        self.reports[name] = structs.replace(report, sequence=report.sequence + 1)
+        self._report(name, self.reports[name])
 
 
 def _holdings(name: str, generations: Iterable[Generation], kept: dict[str, Holding]) -> dict[str, Holding]:
