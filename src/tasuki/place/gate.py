@@ -1,4 +1,4 @@
-"""Rechecks a proposed placement against the present state. It shares no code with the search."""
+"""Rechecks a proposed placement against the present state. It relies on nothing that the search says."""
 
 import math
 from collections import Counter, defaultdict

@@ -17,6 +17,7 @@ from tasuki.fabric import (
     StageUse,
     SwitchModel,
     free_room,
+    layout_faults,
     overuse,
     pack,
     stage_use,
@@ -204,7 +205,20 @@ class Site:
 
     def must_leave(self, segment: ChainSegment, switch: str) -> bool:
         """Whether an existing copy there has to go."""
-        return switch in self.avoid or (self.claim is not None and (segment.id, switch) in self.claim.vacate)
+        if switch in self.avoid or (self.claim is not None and (segment.id, switch) in self.claim.vacate):
+            return True
+        return (segment.id, switch) in self._outgrown
+
+    @cached_property
+    def _outgrown(self) -> set[tuple[str, str]]:
+        """The earlier copies whose layouts do not hold what their segment is now said to need."""
+        needs = {segment.id: segment.needs for segment in self.chain.segments}
+        return {
+            (segment.id, copy.switch)
+            for segment, copy in (*each_copy(self.previous), *each_copy(self.serving))
+            if (needed := needs.get(segment.id, segment.needs)) != segment.needs
+            and layout_faults(needed, copy.layout)
+        }
 
     @cached_property
     def suitable(self) -> dict[str, Mask]:

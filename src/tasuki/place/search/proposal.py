@@ -1,11 +1,14 @@
-"""Turns chosen copies into a whole placement, and finds what is wrong with it."""
+"""Turns chosen copies into a whole placement, and finds what is wrong with it.
+
+A proposal has passed the gate itself. So the gate refuses it later only if the room has changed meanwhile.
+"""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.place import blockers
-from tasuki.place.gate import routing_faults, transition_faults
+from tasuki.place.gate import gate, routing_faults
 from tasuki.place.hosts import Site, fewest_hops
 from tasuki.place.model import GENERATIONS, Copies, Occupancy, Placement, Routing, most_route_entries
 from tasuki.place.network import FAR, View
@@ -85,8 +88,7 @@ def _route(
         return Faults(routing.stranded)
     placement = Placement.of(fabric, copies, routing)
     reasons = [
-        *transition_faults(chain, placement, site.serving),
-        *routing_faults(fabric, chain, placement, site.others, site.serving),
+        *gate(fabric, chain, placement, site.others, serving=site.serving),
         *_relay_faults(fabric, routing),
     ]
     if site.claim and not reasons:
