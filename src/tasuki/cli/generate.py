@@ -43,7 +43,8 @@ def workload(
     flows: Annotated[int, typer.Option(min=0, help="In all.", show_default="a few dozen a tenant")] = 0,
     fill: Annotated[int, typer.Option(min=0, help="Rows in each table.", show_default="a dozen")] = 0,
     sram_percent: Annotated[
-        int | None, typer.Option(min=5, max=90, help="How full a full-* preset is.", show_default="the preset's")
+        int | None,
+        typer.Option(min=5, max=90, help="How full a full-* preset is.", show_default="the preset's"),
     ] = None,
 ) -> None:
     """Generate a fabric, programs, edits, maintenance sets, and packets with their expected outputs.

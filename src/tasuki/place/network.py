@@ -56,6 +56,7 @@ class Network:
         self.spans_machines = bool(self.changes_machine.any())
         self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
         numbers = {model: number for number, model in enumerate(self.models)}
+        self.longest_outage_s = max((model.reprogram_ms for model in self.models), default=0) / 1000
         self.model_of = np.array([numbers[switch.model] for switch in fabric.switches.values()])
         self.most_entries = {name: most_route_entries(fabric, name) for name in self.index}
         self.route_entries = np.array([self.most_entries[name] for name in self.switches])

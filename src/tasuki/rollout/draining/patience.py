@@ -95,6 +95,5 @@ def deadline_s(situation: Situation, request: Maintenance) -> float:
 def time_to_drain_s(situation: Situation, switches: int) -> float:
     """Say how long a drain of so many switches may take: to place its moves, to load them, and for rest."""
     policy = situation.policy
-    wave_s = max(model.reprogram_ms for model in situation.network.models) / 1000
     search_s = policy.stalled_after_s + policy.patience_s(switches)
-    return search_s + policy.most_moves * wave_s + policy.wait_for_rest_s
+    return search_s + policy.most_moves * situation.network.longest_outage_s + policy.wait_for_rest_s

@@ -2,9 +2,24 @@
 
 None of them bears on safety. A wrong value makes the leader slow, restless or wasteful, and never lets it
 mix versions, exceed a limit or lose what it has acknowledged.
+
+The times are for switches whose outage takes a second at most. `for_outage` gives those for slower ones.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Any
+
+_USUAL_OUTAGE_S = 1.0
+_OUTAGES_IN_A_ROLLOUT = 3
+"""The outage that is under way on a host, that of the early copies, and that of the late ones."""
+_WAITS_FOR_A_ROLLOUT = (
+    "install_timeout_s",
+    "stalled_after_s",
+    "wait_for_a_move_s",
+    "wait_for_a_spare_s",
+    "wait_for_rest_s",
+    "wait_for_routes_s",
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -321,6 +336,12 @@ class Policy:
 
     After that, a status with stale counts is better than none.
     """
+
+    def for_outage(self, outage_s: float) -> "Policy":
+        """Lengthen each wait for a rollout, so that it still covers all that rollout's outages."""
+        more_s = _OUTAGES_IN_A_ROLLOUT * max(0.0, outage_s - _USUAL_OUTAGE_S)
+        longer: dict[str, Any] = {name: getattr(self, name) + more_s for name in _WAITS_FOR_A_ROLLOUT}
+        return replace(self, **longer)
 
     def patience_s(self, crowd: int) -> float:
         """Say how long work may wait for a crowd of this size, and 0 if it is too small to be a crowd."""

@@ -76,7 +76,7 @@ class Reconciler:
         policy: Policy = DEFAULT_POLICY,
     ) -> None:
         self.network = network
-        self.policy = policy
+        self.policy = policy = policy.for_outage(network.longest_outage_s)
         self._saving = Saving(state, now_s, policy)
         self.frozen: str | None = None
         self._fabric_revision = _fabric_revision(state)
