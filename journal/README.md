@@ -48,6 +48,8 @@ One that is *superseded in part* says at its top by what.
 - [No program is blamed for a failure](decisions/no-program-is-blamed-for-a-failure.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
+- [Edits in place, and residents laid out again](decisions/edits-in-place.md)
+- [A drain of a full fabric goes ahead of its spares](decisions/drains-ahead-of-spares.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
 - [Every wait has a deadline](decisions/every-wait-has-a-deadline.md)
 - [A stalled rollout gives way](decisions/a-stalled-rollout-gives-way.md)

@@ -2,7 +2,7 @@
 
     tasuki workload full-shared work
     python -m benchmarks.control.fullness work [--edits 300] [--gap 2] [--drain random domains]
-    python -m benchmarks.control.fullness work --start first.pickle --reprogram-ms 25000 --gap 50
+    python -m benchmarks.control.fullness work --start first.kept --reprogram-ms 25000 --gap 50
 
 Each decision and each job takes as much simulated time as it took of the processor, and workers never run
 short. A node takes a tenth of a second over each config. No packets are sent, and no better splits are sought
@@ -13,7 +13,6 @@ import argparse
 import gc
 import json
 import math
-import pickle
 import time
 from collections.abc import Mapping
 from dataclasses import replace
@@ -23,6 +22,9 @@ from pathlib import Path
 from random import Random
 from statistics import fmean
 from types import SimpleNamespace
+from typing import NamedTuple
+
+import msgspec
 
 from benchmarks.control.edit_waits import TimedEdit, summary
 from benchmarks.creep.cluster import Cluster
@@ -31,8 +33,9 @@ from benchmarks.main_job.workloads import with_reprogramming
 from tasuki.client.files import read_deployment
 from tasuki.control.compiling.builds import compile_version
 from tasuki.control.compiling.request import Request, read_request
+from tasuki.control.persistence import ledger
 from tasuki.fabric import Refusal, load_fabric
-from tasuki.forwarding import NodeConfig
+from tasuki.forwarding import NodeConfig, NodeReport
 from tasuki.rollout import (
     Caller,
     Compiled,
@@ -46,6 +49,7 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.background.shortening import mean_hops
+from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.view.jobs import Job
 from tasuki.rollout.wishes import intent
 from tasuki.workload.maintenance import draw_maintenance
@@ -56,10 +60,19 @@ REST_S = 7.0
 TICKS_IN_AN_OUTAGE = 25
 
 
+class _Kept(NamedTuple):
+    stored: dict[str, bytes]
+    blobs: dict[str, bytes]
+    files: dict[str, str]
+    reports: dict[str, NodeReport]
+    now_s: float
+    serial: int
+
+
 class FullFabric(Cluster):
     def __init__(self, folder: Path, policy: Policy, reprogram_ms: int, *, is_verbose: bool = False) -> None:
         self._folder, self._is_verbose, self.outage_s = folder, is_verbose, reprogram_ms / 1000
-        self._files: dict[str, Path] = {}
+        self._files: dict[str, str] = {}
         self._requests: dict[str, Request] = {}
         self._blobs: dict[str, bytes] = {}
         self._impossible = json.loads((folder / "expect.json").read_bytes())["refused_edits"]
@@ -75,11 +88,14 @@ class FullFabric(Cluster):
 
     def save_to(self, path: Path) -> None:
         self.wait(REST_S + 2 * self.outage_s)
-        kept = self.state, self._blobs, self._files, self.nodes.reports, self.now_s, next(self._serials)
-        path.write_bytes(pickle.dumps(kept))
+        stored = ledger.changes(State(), self.state)
+        kept = _Kept(stored, self._blobs, self._files, self.nodes.reports, self.now_s, next(self._serials))
+        path.write_bytes(msgspec.msgpack.encode(kept))
 
     def resume_from(self, path: Path) -> None:
-        state, self._blobs, self._files, reports, self.now_s, serial = pickle.loads(path.read_bytes())
+        kept = msgspec.msgpack.decode(path.read_bytes(), type=_Kept)
+        stored, self._blobs, self._files, reports, self.now_s, serial = kept
+        state = ledger.load_state(stored)
         self._serials = count(serial)
         self._reconciler = Reconciler(self.network, state, self.now_s, splitters=1, policy=self._policy)
         self._observer = type(self._observer)(self.network.fabric.neighbours)
@@ -116,7 +132,7 @@ class FullFabric(Cluster):
 
     def _compile(self, job: CompileJob) -> Compiled | Refusal:
         if job.document not in self._requests:
-            self._requests[job.document] = read_request(*read_deployment(self._files[job.document]))
+            self._requests[job.document] = read_request(*read_deployment(Path(self._files[job.document])))
         no_target = SimpleNamespace(load_bank=lambda _: None)
         compiled = compile_version(job, self._requests[job.document], self._blobs, lambda _: no_target)
         self.counts["carvings"] += job.limits.carving is not None
@@ -136,6 +152,16 @@ class FullFabric(Cluster):
         for event in filter(None, map(after.events.get, range(before.serial + 1, after.serial + 1))):
             self.counts["reprogrammings"] += event.kind == "reprogrammed"
             self._note(f"{event.deployment or ''} {event.message} {' '.join(event.switches)}")
+        relaid = (
+            before.releases.get(serial)
+            for serial, each in differences(before.releases, after.releases).items()
+            if each
+            and serial in before.releases
+            and each.placement.copies != before.releases[serial].placement.copies
+        )
+        self.counts["relayouts"] += any(relaid)
+        for switch in after.nodes.blocked.keys() - before.nodes.blocked.keys():
+            self._note(f"{switch} is blocked. {after.node(switch).blocked[0].message}")
 
     def submit_all(self, files: list[Path], gap_s: float) -> list[TimedEdit]:
         """Submit each at its own random moment, and time it until it is live or refused."""
@@ -143,7 +169,7 @@ class FullFabric(Cluster):
         for file in files:
             name, body = read_deployment(file)
             request, ticket = read_request(name, body), next(self._serials)
-            self._requests[request.digest], self._files[request.digest] = request, file
+            self._requests[request.digest], self._files[request.digest] = request, str(file)
             submission = Submission(
                 name, request.service, request.digest, Caller(""), name, arrived_s=due_s, accepts_loss=True
             )
@@ -215,7 +241,10 @@ class FullFabric(Cluster):
 
     def take_costs(self) -> str:
         """Say what has been spent since the last call."""
-        costs = [f"{self.counts[kind]} {kind}" for kind in ("generations", "reprogrammings", "carvings")]
+        costs = [
+            f"{self.counts[kind]} {kind}"
+            for kind in ("generations", "reprogrammings", "carvings", "relayouts")
+        ]
         costs += [f"{kind} {spent_s:.1f} s" for kind, spent_s in self.spent_s.items()]
         self.counts.clear()
         self.spent_s.clear()

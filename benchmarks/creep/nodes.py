@@ -34,6 +34,8 @@ class InstantNodes:
         """Go on from the `reports` of an earlier run."""
         for name, report in reports.items():
             self._say(name, report)
+            if report.reprogramming:
+                self._finish_loading(name)
 
     def kill(self, name: str) -> None:
         del self.reports[name]
@@ -96,5 +98,6 @@ def _holdings(name: str, generations: Iterable[Generation], kept: dict[str, Hold
                 standings = {**known.standings, number: Standing(is_running=name == holders[0])}
                 holdings[register] = replace(known, cells_of=number, standings=standings)
             elif name == routing.arbiters.get(register):
-                holdings[register] = replace(known, votes={**known.votes, number: Vote()})
+                standings, votes = {**known.standings, number: Standing()}, {**known.votes, number: Vote()}
+                holdings[register] = replace(known, standings=standings, votes=votes)
     return holdings

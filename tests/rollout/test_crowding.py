@@ -9,11 +9,11 @@ from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
 from tasuki.place.hosts import Site
 from tasuki.place.reserve import memory_faults
 from tasuki.place.scraps import plan_carving
-from tasuki.rollout import RoomJob, SituationJob
+from tasuki.rollout import Receipt, RoomJob, SituationJob
 from tasuki.rollout.wishes import intent
 from tasuki.split import split
 from tasuki.workload import clos
-from tests.rollout.scenario import Scenario, small_clos
+from tests.rollout.scenario import MODEL, Scenario, small_clos
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import progress
 from tests.rollout.test_time import delay_jobs
@@ -76,12 +76,13 @@ def test_new_entries_take_over_the_room_of_a_waiting_version_beside_one_that_tak
     world.expect_nothing_lost()
 
 
-def test_a_spare_whose_switch_cannot_be_reprogrammed_with_the_others_is_loaded_after_the_flip():
-    """Only the two switches of `b` have room for the edit, and one of them must stay in service."""
+def test_an_edit_replaces_its_copies_in_place_and_the_spare_after_the_flip():
+    """The edit takes its own two hosts, although those of `b` have room, and one must stay in service."""
     world = packed_in_pairs([6, 4, *[9] * 15])
+    own_hosts = world.leader.state.target(world.deployment("a")).switches
     assert world.submit("a", "y", blocks=6, pps=1) is None
     [copies] = world.leader.state.target(world.deployment("a")).placement.copies
-    assert {copy.switch for copy in copies} == world.leader.state.target(world.deployment("b")).switches
+    assert {copy.switch for copy in copies} == own_hosts
     assert [copy.late for copy in copies] == [False, True]
     world.until(lambda: world.deployment("a").live_version == 2)
     world.expect_nothing_lost()
@@ -109,17 +110,25 @@ def drain_a_host_of(world: Scenario, name: str, within_s: float) -> None:
 def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_room():
     world = packed_in_pairs([9, 3, 6, 6, *[9] * 13])
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
-    drain_a_host_of(world, "a", within_s=6)
+    before = world.deployment("a").serving
+    drain_a_host_of(world, "a", within_s=1)
+    world.until(
+        lambda: (
+            len(world.leader.state.current("a").hosts[0]) == 2
+            and world.deployment("a").target == world.deployment("a").serving > before
+        ),
+        within_s=6,
+    )
     assert not world.deployment("a").stuck
-    assert len(world.leader.state.current("a").hosts[0]) == 2
     world.expect_nothing_lost()
 
 
 def test_a_drain_of_a_crowded_fabric_does_not_wait_for_the_long_search_for_room():
     world = packed_in_pairs([9] * 17)
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
-    drain_a_host_of(world, "a", within_s=10)
-    assert world.deployment("a").stuck
+    drain_a_host_of(world, "a", within_s=1)
+    world.until(lambda: world.deployment("a").stuck, within_s=40)
+    world.expect_nothing_lost()
 
 
 def test_a_drain_ends_although_each_leader_lasts_less_than_a_move():
@@ -133,3 +142,20 @@ def test_a_drain_ends_although_each_leader_lasts_less_than_a_move():
             world.change(intent.request_maintenance, "m", (switch,), "operator", allow_drops=False)
         world.wait(6)
     assert progress(world).state == "ready"
+
+
+def test_an_edit_waits_for_its_room_through_outages_of_25_s():
+    """Two switches have room for it once `b` has shrunk, which takes one outage."""
+    slow = replace(MODEL, reprogram_ms=25_000)
+    drawn = fabric("wp99 wq99 pe99 qe99", "pq", a_rack="w", b_rack="e")
+    world = Scenario(
+        replace(
+            drawn, switches={n: replace(s, model=slow) if n in "pq" else s for n, s in drawn.switches.items()}
+        )
+    )
+    assert world.submit("b", "x", blocks=8) is None
+    world.until(lambda: world.deployment("b").live_version, within_s=60)
+    assert world.submit("b", "y", blocks=3) is None
+    ticket = world.send_version("a", world.build("a", "x", blocks=6))
+    world.until(lambda: ticket in world.leader.answers, within_s=60)
+    assert isinstance(world.leader.answers[ticket], Receipt)

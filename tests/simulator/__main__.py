@@ -10,6 +10,7 @@ from tests.simulator.backbone import BackboneWorld
 from tests.simulator.copies import CopyingWorld
 from tests.simulator.crowded import CrowdedWorld
 from tests.simulator.departures import DepartingWorld
+from tests.simulator.full import FullWorld
 from tests.simulator.interruptions import InterruptedWorld
 from tests.simulator.lasting import LastingWorld
 from tests.simulator.liveness import PatientWorld
@@ -33,6 +34,7 @@ WORLDS = {
     "writes": (WritingWorld, "tenants also write entries"),
     "copies": (CopyingWorld, "they write, and programs make copies and passes"),
     "crowded": (CrowdedWorld, "few switches are idle, and segments are carved"),
+    "full": (FullWorld, "none is idle, drains corner segments, and residents are laid out again"),
     "backbone": (BackboneWorld, "108 switches, where edits are loaded as soon as hosts are chosen"),
     "paths": (ReturningWorld, "each packet that has a path must arrive"),
     "order": (OrderWorld, "after failures, a flow is passed at its port only by what is counted as late"),

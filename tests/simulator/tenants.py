@@ -51,6 +51,8 @@ class Setting:
     """Whether each chain ends with steered shards, and the segment that they lead to."""
     stateful_share: float = 0.4
     """The share of segments that have a register."""
+    unordered_share: float = 0.0
+    """The share of segments whose two tables may be in any stages."""
     lasting_drains: float = 0.0
     """The share of drains that are still in force when the faults end."""
 
@@ -101,7 +103,8 @@ def draw_segment(
     rng: random.Random, deployment: str, registers: tuple[Register, ...], setting: Setting
 ) -> ChainSegment:
     first, second = rng.randint(*setting.blocks), rng.randint(*setting.blocks)
-    tables = (TableNeed("a", first, 0), TableNeed("b", second, 0, ((0, 1),)))
+    is_unordered = setting.unordered_share and rng.random() < setting.unordered_share
+    tables = (TableNeed("a", first, 0), TableNeed("b", second, 0, () if is_unordered else ((0, 1),)))
     arrays = tuple(ArrayNeed(register.name, 1) for register in registers)
     return ChainSegment(f"{deployment}:{rng.getrandbits(32):08x}", Needs(tables, arrays), registers)
 

@@ -439,13 +439,16 @@ class World:
             if request.allow_drops and self.rng.random() < 0.3:
                 self.change(intent.request_maintenance, "m", request.switches, "operator", allow_drops=False)
             return
-        switches = tuple(self.rng.sample(sorted(self.fabric.switches), self.rng.randint(1, 3)))
+        switches = self.switches_to_drain()
         allow_drops = self.setting.allows_drops and self.rng.random() < 0.7
         if allow_drops and self.rng.random() < 0.5:
             switches = self.rng.choice(list(self.fabric.endpoints.values())).switches
         if self.rng.random() >= self.setting.lasting_drains:
             self.after(self.rng.uniform(1, 4), self._power_cycle_and_return)
         self.change(intent.request_maintenance, "m", switches, "operator", allow_drops=allow_drops)
+
+    def switches_to_drain(self) -> tuple[str, ...]:
+        return tuple(self.rng.sample(sorted(self.fabric.switches), self.rng.randint(1, 3)))
 
     def _power_cycle_and_return(self) -> None:
         """A drained switch may be powered off at once, and that is no failure."""

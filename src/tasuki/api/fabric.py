@@ -198,7 +198,7 @@ class MaintenancePlan(Document):
     drained: tuple[str, ...]
     blocked: tuple[BlockedSwitch, ...]
     moved: tuple[str, ...]
-    """The deployments whose copies would first be rebuilt on other switches."""
+    """The deployments whose copies would be rebuilt on other switches."""
     detoured: tuple[str, ...]
     stuck: dict[str, tuple[Reason, ...]]
     """The deployments for whose copies there is no room elsewhere, and why."""
@@ -206,6 +206,10 @@ class MaintenancePlan(Document):
     """The deployments that would have pairs of ports with no path."""
     registers_at_stake: tuple[Reason, ...] = ()
     """The registers that may lose writes once its silent switches are given up."""
+    degraded: tuple[str, ...] = ()
+    """The deployments that would lack a spare copy when the switches are granted. Those `stuck` stay so."""
+    fullest_links: tuple[LinkLoad, ...] = ()
+    """The links on which the routes would then reserve the largest share."""
 
 
 class CaptureRequest(Input):

@@ -1,7 +1,8 @@
 """Takes many switches through maintenance, a few at a time.
 
-A wave is safe if a dry run grants all of it, and finds room elsewhere for all of its copies. The next wave is
-chosen only once the last is back in service, and every deployment has all its copies again.
+A wave is safe if a dry run grants all of it, and finds room elsewhere for all of its copies. Unless it is one
+switch, they must all move before the grant. The next wave is chosen only once the last is back in
+service, and every deployment has all its copies again.
 
 A wave changes and ends only a maintenance that it has created, so several runs may go side by side.
 """
@@ -35,7 +36,7 @@ class Waves:
         wave: list[str] = []
         while wave := wave or self._first_few():
             plan = self._client.plan_drain(self._free_name(), api.MaintenanceRequest(switches=wave))
-            if not (plan.blocked or plan.stuck):
+            if not (plan.blocked or plan.stuck or (plan.degraded and len(wave) > 1)):
                 break
             if len(wave) == 1:
                 stuck = tuple(reason for reasons in plan.stuck.values() for reason in reasons)

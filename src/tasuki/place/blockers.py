@@ -136,7 +136,7 @@ def of_segments(site: Site) -> Iterator[Reason]:
             remedy="Carry fewer values between tables.",
         )
     room, copies = Room(site), chain.service.copies
-    if site.programmable.sum() < copies or site.occupancy.pinned:
+    if site.programmable.sum() < copies or site.occupancy.pinned or site.without_spares:
         return
     for index, segment in enumerate(chain.segments):
         roomy = (room.fullness(segment, evicting=True) <= 1) | room.serving_hosts(segment)

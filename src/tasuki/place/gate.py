@@ -28,6 +28,7 @@ from tasuki.place.model import (
     Placement,
     Route,
     each_copy,
+    fewest_copies,
     most_route_entries,
     single_failures,
 )
@@ -58,7 +59,7 @@ def gate(
     A placement that `is_stored` may have been made for other machines and domains, so its warnings are not
     checked.
     """
-    if malformed := tuple(_shape_faults(fabric, chain, placement, serving)):
+    if malformed := tuple(_shape_faults(fabric, chain, placement, serving, is_stored=is_stored)):
         return malformed
     return (
         *_arbiter_faults(fabric, chain, placement),
@@ -82,7 +83,7 @@ def room_faults(
 
 
 def _shape_faults(
-    fabric: Fabric, chain: Chain, placement: Placement, serving: Placed | None
+    fabric: Fabric, chain: Chain, placement: Placement, serving: Placed | None, *, is_stored: bool
 ) -> Iterator[Reason]:
     """Checks that each segment has its copies, laid out as it needs, and that each route meets them."""
     if fault := wrong_target(chain.service, fabric):
@@ -91,11 +92,12 @@ def _shape_faults(
         message = "The placement is of another chain."
         yield Reason("copies", message, len(chain.segments), len(placement.copies))
         return
-    wanted, checked_before = chain.service.copies, _copies_by_switch(serving)
+    fewest = fewest_copies(chain, (chain, placement) if is_stored else serving)
+    checked_before = _copies_by_switch(serving)
     for index, (segment, copies) in enumerate(zip(chain.segments, placement.copies, strict=True)):
         hosts = {copy.switch for copy in copies} & fabric.switches.keys()
-        if len(hosts) < max(len(copies), wanted):
-            yield Reason("copies", f"Segment {index} is on too few switches.", wanted, len(hosts))
+        if len(hosts) < max(len(copies), fewest[index]):
+            yield Reason("copies", f"Segment {index} is on too few switches.", fewest[index], len(hosts))
         for copy in copies:
             if checked_before[copy.switch].get(segment.id) == _Held(copy, segment):
                 continue

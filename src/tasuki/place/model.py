@@ -298,6 +298,18 @@ def each_copy(placed: Placed | None) -> Iterator[tuple[ChainSegment, Copy]]:
             yield segment, copy
 
 
+def fewest_copies(chain: Chain, serving: Placed | None) -> list[int]:
+    """Says how few copies each segment may be left with. Only one that serves already may lack a spare."""
+    service, old = chain.service, serving[0] if serving else None
+    known = {each.id for each in old.segments} if old and old.service.copies >= service.copies else ()
+    return [service.min_copies if each.id in known else service.copies for each in chain.segments]
+
+
+def lacks_a_spare(placed: Placed) -> bool:
+    chain, placement = placed
+    return any(len(copies) < chain.service.copies for copies in placement.copies)
+
+
 @dataclass(frozen=True, slots=True, weakref_slot=True)
 class Occupancy:
     """What other deployments hold, which a new placement or detour must leave to them.
@@ -325,6 +337,10 @@ class Occupancy:
     """On a crowded fabric, the switches that hold the only other copy of some segment on each switch."""
     loaded: Mapping[str, list[str]] = field(default_factory=dict)
     """By segment, the stale switches that hold it or are being loaded with it, and need no further outage."""
+    unloaded: frozenset[tuple[str, str]] = frozenset()
+    """The switch and segment of each serving copy that has been evicted, or is still to be loaded."""
+    residents: Mapping[str, Mapping[str, Needs]] = field(default_factory=dict)
+    """By switch and segment, all that is in `stages` there, if `relayout.py` may lay it out again."""
     is_filling_up: bool = False
     """Deployments that have yet to be placed will take the switches that are idle now."""
     hops_per_s: float = 0.0

@@ -19,6 +19,7 @@ from tasuki.place.model import (
     Placed,
     Placement,
     each_copy,
+    lacks_a_spare,
 )
 from tasuki.place.network import FAR, Network, View
 from tasuki.place.pins import keeping_switches_open
@@ -49,6 +50,7 @@ def place(
     seed: int = 0,
     loosely: bool = False,
     thorough: bool = True,
+    without_spares: bool = False,
 ) -> Placement | Refusal:
     """Places a chain in what `occupancy` leaves, beside the `serving` version or in turns with it.
 
@@ -59,7 +61,15 @@ def place(
     This takes some milliseconds. Where the quick search finds nothing, a `thorough` search goes on for a
     second or so.
     """
-    site = Site(network, chain, occupancy, previous=previous, serving=serving, avoid=avoid)
+    site = Site(
+        network,
+        chain,
+        occupancy,
+        previous=previous,
+        serving=serving,
+        avoid=avoid,
+        without_spares=without_spares,
+    )
     if successor:
         return _place_ahead_of(successor, site, seed, thorough=thorough)
     return search(
@@ -107,9 +117,13 @@ def search(
             if isinstance(found, Placement):
                 return keeping_switches_open(site, view, found, effort)
             reasons = found.reasons
+            # Among many scraps, smaller segments are found sooner than a way to fit these.
+            if is_for_carving := site.is_crowded and _lacks_only_room(reasons):
+                break
         placement = quick.in_turns(view)
-        # Among many scraps, smaller segments are found sooner than a way to fit these.
-        if placement is None and thorough and not (site.is_crowded and _lacks_only_room(reasons)):
+        if placement is None and is_for_carving:
+            break
+        if placement is None and thorough:
             allowed = Effort(thorough_effort_ms, effort)
             placement = search_thoroughly(site, view, prices, seed, allowed, may_repack=may_repack)
         if placement:
@@ -166,6 +180,7 @@ def _can_stay(earlier: Placed, site: Site) -> bool:
     """Whether an earlier placement is of the same chain, and nothing asks it to move."""
     chain, placement = earlier
     is_asked_to_move = site.claim or not site.avoid.isdisjoint([*placement.hosts(), *placement.route_entries])
+    is_asked_to_move = is_asked_to_move or (lacks_a_spare(earlier) and not site.without_spares)
     if chain != site.chain or is_asked_to_move or _must_leave_a_link(earlier, site):
         return False
     return not any(unreported_failures(site.network.fabric, chain, placement))

@@ -34,7 +34,7 @@ def plan_carving(site: Site, model: SwitchModel, *, spares_idle_switches: bool) 
     `model` is the model that the chain was cut for. With `spares_idle_switches`, the chain must fit into
     switches that are in use.
     """
-    room, segments = Room(site), site.chain.segments
+    room, segments = Room(site, may_relay=True), site.chain.segments
     usable = site.open & ~site.idle if spares_idle_switches else site.open
     largest_first = sorted(
         range(len(segments)), key=lambda index: -segments[index].needs.totals().sram_blocks

@@ -117,6 +117,11 @@ def maintenance_plan(shown: api.MaintenancePlan) -> Lines:
     yield indented(
         facts(("copies moved", few(shown.moved) or "none"), ("detoured", few(shown.detoured) or "nobody"))
     )
+    if shown.fullest_links:
+        fullest = (f"{each.a} to {each.b} {each.fullness:.0%}" for each in shown.fullest_links)
+        yield indented(facts(("fullest links", ", ".join(fullest))))
+    if shown.degraded:
+        yield plain(f"These would lack a spare copy at first: {', '.join(shown.degraded)}", "yellow")
     yield from _blocked(shown.blocked, "would be blocked")
     for name, why in shown.stuck.items():
         yield plain(f"The copies of {name} have nowhere to go:", "yellow")

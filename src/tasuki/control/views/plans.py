@@ -66,6 +66,11 @@ def maintenance_plan(drain: forecast.DrainForecast) -> api.MaintenancePlan:
         detoured=drain.detoured,
         stuck={deployment: reasons(why) for deployment, why in drain.stuck.items()},
         stranded={deployment: reasons(why) for deployment, why in drain.stranded.items()},
+        degraded=drain.degraded,
+        fullest_links=tuple(
+            api.LinkLoad(a=a, b=b, reserved_mbps=round(mbps, 3), mbps=capacity)
+            for (a, b), mbps, capacity in drain.fullest_links
+        ),
     )
 
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from operator import itemgetter
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tasuki.place.hosts.ends import Mbps, mean_ends, worst_ends
 from tasuki.place.hosts.prices import Prices
@@ -22,6 +23,8 @@ from tasuki.place.transit import Transit
 _SPARE_ON_HUB = 4.0
 _AFTER_A_MISS = 0.8
 _PRICE_WHEN_HOPS_BIND = 0.05
+_WAIT_OF_A_SPARE = 0.02
+_KEPT_IDLE = 40.0
 _LAST_RESORT = 1000.0
 """More than all other prices of a switch together."""
 
@@ -50,6 +53,10 @@ def fewest_hops(view: View, chain: Chain, hosts: Sequence[Sequence[str]]) -> dic
     return visits
 
 
+def _ranked(costs: Vector) -> NDArray[np.intp]:
+    return np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
+
+
 def _hops_to(view: View, reached: Mapping[str, int], goals: Sequence[str]) -> int:
     """The least hops to the furthest goal, by way of one of the `reached` nodes, given with their hops."""
     return min(hops + max(view.hops(node, goal) for goal in goals) for node, hops in reached.items())
@@ -71,7 +78,10 @@ class Tactics:
 
 
 class Chooser:
-    """Makes one attempt to choose a chain's copies. `kept` are the copies that must stay, owner first."""
+    """Makes one attempt to choose a chain's copies. `kept` are the copies that must stay, owner first.
+
+    Each segment gets the copies that are `wanted` of it, if it keeps fewer.
+    """
 
     def __init__(
         self,
@@ -81,6 +91,7 @@ class Chooser:
         prices: Prices,
         kept: Sequence[Sequence[Copy]],
         tactics: Tactics,
+        wanted: Sequence[int] = (),
     ) -> None:
         self._view = view
         self._network = view.network
@@ -89,10 +100,11 @@ class Chooser:
         self._prices = prices
         self._kept = kept
         self._tactics = tactics
+        self._wanted = wanted or [chain.service.copies] * len(chain.segments)
         self._scale = _PRICE_WHEN_HOPS_BIND if tactics.hops_bind else 1.0
         self._traffic = Traffic(chain)
         self._copies: list[list[Copy]] = [[] for _ in chain.segments]
-        self._second_wave = np.zeros(len(self._network.switches))
+        self._second_wave = prices.waits.copy()
         kept_hosts = (copy.switch for copies in kept for copy in copies)
         self._transit = Transit(view) if tactics.hops_bind else Transit.of(view, chain, kept_hosts)
         self._mean_ends = mean_ends(self._transit, self._traffic, self._traffic.mbps)
@@ -110,7 +122,7 @@ class Chooser:
         self._take_kept()
         for count in range(1, self._chain.service.copies):
             for segment, copies in enumerate(self._copies):
-                if len(copies) <= count and not self._add_spare(segment):
+                if len(copies) <= count < self._wanted[segment] and not self._add_spare(segment):
                     return Shortage(segment, len(copies))
         return tuple(tuple(copies) for copies in self._copies)
 
@@ -184,7 +196,7 @@ class Chooser:
         stateful = bool(self._chain.segments[segment].registers)
         existing = (chosen or kept)[:1] if stateful else [*chosen, *kept]
         has_owner = stateful and chosen
-        keeps_enough = not chosen and kept and len(self._kept[segment]) >= self._chain.service.copies
+        keeps_enough = not chosen and kept and len(self._kept[segment]) >= self._wanted[segment]
         if has_owner or keeps_enough:
             return self._only(existing)
         return np.minimum(self._only(existing), self._new_price(segment) + self._price_beside_kept(segment))
@@ -218,7 +230,10 @@ class Chooser:
 
     def _new_price(self, segment: int) -> Vector:
         """Prices a copy on each switch that all ports can reach."""
-        price = self._prices.of_copy(self._room, self._chain.segments[segment], self._second_wave)
+        waits = self._second_wave
+        if self._prices.is_for_one_wave:
+            waits = np.minimum(waits, _LAST_RESORT / 2) * (_WAIT_OF_A_SPARE if self._copies[segment] else 1)
+        price = self._prices.of_copy(self._room, self._chain.segments[segment], waits)
         return np.where(self._reachable, self._scale * price + self._tactics.bias[segment], np.inf)
 
     def _spare_price(self, segment: int) -> Vector:
@@ -253,15 +268,9 @@ class Chooser:
         Packing is slow when it fails. So after a miss, switches as full as the failed one are tried last.
         """
         needs, may_be_late = self._chain.segments[segment], bool(self._copies[segment])
-        ranked = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
         fullness = np.where(self._room.in_use(), self._room.fullness(needs), 0.0)
         too_full = np.inf
-        is_kept_idle = self._room.kept_idle()[ranked]
-        if is_kept_idle.any():  # Keeping copies apart matters more than keeping switches idle.
-            is_kept_idle |= costs[ranked] >= costs[ranked[0]] + _LAST_RESORT / 2
-        usual, kept_idle = ranked[~is_kept_idle].tolist(), ranked[is_kept_idle].tolist()
-        passes = (usual, True, False), (usual, False, False), (usual, False, True), (kept_idle, False, True)
-        for numbers, hasty, may_evict in passes:
+        for numbers, hasty, may_evict in self._passes(costs):
             for number in numbers:
                 switch: str = self._network.switches[number]
                 copy = self._room.resident(needs, switch)
@@ -273,13 +282,24 @@ class Chooser:
                     return switch
         return None
 
+    def _passes(self, costs: Vector) -> list[tuple[list[int], bool, bool]]:
+        """Lists the switches to try in each pass, whether it is hasty, and whether a copy may evict."""
+        if self._prices.is_for_one_wave:
+            return [(_ranked(costs + _KEPT_IDLE * self._room.kept_idle()).tolist(), False, True)]
+        ranked = _ranked(costs)
+        is_kept_idle = self._room.kept_idle()[ranked]
+        if is_kept_idle.any():  # Keeping copies apart matters more than keeping switches idle.
+            is_kept_idle |= costs[ranked] >= costs[ranked[0]] + _LAST_RESORT / 2
+        usual, kept_idle = ranked[~is_kept_idle].tolist(), ranked[is_kept_idle].tolist()
+        return [(usual, True, False), (usual, False, False), (usual, False, True), (kept_idle, False, True)]
+
     def _take(self, segment: int, copy: Copy) -> None:
         """Books a copy. If it is new on a busy rack's switch, the rack's other switches cost more."""
         if copy in self._copies[segment]:
             return
         self._copies[segment].append(copy)
         self._room.take(self._chain.segments[segment], copy)
-        if copy in self._kept[segment]:
+        if copy in self._kept[segment] or (self._prices.is_for_one_wave and len(self._copies[segment]) > 1):
             return
         if twins := self._prices.twins.get(copy.switch):
             self._second_wave += self._prices.second_wave * self._network.mask(twins)

@@ -31,6 +31,9 @@ _SCARCE_MODEL = 6.0
 _TIGHT_FIT = 0.5
 _LEFT_OVER = 10.0
 _EVICTION = 30.0
+_EVICTION_IN_PLACE = 2.0
+_NOT_IN_PLACE = 30.0
+_A_WHOLE_WAVE = 200.0
 _LOADED_ANYWAY = 0.6
 _LOADED_ALREADY = -10.0
 _PINNING = 12.0
@@ -50,6 +53,10 @@ class Prices:
     shorten. Copies on both switches of one of the `busy_uplinks` could not be loaded in one wave, and pay
     `second_wave`. A spare copy also pays `spare_hop` for each hop to the hosts before and after it,
     `spare_rent`, and `shared_risk` for a machine, and again for a domain, that it shares with another copy.
+
+    On a crowded fabric a placement `is_for_one_wave`. Each segment's first copy goes where an outage can begin
+    now, and pays `waits` elsewhere. Its spares may be loaded after the flip. It prefers the hosts that its
+    retiring segments leave, since any other room is what the neighbours there would grow into.
     """
 
     def __init__(self, site: Site, *, loosely: bool = False) -> None:
@@ -77,7 +84,17 @@ class Prices:
         if site.serving:
             wave = min(_LONGEST_WAIT, hops_per_s * shortest_s)
             self.second_wave, busy = max(self.second_wave, wave), busy and max(busy, wave / 2)
-        self.base += busy * network.mask(site.occupancy.busy)
+        self.is_for_one_wave = bool(
+            site.serving and site.is_crowded and not loosely and site.chain.service.min_copies == 1
+        )
+        self.waits, self._eviction = np.zeros(len(network.switches)), _EVICTION
+        if self.is_for_one_wave:
+            self.second_wave, self._eviction = _A_WHOLE_WAVE, _EVICTION_IN_PLACE
+            self.waits += _A_WHOLE_WAVE * network.mask(site.occupancy.busy)
+            vacated = network.mask(host for name in site.retiring for host in site.serving_hosts[name])
+            self.base += _NOT_IN_PLACE * (vacated.any() & ~vacated)
+        else:
+            self.base += busy * network.mask(site.occupancy.busy)
         self.base += np.clip(hops_per_s * (outage_s - shortest_s), 0, _LONGEST_WAIT)
         self.shared_risk, self.spare_hop = _SHARED_RISK, _SPARE_HOP
         if entries_are_scarce(network, site.chain, site.occupancy):
@@ -102,7 +119,7 @@ class Prices:
         """Prices a copy on each switch: only rent where one serves, and infinity where none can fit."""
         beside, instead = room.fullness(segment), room.fullness(segment, evicting=True)
         tightness = room.in_use() * np.minimum(beside, 1) ** 4
-        price = self.base + surcharge + _TIGHT_FIT * tightness + _EVICTION * (beside > 1)
+        price = self.base + surcharge + _TIGHT_FIT * tightness + self._eviction * (beside > 1)
         if self._site.is_crowded:
             price += _LEFT_OVER * (1 - np.minimum(instead, 1))
         price[room.being_loaded()] *= _LOADED_ANYWAY

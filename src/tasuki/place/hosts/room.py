@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 from functools import cached_property, lru_cache
 from itertools import combinations
@@ -24,6 +24,7 @@ from tasuki.fabric import (
     sum_stage_use,
 )
 from tasuki.fabric.packing import could_fit, pack_together
+from tasuki.place import relayout
 from tasuki.place.model import Chain, ChainSegment, Claim, Contest, Copy, Occupancy, Placed, each_copy
 from tasuki.place.network import Mask, Network, Vector
 
@@ -34,6 +35,7 @@ Use = tuple[StageUse, ...]
 
 _MANY_PINNED = 1 / 3
 _MOST_TABLES_PACKED_EXACTLY = 32
+_MOST_FAILED_RELAYOUTS = 8
 
 MANY_SWITCHES = 32
 """With fewer, each switch counts, and the thorough search does better than any rule for scraps."""
@@ -120,7 +122,8 @@ class Site:
     """The question that one placement answers: a chain, and all that stays the same while it is placed.
 
     `others` is what other deployments hold now. `occupancy` adds the room that is claimed, and is what
-    new copies and paths must fit beside.
+    new copies and paths must fit beside. Placed `without_spares`, a segment that serves gets no new copy
+    beyond its `min_copies`.
     """
 
     def __init__(
@@ -134,6 +137,7 @@ class Site:
         avoid: frozenset[str] = frozenset(),
         claim: Claim | None = None,
         contest: Contest | None = None,
+        without_spares: bool = False,
     ) -> None:
         self.network = network
         self.chain = chain
@@ -144,6 +148,7 @@ class Site:
         self.avoid = avoid
         self.claim = claim
         self.contest = contest
+        self.without_spares = without_spares
 
         self.serving_segments: dict[str, dict[str, tuple[Layout, Needs]]] = defaultdict(dict)
         self.serving_hosts: dict[str, set[str]] = {}
@@ -194,6 +199,13 @@ class Site:
         surplus = self.idle.sum() - KEPT_IDLE_SHARE * len(self.network.census.whole_switches)
         return float((is_alone & self.network.mask(vacated)).sum() + max(0, surplus))
 
+    def with_layouts(self, layouts: relayout.Layouts) -> "Site":
+        serving = self.serving and (self.serving[0], relayout.placement_with(layouts, self.serving))
+        others = relayout.occupancy_with(layouts, self.others)
+        return Site(
+            self.network, self.chain, others, previous=self.previous, serving=serving, avoid=self.avoid
+        )
+
     def model(self, switch: str) -> SwitchModel:
         return self.network.fabric.switches[switch].model
 
@@ -237,10 +249,14 @@ class Room:
     A switch is out of service while it is loaded, so two rules keep the rollout from deadlock, in
     whatever order it goes. Every serving segment keeps two copies, or one on a switch that is not
     loaded before the flip. And no late copy goes where a new segment has its only early copy.
+
+    If it `may_relay`, an offer may rely on the `layouts` that it gives to a switch's residents.
     """
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, *, may_relay: bool = False) -> None:
         self._site = site
+        self._relayouts_left = _MOST_FAILED_RELAYOUTS if may_relay else 0
+        self.layouts: dict[str, Mapping[str, Layout]] = {}
         self._taken: dict[str, dict[str, tuple[Copy, Needs]]] = defaultdict(dict)
         self._early_hosts: dict[str, set[str]] = defaultdict(set)
         self.free = site.free.copy()
@@ -294,6 +310,20 @@ class Room:
             layout = packer(segment.needs, self._site.model(switch), self._use(switch, evicts))
             if layout is not None:
                 return Copy(switch, layout, evicts, late)
+        return self._offer_after_relayout(segment, switch, may_be_late=may_be_late) if may_evict else None
+
+    def _offer_after_relayout(self, segment: ChainSegment, switch: str, *, may_be_late: bool) -> Copy | None:
+        residents = self._site.others.residents.get(switch)
+        if not (residents and self._relayouts_left) or self._taken[switch] or switch in self.layouts:
+            return None
+        own = self._site.serving_segments[switch]
+        for evicts, late in list(self._turns(switch, may_be_late=may_be_late, may_evict=True))[-1:]:
+            fixed = stage_use(part for name, part in own.items() if name not in evicts)
+            evicted = {name: own[name][1] for name in sorted(evicts)}
+            if found := relayout.make_way(segment.needs, residents, evicted, self._site.model(switch), fixed):
+                layout, self.layouts[switch] = found
+                return Copy(switch, layout, evicts, late)
+            self._relayouts_left -= 1
         return None
 
     def repack(self, segment: ChainSegment, switch: str, *, may_be_late: bool) -> dict[str, Copy] | None:
@@ -357,7 +387,8 @@ class Room:
         """Whether the serving version can do without this switch for a while, and without `evicts` there."""
         for segment_id in self._site.serving_segments[switch]:
             elsewhere = self._site.serving_hosts[segment_id] - self._site.avoid - {switch}
-            left = [host for host in elsewhere if not self._is_evicted_early(segment_id, host)]
+            loaded = (host for host in elsewhere if (host, segment_id) not in self._site.others.unloaded)
+            left = [host for host in loaded if not self._is_evicted_early(segment_id, host)]
             if not left:
                 return False
             if segment_id in evicts and len(left) == 1 and self._early_copies(left[0]):
@@ -377,4 +408,6 @@ class Room:
         if with_taken:
             own += [(copy.layout, needs) for copy, needs in self._taken[switch].values()]
         others = self._site.occupancy.stages.get(switch, ())
+        if layouts := self.layouts.get(switch):
+            others = relayout.use_of(self._site.others.residents[switch], layouts)
         return sum_stage_use([others, stage_use(own)]) if own else others

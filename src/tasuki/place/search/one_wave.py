@@ -12,7 +12,7 @@ from tasuki.place.model import Copies, Placement
 
 
 def with_late_spares(site: Site, prices: Prices, copies: Copies) -> Copies:
-    """Returns the same copies, of which more may be late. A register's standby never is."""
+    """Returns the same copies, of which more may be late."""
     if not (site.is_crowded and site.retiring):
         return copies
     needed: list[str] = []
@@ -21,7 +21,7 @@ def with_late_spares(site: Site, prices: Prices, copies: Copies) -> Copies:
         for rank, copy in enumerate(row):
             if copy.late or copy.switch in site.serving_hosts.get(segment.id, ()):
                 continue
-            if rank and not segment.registers:
+            if rank:
                 spares.append((index, rank))
             else:
                 needed.append(copy.switch)

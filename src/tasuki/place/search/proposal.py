@@ -12,6 +12,7 @@ from tasuki.place.gate import gate, routing_faults
 from tasuki.place.hosts import Site, fewest_hops
 from tasuki.place.model import GENERATIONS, Copies, Occupancy, Placement, Routing, most_route_entries
 from tasuki.place.network import FAR, View
+from tasuki.place.relayout import Layouts, Relaid
 from tasuki.place.routes import EcmpPath, lay_primary
 from tasuki.place.search.effort import Effort
 
@@ -32,9 +33,21 @@ class Faults:
 
 
 def propose(
-    site: Site, view: View, copies: Copies, effort: Effort, given: Sequence[EcmpPath] = ()
+    site: Site,
+    view: View,
+    copies: Copies,
+    effort: Effort,
+    given: Sequence[EcmpPath] = (),
+    *,
+    layouts: Layouts | None = None,
 ) -> Placement | Faults:
-    """Routes between the copies, along the ECMP paths that are `given` and others of its own choice."""
+    """Routes between the copies, along the ECMP paths that are `given` and others of its own choice.
+
+    The copies may rely on other `layouts` for what their switches hold.
+    """
+    if layouts:
+        found = propose(site.with_layouts(layouts), view, copies, effort, given)
+        return Relaid.after(layouts, found) if isinstance(found, Placement) else found
     chain = site.chain
     hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
     hops = max(fewest_hops(view, chain, hosts).values(), default=0)

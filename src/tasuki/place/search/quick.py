@@ -9,7 +9,7 @@ import numpy as np
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
 from tasuki.place.hosts import Chooser, Prices, Room, Shortage, Site, Tactics, succeed_in_turns
-from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, single_failures
+from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, fewest_copies, single_failures
 from tasuki.place.network import Vector, View
 from tasuki.place.routes import Traffic
 from tasuki.place.search.effort import Effort
@@ -48,18 +48,23 @@ class QuickSearch:
         tactics = self._first_tactics()
         placements: list[Placement] = []
         failures: list[Sequence[Reason]] = []
+        short: set[int] = set()
         for attempt in range(_ATTEMPTS):
             if attempt and self._effort.is_spent:
                 break
             self._effort.spend(_MS_PER_COPY * len(self._chain.segments) * self._chain.service.copies)
-            copies = self._choose(view, tactics, keep=keep)
+            room = Room(self._site, may_relay=True)
+            copies = self._choose(view, room, tactics, keep=keep)
             if isinstance(copies, Shortage):
                 failures.append([blockers.of_shortage(self._site, copies)])
+                if self._site.is_crowded and copies.segment in short:
+                    break  # It lacks room even with the first choice.
+                short.add(copies.segment)
                 tactics = self._reserving_for(copies.segment, tactics)
                 continue
             if tactics.chains <= 1 and not tactics.hops_bind:  # Otherwise further copies carry traffic.
                 copies = with_late_spares(self._site, self._prices, copies)
-            found = propose(self._site, view, copies, self._effort)
+            found = propose(self._site, view, copies, self._effort, layouts=room.layouts)
             if isinstance(found, Faults):
                 failures.append(found.reasons)
                 tactics = self._learning_from(found.reasons, copies, tactics)
@@ -74,16 +79,16 @@ class QuickSearch:
 
     def first_choice(self, view: View) -> Copies | Shortage:
         """Returns the copies that `run` would route first."""
-        return self._choose(view, self._first_tactics(), keep=True)
+        return self._choose(view, Room(self._site), self._first_tactics(), keep=True)
 
     def _first_tactics(self) -> Tactics:
         bias = tuple(self._noise(_NOISE) for _ in self._chain.segments)
         return Tactics(bias, chains=min(self._chain.service.copies, self._links_filled), apart=self._apart)
 
-    def _choose(self, view: View, tactics: Tactics, *, keep: bool) -> Copies | Shortage:
-        room = Room(self._site)
+    def _choose(self, view: View, room: Room, tactics: Tactics, *, keep: bool) -> Copies | Shortage:
         kept = self._keep_copies(room) if keep else [[] for _ in self._chain.segments]
-        return Chooser(view, room, self._chain, self._prices, kept, tactics).choose()
+        wanted = fewest_copies(self._chain, self._site.serving) if keep and self._site.without_spares else ()
+        return Chooser(view, room, self._chain, self._prices, kept, tactics, wanted).choose()
 
     def in_turns(self, view: View) -> Placement | None:
         """Puts each new segment on the hosts of a segment that retires, if that works."""

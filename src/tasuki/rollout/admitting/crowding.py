@@ -1,8 +1,8 @@
 """What the leader does differently once few switches are idle. `place/scraps.py` does the sums."""
 
 import math
-from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import replace
 
 from tasuki.place import Chain, first_limits
 from tasuki.place.hosts import Site, idle_share_is_low
@@ -10,19 +10,14 @@ from tasuki.place.hosts.room import KEPT_IDLE_SHARE
 from tasuki.place.scraps import hosts_wanted, plan_carving
 from tasuki.rollout.admitting.queue import Queue, Rank
 from tasuki.rollout.model.room import wanted_segments
+from tasuki.rollout.view.fullness import idle_switches, is_crowded
 from tasuki.rollout.view.jobs import Outcome, Procedure
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
+from tasuki.rollout.wishes import intent, layouts
 from tasuki.split import Carving
 
 _FEWEST_IN_A_BURST = 4
-
-
-def is_crowded(situation: Situation) -> bool:
-    """Say whether few switches are idle."""
-    programmable = situation.network.census.switches
-    return idle_share_is_low(programmable - len(wanted_segments(situation.state)), programmable)
 
 
 def lacks_idle_switches(situation: Situation) -> bool:
@@ -31,33 +26,6 @@ def lacks_idle_switches(situation: Situation) -> bool:
 
 def idle_share(situation: Situation) -> float:
     return len(idle_switches(situation)) / max(1, len(situation.network.census.whole_switches))
-
-
-def drains_exceed_idle_switches(situation: Situation) -> bool:
-    """Say whether drains ask for more switches in use than there are idle ones, and nothing needs repair."""
-    requested = situation.state.requested()
-    if not requested or situation.observed.down.keys() - requested or not is_crowded(situation):
-        return False
-    return len(wanted_segments(situation.state).keys() & requested) > len(
-        idle_switches(situation) - requested
-    )
-
-
-def twins(situation: Situation) -> dict[str, set[str]]:
-    """Map each switch to the switches that cannot be reprogrammed with it.
-
-    Such a pair holds both copies of some segment.
-    """
-    found = defaultdict(set)
-    for release in situation.state.releases.values():
-        for one, other in (copies for copies in release.placement.copies if len(copies) == 2):
-            found[one.switch].add(other.switch)
-            found[other.switch].add(one.switch)
-    return found
-
-
-def idle_switches(situation: Situation) -> frozenset[str]:
-    return situation.network.census.whole_switches.difference(wanted_segments(situation.state))
 
 
 def undoes_carving(situation: Situation, old: Chain, new: Chain) -> bool:
@@ -108,6 +76,8 @@ def find_carving(
     network, avoid = situation.network, situation.switches_to_avoid() | leaving
     known = situation.state.deployments.get(deployment)
     serving = intent.placed(situation.state.release(known.serving if known else None))
-    site = Site(network, chain, occupancy(situation, besides=deployment), serving=serving, avoid=avoid)
+    residents = layouts.residents(situation.state, besides=deployment)
+    room = replace(occupancy(situation, besides=deployment), residents=residents)
+    site = Site(network, chain, room, serving=serving, avoid=avoid)
     model = first_limits(network, chain.service, avoid).model
     return plan_carving(site, model, spares_idle_switches=spares_idle_switches)

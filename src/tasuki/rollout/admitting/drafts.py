@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from tasuki.errors import TasukiError
 from tasuki.fabric import Refusal
-from tasuki.rollout.admitting import crowding, hosts_first
+from tasuki.rollout.admitting import hosts_first
 from tasuki.rollout.admitting.making_room import Decide
 from tasuki.rollout.admitting.placing import Placer
 from tasuki.rollout.admitting.submissions import Subject
@@ -32,7 +32,7 @@ def is_worth_a_draft(situation: Situation, subject: Subject) -> bool:
     known = situation.state.deployments.get(subject.deployment)
     if known is None or known.paused or known.serving != known.target:
         return False
-    return not (crowding.lacks_idle_switches(situation) or intent.is_leaving(situation, subject.name))
+    return not intent.is_leaving(situation, subject.name)
 
 
 class Unfinished:

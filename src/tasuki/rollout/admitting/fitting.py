@@ -8,7 +8,6 @@ from typing import Any, TypeVar
 from tasuki.fabric import Refusal
 from tasuki.place import (
     Attempt,
-    Chain,
     first_limits,
     lacks_room,
     next_limits,
@@ -24,6 +23,7 @@ from tasuki.rollout.model.deployment_records import Build, Deployment
 from tasuki.rollout.model.heritage import Heritage, heritage_of_next, require_heritage
 from tasuki.rollout.model.state import State, version_key
 from tasuki.rollout.routing import rest
+from tasuki.rollout.view import fullness
 from tasuki.rollout.view.jobs import Compiled, CompileJob, Draft, ForJob, Procedure, in_worker
 from tasuki.rollout.view.misfits import is_outgrown
 from tasuki.rollout.view.occupancies import occupancy
@@ -84,8 +84,6 @@ class Fitter:
                 if is_first and subject.deployment not in self._now().state.deployments:
                     fitting = self._fit_sparing_idle_switches(subject, compiled, fit)
                     outcome = yield from self._placer.arrivals.in_turn(compiled.build.chain, fitting)
-                elif is_first and self._may_take_the_last_idle_switches(subject, compiled.build.chain):
-                    outcome = yield from self._fit_sparing_idle_switches(subject, compiled, fit)
                 else:
                     outcome = (
                         yield from self._fit_or_carve(subject, compiled, fit) if is_first else fit(compiled)
@@ -113,13 +111,6 @@ class Fitter:
         fitted = (yield from make_room()) if make_room and not refusal.is_final else None
         return refusal if fitted is None else fitted
 
-    def _may_take_the_last_idle_switches(self, subject: Subject, chain: Chain) -> bool:
-        state = self._now().state
-        if not crowding.lacks_idle_switches(self._now()):
-            return False
-        releases = state.releases_of(state.deployments[subject.deployment])
-        return all(release.chain.segments != chain.segments for release in releases)
-
     def _fit_or_carve(
         self, subject: Subject, compiled: Compiled, fit: Fit[Fitted]
     ) -> Procedure[Fitted | Refusal]:
@@ -128,7 +119,7 @@ class Fitter:
         Carving is tried before waiting for room if it adds no byte, and otherwise after.
         """
         carved = None
-        if crowding.is_crowded(self._now()) and not rest.is_at_rest(self._now()):
+        if fullness.is_crowded(self._now()) and not rest.is_at_rest(self._now()):
             self._placer.would_rather_carve.add(subject.deployment)
             try:
                 outcome = yield from fit(compiled)
@@ -170,7 +161,7 @@ class Fitter:
         """Give a split to `fit`. On a crowded fabric, carve it first if that adds next to no bytes."""
         carved = yield from self.carve(subject, compiled, spares_idle_switches=True)
         most_bytes = compiled.build.chain.metadata_bytes
-        if subject.version == 1 and crowding.is_crowded(self._now()):
+        if subject.version == 1 and fullness.is_crowded(self._now()):
             most_bytes += self._now().policy.bytes_for_idle_switches
         if carved and carved.build.chain.metadata_bytes <= most_bytes:
             outcome = yield from fit(carved)
@@ -187,7 +178,7 @@ class Fitter:
         leaving: frozenset[str] = frozenset(),
     ) -> Procedure[Compiled | None]:
         """Cut up the segments that find no room on a crowded fabric, off the switches it is `leaving`."""
-        if not (crowding.is_crowded(self._now()) or self._placer.arrivals.would_fill_the_fabric()):
+        if not (fullness.is_crowded(self._now()) or self._placer.arrivals.would_fill_the_fabric()):
             return None
         outlook, _ = self._placer.candidates.outlook(subject.deployment)
         finding = partial(

@@ -107,9 +107,8 @@ class RoomMaker:
         A refusal must change nothing, so the version is never refused once another deployment has moved.
         """
         while True:
-            with self._candidates.holding(self._releases_of(build, plan)):
-                if state := (yield from self._follow(build, plan)):
-                    return state
+            if state := (yield from self.follow(build, plan)):
+                return state
             next_plan = yield from self.plan(build)
             if next_plan is None and self._has_moved_another:
                 raise UnavailableError(f"The fabric changed while room was made for {build.chain.name}.")
@@ -125,7 +124,12 @@ class RoomMaker:
             releases.append((move.deployment, Release(0, 1, move.compiled.build, move.placement, now_s)))
         return releases
 
-    def _follow(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
+    def follow(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
+        """Take the steps of one plan, and hold its room meanwhile. Return None if one is rejected."""
+        with self._candidates.holding(self._releases_of(build, plan)):
+            return (yield from self._take_steps(build, plan))
+
+    def _take_steps(self, build: Build, plan: RoomPlan) -> Procedure[State | None]:
         for move in plan.moves:
             if move.compiled.blobs:
                 yield ForBlobs(move.compiled.blobs)
@@ -144,7 +148,7 @@ class RoomMaker:
 
         The plan was made for the fabric at rest, so its room may not be free yet.
         """
-        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
+        deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
         yield from rest.until_free(self._now, deadline_s, lambda: isinstance(step(self._now()), State))
         return (yield from self._candidates.accept(deployment, step, has_held_room=True))
 

@@ -7,19 +7,20 @@ from tasuki.place import (
     Chain,
     Placement,
     each_copy,
+    lacks_a_spare,
     lacks_room,
 )
 from tasuki.place.transit import backbone
-from tasuki.rollout.admitting import crowding
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.policy import Policy
 from tasuki.rollout.model.room import stale_switches
-from tasuki.rollout.view import frequent_editors
+from tasuki.rollout.routing import spares
+from tasuki.rollout.view import frequent_editors, fullness
 from tasuki.rollout.view.jobs import PlaceJob
 from tasuki.rollout.view.misfits import misfits
 from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.view.situation import Situation
-from tasuki.rollout.wishes import intent
+from tasuki.rollout.wishes import intent, layouts
 from tasuki.rollout.wishes.fairness import quota_of
 from tasuki.rollout.wishes.growth import reserve_faults
 from tasuki.rollout.wishes.pins import pin_faults, pins_in_the_way
@@ -30,6 +31,7 @@ class Move:
     """A release to place again, off some switches. A `successor` that is paused or stalled waits behind it.
 
     Its copies stay where they can, unless it is placed `afresh`, or `loosely` to shorten its routes.
+    `without_spares`, only the copies that `min_copies` needs are replaced.
     """
 
     old: Release
@@ -37,6 +39,9 @@ class Move:
     successor: Release | None = None
     afresh: bool = False
     loosely: bool = False
+    without_spares: bool = False
+    drained: frozenset[str] = frozenset()
+    """The switches that it leaves for a maintenance."""
 
 
 def find_placement(
@@ -49,13 +54,18 @@ def find_placement(
     situation: Situation,
     *,
     is_filling_up: bool = False,
+    may_relay: bool = False,
 ) -> Placement | Refusal:
-    """Place an edit or a move, and give up one precaution after another if it does not fit."""
+    """Place an edit or a move, and give up one precaution after another if it does not fit.
+
+    If it `may_relay`, the placement may be `Relaid`.
+    """
     if move is None and (reasons := reserve_faults(situation, deployment, chain)):
         return Refusal(reasons)
     job, network = place_job(situation, deployment, chain, move, undrainable, seed), situation.network
-    if job.serving and crowding.is_crowded(situation):
-        job = replace(job, occupancy=replace(job.occupancy, twins=crowding.twins(situation)))
+    if may_relay and fullness.is_crowded(situation) and job.successor is None:
+        residents = layouts.residents(situation.state, besides=deployment)
+        job = replace(job, occupancy=replace(job.occupancy, residents=residents))
     if is_filling_up:
         job = replace(job, occupancy=replace(job.occupancy, is_filling_up=True))
     placement = job.run(network)
@@ -147,6 +157,14 @@ def place_job(
     room = occupancy(situation, besides=deployment)
     if not frequent_editors.is_edited_often(situation, known):
         room = replace(room, busy=room.busy | frequent_editors.kept_switches(situation))
+    if serving and fullness.is_crowded(situation):
+        unloaded = frozenset(each for each in serving.copy_ids if each[1] not in state.node(each[0]).segments)
+        twins = fullness.twins_for_loading(situation)
+        busy = room.busy.union(*(twins.get(switch, ()) for switch in situation.reprogramming()))
+        room = replace(room, twins=twins, busy=busy, unloaded=unloaded)
+    if spares.are_rebuilt_afterwards(situation):
+        twins = fullness.twins(situation)  # These hold last copies, once the drain is granted.
+        undrainable = undrainable.union(*(twins.get(switch, ()) for switch in state.requested()))
     if serving and backbone(situation.network):
         room = replace(room, loaded=_loaded_on_free_switches(situation, chain))
     return PlaceJob(
@@ -158,6 +176,7 @@ def place_job(
         avoid=frozenset(avoid),
         seed=seed,
         loosely=bool(move and move.loosely),
+        without_spares=move.without_spares if move else bool(previous and lacks_a_spare(previous.placed)),
     )
 
 

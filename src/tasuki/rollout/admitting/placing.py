@@ -12,6 +12,7 @@ from tasuki.place import (
     each_copy,
     lacks_room,
 )
+from tasuki.place.relayout import Relaid
 from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.candidates import Candidate, Candidates, try_out, were_all_accepted
 from tasuki.rollout.admitting.place_jobs import Move, find_placement
@@ -20,8 +21,10 @@ from tasuki.rollout.admitting.retries import Races, Search, SearchLog, Suspects
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import rest
-from tasuki.rollout.view.jobs import Procedure, in_worker, until
+from tasuki.rollout.view import fullness
+from tasuki.rollout.view.jobs import Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
+from tasuki.rollout.wishes.layouts import lay_out_again
 from tasuki.rollout.wishes.walkthrough import Obstacle
 
 Decide = Callable[[Situation, Placement], State | Refusal]
@@ -84,7 +87,7 @@ class Placer:
         `tenant` who asks is held to its quota, and to one placement at a time.
         """
         placing = _Placing(deployment, chain, decide, move, dry, tenant, searches or SearchLog())
-        if move is None and not dry:
+        if move is None and not dry and _needs_other_room(self._now().state, deployment, chain):
             yield from self.right_of_way.give_way()
         was_at_rest = rest.is_at_rest(self._now(), stalled=placing.stalled)
         outcome = yield from self._place_in_turn(placing)
@@ -98,7 +101,7 @@ class Placer:
         outcome = yield from self._place_in_turn(replace(placing, dry=True, at_rest=True))
         if dry or isinstance(outcome, Refusal):
             return outcome
-        deadline_s = self._now().now_s + self._now().policy.wait_for_rest_s
+        deadline_s = self._now().now_s + self._now().policy.wait_for_room_s
         owner = outcome.deployments[deployment]
         planned = max(outcome.releases_of(owner), key=lambda release: release.serial).placement
         return (yield from self.right_of_way.take(deployment, self._await_room(placing, planned, deadline_s)))
@@ -114,9 +117,9 @@ class Placer:
             return all(map(self._now().up, planned.hosts())) and isinstance(deciding(self._now()), State)
 
         # Steady edits never let a crowded fabric rest. They may take the planned room, and free other room.
-        while crowding.is_crowded(self._now()) and self._now().now_s < deadline_s:
+        while fullness.is_crowded(self._now()) and self._now().now_s < deadline_s:
             next_try_s = self._now().now_s + self._now().policy.place_again_when_crowded_s
-            yield from rest.until_free(self._now, next_try_s, is_free, stalled=placing.stalled)
+            yield from rest.until_free(self._now, next_try_s, stalled=placing.stalled)
             if self._now().now_s < next_try_s:
                 break
             if isinstance(sooner := (yield from self._place_in_turn(placing)), State):
@@ -176,11 +179,7 @@ class Placer:
             # With switches ruled out, its reasons alone would mislead, and prove nothing.
             return search.obstacle or placement
         search.placement = placement
-        deciding = partial(_decide_on, placing.decide, placement)
-        if placing.dry:
-            outcome = yield from try_out(self._supposed(placing), deciding)
-        else:
-            outcome = yield from self.candidates.accept(placing.deployment, deciding)
+        outcome = yield from self._offer(placing, placement)
         if isinstance(outcome, State):
             return outcome
         search.placement, search.seed = None, search.seed + 1
@@ -192,6 +191,20 @@ class Placer:
         search.blind_retries += outcome.switches <= search.undrainable
         search.undrainable |= outcome.switches
         return search.obstacle if search.blind_retries > _MOST_BLIND_RETRIES else None
+
+    def _offer(self, placing: _Placing, placement: Placement) -> Procedure[State | Refusal]:
+        """Take a placement to the gate, after any layouts that it relies on."""
+        supposed = self._supposed(placing) if placing.dry else self._now()
+        if isinstance(placement, Relaid):
+            laying_out = partial(lay_out_again, placement.layouts)
+            state = laying_out(supposed) if placing.dry else (yield from commit(laying_out))
+            if isinstance(state, Refusal):
+                return state
+            supposed, placement = replace(supposed, state=state), placement.placement()
+        deciding = partial(_decide_on, placing.decide, placement)
+        if placing.dry:
+            return (yield from try_out(supposed, deciding))
+        return (yield from self.candidates.accept(placing.deployment, deciding))
 
     def _rank(self, placing: _Placing) -> Rank:
         is_new = placing.deployment not in self._now().state.deployments
@@ -238,7 +251,9 @@ class Placer:
         def place_without_loading(switches: frozenset[str]) -> Procedure[Placement | Refusal]:
             arguments = placing.deployment, placing.chain, placing.move, switches, search.seed, placing.tenant
             is_filling_up = self.arrivals.would_fill_the_fabric()
-            return in_worker(outlook, partial(find_placement, *arguments, is_filling_up=is_filling_up))
+            return in_worker(
+                outlook, partial(find_placement, *arguments, is_filling_up=is_filling_up, may_relay=True)
+            )
 
         if search.spares_suspects and (suspects := self._suspects.recent() - search.undrainable):
             placement = yield from place_without_loading(search.undrainable | suspects)
@@ -246,6 +261,12 @@ class Placer:
                 return placement, rivals
             search.spares_suspects = False
         return (yield from place_without_loading(search.undrainable)), rivals
+
+
+def _needs_other_room(state: State, deployment: str, chain: Chain) -> bool:
+    known = state.deployments.get(deployment)
+    target = state.release(known.target) if known else None
+    return target is None or target.chain != chain
 
 
 def _has_missed_a_wave(

@@ -22,6 +22,7 @@ from tasuki.rollout.background.shortening import is_less_safe
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.room import wanted_segments
 from tasuki.rollout.model.state import State
+from tasuki.rollout.view import fullness
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, in_worker
 from tasuki.rollout.view.situation import Situation
 from tasuki.rollout.wishes import intent
@@ -63,7 +64,7 @@ class Compaction:
     def until_it_fits(self, fit: Callable[[], Procedure[State | Refusal]]) -> Procedure[State | None]:
         """Free switches for a move, and try it after each. Others' moves may have freed some already."""
         may_fit, most = True, self._now().policy.most_compactions_for_a_move
-        for _ in range(most if crowding.is_crowded(self._now()) else 0):
+        for _ in range(most if fullness.is_crowded(self._now()) else 0):
             if may_fit:
                 outcome = yield from fit()
                 if isinstance(outcome, State):
@@ -86,7 +87,7 @@ class Compaction:
                 return None
             outlook, _ = self._admission.candidates.outlook(name)
             move = Move(old, outlook.switches_to_avoid() | sparse.switches)
-            arguments = name, new.build.chain, move, crowding.idle_switches(outlook), 0, None
+            arguments = name, new.build.chain, move, fullness.idle_switches(outlook), 0, None
             placement = yield from in_worker(outlook, partial(find_placement, *arguments))
             if isinstance(placement, Placement) and not is_less_safe(old, placement):
                 if new.blobs:

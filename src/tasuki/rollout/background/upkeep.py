@@ -14,26 +14,28 @@ from tasuki.fabric import Reason, Refusal
 from tasuki.place import Placement, first_limits, lacks_room
 from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.admission import Admission
+from tasuki.rollout.admitting.making_room import RoomPlan
 from tasuki.rollout.admitting.place_jobs import Move
+from tasuki.rollout.admitting.queue import Queue, Rank
 from tasuki.rollout.admitting.submissions import subject_of
-from tasuki.rollout.background import deadlocks, spreading, trading
+from tasuki.rollout.background import deadlocks, displacing, spreading, trading
 from tasuki.rollout.background.compaction import Compaction, Sparse
 from tasuki.rollout.background.searches import Searches, gain
 from tasuki.rollout.background.shortening import Shortening, find_shorter, release_at_rest
 from tasuki.rollout.background.wanted_moves import (
     down_switches,
     facts_of_a_move,
+    is_called_off,
     is_overtaken,
     may_try_moving,
     move_ahead_of_target,
     stuck_if_it_fails,
     wanted_moves,
 )
-from tasuki.rollout.draining.necessities import outlasts_the_drains
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import pace, rest
+from tasuki.rollout.routing import pace, rest, spares
 from tasuki.rollout.view.budget import Budget, generations_to_reprogram
 from tasuki.rollout.view.jobs import Compiled, ForBlobs, Procedure, commit, in_worker, until
 from tasuki.rollout.view.situation import Situation
@@ -99,6 +101,7 @@ class Upkeep:
         self._improving_budget, self._shortening_budget = Budget(), Budget()
         self._shortening = Shortening(now().now_s)
         self._looked_at_all_s = -float("inf")
+        self._displacing = Queue(now, lambda _: 1)
         self._compaction, self._compacting_budget = Compaction(now, admission), Budget()
 
     def due(self) -> Iterator[Procedure[None]]:
@@ -155,9 +158,7 @@ class Upkeep:
             release = stuck_if_it_fails(state, deployment, move)
             if deployment.is_stuck_on(release):
                 continue
-            is_long_search = name in self._first_refusals and crowding.is_crowded(situation)
-            is_long_search &= outlasts_the_drains(situation, move.old)
-            if situation.now_s > since_s + (policy.crowded_move_s if is_long_search else patience_s):
+            if situation.now_s > since_s + patience_s:
                 yield _report_stuck(release, self._first_refusals.get(name, _STILL_SEEKING))
             else:
                 self._awaited_since_s[name] = since_s
@@ -198,10 +199,11 @@ class Upkeep:
         try:
             if self._has_moved_enough(self._now(), deployment):
                 return _MOVED_ENOUGH
-            if state := (yield from self._move_into_scraps(deployment, move)):
+            if move.without_spares and (state := (yield from self._move_cornered(deployment, move))):
                 return state
             as_it_is = Compiled(move.old.build, {})
-            outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, as_it_is)
+            may_wait = not self._is_one_of_many_spares(move)
+            outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, as_it_is, may_wait=may_wait)
         finally:  # Edits do not wait for the slow searches that follow.
             self._now().memory.lacking_room.pop(deployment.id, None)
         if isinstance(outcome, Refusal) and self._is_worth_insisting(deployment, move):
@@ -225,19 +227,34 @@ class Upkeep:
             return moved if isinstance(moved, State) else outcome
         return outcome
 
-    def _move_into_scraps(self, deployment: Deployment, move: Move) -> Procedure[State | None]:
-        """If a drain takes more switches than are idle, keep idle ones for segments that cannot be carved."""
-        is_plain = move.old.serial == deployment.target == deployment.serving and not deployment.stuck
-        if not (is_plain and crowding.drains_exceed_idle_switches(self._now())):
-            return None
-        if any(all(copy.switch in move.avoid for copy in copies) for copies in move.old.placement.copies):
-            return None  # It would block the drain if it could not move, so it has the first choice.
-        subject, whole = subject_of(self._now().state, deployment, move.old), Compiled(move.old.build, {})
-        carved = yield from self._admission.fitter.carve(subject, whole, spares_idle_switches=True)
-        if carved is None:
-            return None
-        outcome = yield from self._rearrange(deployment, move, _WHY_IT_MOVES, carved, may_wait=False)
-        return outcome if isinstance(outcome, State) else None
+    def _is_one_of_many_spares(self, move: Move) -> bool:
+        """If each of them waited for the little room of a full fabric, edits would wait behind them all."""
+        return not move.without_spares and spares.are_rebuilt_afterwards(self._now())
+
+    def _move_cornered(self, deployment: Deployment, move: Move) -> Procedure[State | None]:
+        """Give a release the copies that a drain waits for: in free room, or else in the place of spares."""
+        old = move.old
+        outcome = yield from self._rearrange(
+            deployment, move, _WHY_IT_MOVES, Compiled(old.build, {}), may_wait=False
+        )
+        if isinstance(outcome, State):
+            return outcome
+
+        def decide(build: Build, situation: Situation, placement: Placement) -> State | Refusal:
+            return intent.rearrange(situation, old, build, placement, _WHY_IT_MOVES)
+
+        def find_plan() -> Procedure[RoomPlan | None]:
+            outlook, _ = self._admission.candidates.outlook(deployment.id)
+            return (yield from in_worker(outlook, partial(displacing.find_plan, deployment.id, move)))
+
+        room_maker = self._admission.fitter.room_maker(subject_of(self._now().state, deployment, old), decide)
+        for _ in range(self._now().policy.most_searches_for_room if lacks_room(outcome) else 0):
+            # Each plan sees the room that the earlier ones hold, or they would all choose the same spare.
+            if (plan := (yield from self._displacing.in_turn(Rank.MOVE, find_plan()))) is None:
+                break
+            if state := (yield from room_maker.follow(old.build, plan)):
+                return state
+        return None
 
     def _trade_places(self, deployment: Deployment, move: Move) -> Procedure[State | Refusal | None]:
         """Rebuild the release that serves in the room of the paused one, if that can wait elsewhere."""
@@ -264,8 +281,9 @@ class Upkeep:
         """Say whether to try `_insist` again.
 
         It is slow, so it is repeated once a switch is back or a deployment is gone, and otherwise rarely.
+        The spares that a drain has taken take turns at it.
         """
-        if move.successor:
+        if move.successor or (self._first_refusals and self._is_one_of_many_spares(move)):
             return False
         earlier = self._insisted.get(deployment.id)
         if earlier is None or not deployment.is_stuck_on(move.old):
@@ -325,11 +343,17 @@ class Upkeep:
     def _rearrange(
         self, deployment: Deployment, move: Move, why: str, new: Compiled, *, may_wait: bool = True
     ) -> Procedure[State | Refusal]:
-        def decide(situation: Situation, placement: Placement) -> State | Refusal:
+        def require_wanted(situation: Situation) -> None:
             if is_overtaken(situation, deployment.id, move):
                 raise ConflictError(f"{deployment.name} was edited while it was being placed again.")
+            if is_called_off(situation, move):
+                raise ConflictError(f"The drain that {deployment.name} was to move for has ended.")
+
+        def decide(situation: Situation, placement: Placement) -> State | Refusal:
+            require_wanted(situation)
             return intent.rearrange(situation, move.old, new.build, placement, why)
 
+        require_wanted(self._now())
         if reasons := intent.lowers_the_mtu(move.old, new.build, self._now().fabric.mtu_bytes):
             return Refusal(reasons)
         if new.blobs:

@@ -1,14 +1,17 @@
 """Which releases must be placed again, and whether an attempt that has failed is worth repeating."""
 
 from collections.abc import Hashable, Iterator
+from dataclasses import replace
 from functools import partial
 
+from tasuki.place import lacks_a_spare
 from tasuki.rollout.admitting.place_jobs import Move
 from tasuki.rollout.model.deployment_records import Deployment, Release
+from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.plans import plans_of, unsettled_deployments, users_of_releases
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import rest
+from tasuki.rollout.routing import rest, spares
 from tasuki.rollout.routing.drain_plan import flips_before_it_moves
 from tasuki.rollout.view.misfits import misfits
 from tasuki.rollout.view.situation import Situation
@@ -26,6 +29,7 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
         situation.memory.routes
         or state.nodes.blocked
         or misfits(situation)
+        or _lacking_a_spare(state.releases)
         or (avoid and situation.memory.drains)
     ):
         suspects = list(state.deployments.values())
@@ -35,7 +39,26 @@ def wanted_moves(situation: Situation) -> dict[str, Move]:
     for deployment in sorted(suspects, key=partial(_is_whole, state)):
         if move := next(_moves_of(situation, deployment, avoid), None):
             moves[deployment.id] = move
-    return moves
+    return _cornered_first(situation, moves) if spares.are_rebuilt_afterwards(situation) else moves
+
+
+def _cornered_first(situation: Situation, moves: dict[str, Move]) -> dict[str, Move]:
+    """Have cornered releases move without their spares, and leave out the spares that wait for a grant."""
+    are_put_off, down = spares.are_put_off(situation), situation.observed.down.keys()
+    first, others = {}, {}
+    for name, move in moves.items():
+        if not move.successor and any(spares.cornered(situation, move.old)):
+            first[name] = replace(move, without_spares=True)
+        elif not (
+            are_put_off and down.isdisjoint(move.old.switches) and spares.loses_only_spares(situation, name)
+        ):
+            others[name] = move
+    return first | others
+
+
+@mapped
+def _lacking_a_spare(release: Release) -> bool | None:
+    return lacks_a_spare(release.placed) or None
 
 
 def _with_copies_on(state: State, switches: frozenset[str]) -> list[Deployment]:
@@ -90,10 +113,26 @@ def _moves_of(situation: Situation, deployment: Deployment, avoid: frozenset[str
             unusable = frozenset()
         if in_the_way.of(old):
             unusable |= in_the_way.full_switches
-        if unusable or afresh or in_the_way.of(old):
-            yield Move(old, avoid | unusable | down_switches(situation), successor, afresh=afresh)
+        if (
+            unusable
+            or afresh
+            or in_the_way.of(old)
+            or (old.serial == deployment.serving and lacks_a_spare(old.placed))
+        ):
+            yield Move(
+                old,
+                avoid | unusable | down_switches(situation),
+                successor,
+                afresh=afresh,
+                drained=unusable & state.requested(),
+            )
     if _is_stalled(situation, deployment) and (ahead := move_ahead_of_target(situation, deployment)):
         yield ahead
+
+
+def is_called_off(situation: Situation, move: Move) -> bool:
+    """Say whether a maintenance that a move was begun for has ended. The move is begun anew if need be."""
+    return not move.drained <= situation.state.requested()
 
 
 def is_overtaken(situation: Situation, name: str, move: Move) -> bool:

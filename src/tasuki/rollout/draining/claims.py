@@ -15,7 +15,7 @@ from tasuki.forwarding import LoadedSegment, NodeReport
 from tasuki.rollout.draining import boarding, patience, rehearsal
 from tasuki.rollout.draining.detours import deployments_crossing, try_claiming
 from tasuki.rollout.draining.garbage import stale_to_collect
-from tasuki.rollout.draining.necessities import needs_by_switch
+from tasuki.rollout.draining.necessities import needs_by_switch, without_prospect
 from tasuki.rollout.draining.recalls import end_recalls, recall_before_first_routes, recall_for_edits
 from tasuki.rollout.draining.switches import (
     are_flows_waiting,
@@ -277,7 +277,7 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
     away, chosen = {*outage.nodes, *outage.draining}, []
     returning = set(situation.reprogramming())
     needs = yield from needs_by_switch(situation, switches)
-    maintained = situation.state.under_maintenance()
+    maintained, put_off = situation.state.under_maintenance(), {}
     for switch in switches:
         yield ForSlice()
         unmet = [need for need in needs.get(switch, ()) if need.is_unmet_without(switch, away)]
@@ -286,8 +286,10 @@ def _claim_harmless(situation: Situation, switches: list[str], claims: Claims) -
             away.add(switch)
             if situation.up(switch) and switch not in maintained:
                 returning.add(switch)
-        elif any(returning.isdisjoint(need.switches) for need in unmet):
-            mark_blocked(situation, switch, tuple(need.reason for need in unmet))
+        else:
+            put_off[switch] = unmet
+    for switch in without_prospect(put_off, returning):
+        mark_blocked(situation, switch, tuple(need.reason for need in put_off[switch]))
     if maintained.isdisjoint(chosen) and situation.memory.drains.keys().isdisjoint(chosen):
         chosen = yield from _with_detours_at_hand(situation, chosen)
     elif claims is not Claims.ALL:

@@ -1,7 +1,7 @@
 """A cheap test of whether switches can drain together, from sets of which traffic needs one switch each."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Collection, Mapping, Sequence, Set
 from typing import NamedTuple
 
 from tasuki.fabric import Reason
@@ -14,15 +14,32 @@ from tasuki.rollout.view.situation import Situation
 
 
 class Necessity(NamedTuple):
-    """Traffic needs `least` of these switches. `reason` is the refusal for a drain that leaves fewer."""
+    """Traffic needs `least` of these switches. `reason` is the refusal for a drain that leaves fewer.
+
+    The `unloaded` switches will join them once they are reprogrammed.
+    """
 
     switches: frozenset[str]
     reason: Reason
     least: int = 1
+    unloaded: frozenset[str] = frozenset()
 
     def is_unmet_without(self, switch: str, away: Set[str]) -> bool:
         left = self.switches - away
         return switch in left and len(left) <= self.least
+
+
+def without_prospect(unmet: Mapping[str, Sequence[Necessity]], returning: Set[str]) -> list[str]:
+    """List the switches whose needs stay unmet, even once those that can go are back with their copies."""
+    hopeless, hopeful = list(unmet), set(returning)
+    while next_wave := [
+        switch
+        for switch in hopeless
+        if all((need.switches & returning) or (need.unloaded & hopeful) for need in unmet[switch])
+    ]:
+        hopeful.update(next_wave)
+        hopeless = [switch for switch in hopeless if switch not in next_wave]
+    return hopeless
 
 
 def needs_by_switch(
@@ -62,7 +79,7 @@ def _necessities(situation: Situation, serving: Release) -> list[Necessity]:
         if least > 1:
             message = f"Without it, segment {number} of {name} would have fewer than its {least} min_copies."
         reason = Reason("copies", message, subjects=(name,), remedy="Make room for another copy.")
-        needs.append(Necessity(frozenset(hosts), reason, least))
+        needs.append(Necessity(frozenset(hosts), reason, least, frozenset(serving.hosts[number]) - hosts))
     for port in serving.chain.service.ports:
         endpoint = port.endpoint
         message = f"It is the last switch of {endpoint}: all flows of {name} at port {port.port} need it."

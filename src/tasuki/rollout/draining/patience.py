@@ -11,6 +11,7 @@ from tasuki.rollout.model.indexed import inverted
 from tasuki.rollout.model.plans import Plan, plans_of
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import Maintenance
+from tasuki.rollout.routing import spares
 from tasuki.rollout.view.situation import Situation, in_words
 
 
@@ -42,6 +43,13 @@ def awaiting_moves(situation: Situation) -> set[str]:
         for switch in movers.keys() & state.under_maintenance()
         if not all(_can_move_afterwards(situation, name, switch) for name in movers[switch])
     }
+    if hosts and spares.are_rebuilt_afterwards(situation):
+        hosts = {
+            switch
+            for switch in hosts
+            if spares.has_failed_to_drain(situation, switch)
+            or not all(spares.loses_only_spares(situation, name) for name in movers[switch])
+        }
     for request in state.maintenance.values() if hosts else ():
         if situation.now_s > deadline_s(situation, request) - situation.policy.wait_for_rest_s:
             tired |= hosts.intersection(request.switches)

@@ -17,8 +17,7 @@ _WAITS_FOR_A_ROLLOUT = (
     "stalled_after_s",
     "wait_for_a_move_s",
     "wait_for_a_spare_s",
-    "wait_for_rest_s",
-    "wait_for_routes_s",
+    "wait_for_room_s",
 )
 
 
@@ -169,8 +168,10 @@ class Policy:
     Slow attempts would otherwise leave no time for anything else.
     """
     wait_for_rest_s: float = 10.0
-    """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
-    place_again_when_crowded_s: float = 0.75
+    """A switch whose detours lack room has the right of way until all is at rest, or for this long."""
+    wait_for_room_s: float = 10.0
+    """A release that would fit at rest waits this long for its room, and a spare for a drain's grant."""
+    place_again_when_crowded_s: float = 0.25
     """On a crowded fabric, a release that waits for rest is placed again this often."""
     give_way_s: float = 2.0
     """A later edit waits at most this long, about one rollout, for an edit that has the right of way."""
@@ -180,8 +181,6 @@ class Policy:
     """A move that found no room is tried again once the facts have changed, and no sooner than this."""
     most_moves: int = 4
     """How often a deployment may move with no new request or failure, before it is reported as stuck."""
-    crowded_move_s: float = 6.0
-    """On a crowded fabric a drain waits this long for a move that has found no room. The search goes on."""
     most_compactions_for_a_move: int = 6
     most_versions_behind: int = 3
     """Once edits have overtaken each other this often, no drain or rebuild waits for their flip."""

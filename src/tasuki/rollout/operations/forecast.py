@@ -1,10 +1,12 @@
 """What an edit or a maintenance would do, worked out on a draft that is then thrown away."""
 
 import heapq
+from collections import Counter
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from statistics import median_low
+from typing import NamedTuple
 
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import Chain, Placement, lacks_room
@@ -12,6 +14,7 @@ from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.making_room import RoomPlan
 from tasuki.rollout.admitting.place_jobs import Move
 from tasuki.rollout.admitting.submissions import subject_of
+from tasuki.rollout.background import displacing
 from tasuki.rollout.background.wanted_moves import wanted_moves
 from tasuki.rollout.draining.claims import claim
 from tasuki.rollout.draining.necessities import needs_by_switch
@@ -22,7 +25,7 @@ from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments
 from tasuki.rollout.model.state import Maintenance, State
 from tasuki.rollout.operations.deadlines import STOPPED
-from tasuki.rollout.routing import early_routes, rest
+from tasuki.rollout.routing import early_routes, rest, spares
 from tasuki.rollout.routing.phases import phases_of
 from tasuki.rollout.view.jobs import Compiled, Procedure, in_worker, run_here
 from tasuki.rollout.view.memory import Memory
@@ -34,6 +37,7 @@ _USUAL_GENERATION_S = 0.15
 """How long it takes to install a generation and flip to it, until some edit has been timed."""
 _VERSIONS_TO_LEARN_FROM = 5
 _FEWEST_OWN_VERSIONS = 2
+_LINKS_SHOWN = 5
 
 Reasons = dict[str, tuple[Reason, ...]]
 
@@ -46,9 +50,18 @@ class RolloutForecast:
     expected_s: float
 
 
+class ReservedLink(NamedTuple):
+    ends: tuple[str, str]
+    mbps: float
+    capacity_mbps: float
+
+
 @dataclass(frozen=True, slots=True)
 class DrainForecast:
-    """`drained` and `blocked` are of switches. The rest are of deployments, by name."""
+    """`drained` and `blocked` are of switches. The rest are of deployments, by name.
+
+    The `degraded` would lack a spare when the switches are granted.
+    """
 
     drained: tuple[str, ...]
     blocked: Reasons
@@ -56,6 +69,8 @@ class DrainForecast:
     detoured: tuple[str, ...]
     stuck: Reasons
     stranded: Reasons
+    degraded: tuple[str, ...] = ()
+    fullest_links: tuple[ReservedLink, ...] = ()
 
 
 def forecast_rollout(situation: Situation, chain: Chain, placement: Placement) -> RolloutForecast:
@@ -129,7 +144,7 @@ def forecast_drain(
         asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
         granted = tuple(s for s in names if asked.node(s).admin_state is AdminState.DRAINED)
         return DrainForecast(granted, {s: (STOPPED,) for s in names if s not in granted}, (), (), {}, {})
-    draft, moved, stuck = yield from suppose_vacated(
+    draft, moved, stuck, degraded = yield from suppose_vacated(
         _without_deleted(present), name, names, allow_drops=allow_drops
     )
     claimed = yield from claim(draft)
@@ -149,7 +164,21 @@ def forecast_drain(
         detoured=tuple(sorted(deployment.name for deployment in _crossing(present, drained))),
         stuck=stuck,
         stranded=stranded,
+        degraded=tuple(sorted(degraded)),
+        fullest_links=(yield from in_worker(claimed, _fullest_links)),
     )
+
+
+def _fullest_links(claimed: Situation) -> tuple[ReservedLink, ...]:
+    """Add up the routes that the deployments would settle on, without the switches that are granted."""
+    walkthrough, load = Walkthrough(claimed, granted_switches(claimed)), Counter[tuple[str, str]]()
+    for deployment in claimed.state.deployments.values():
+        if serving := claimed.state.release(deployment.serving):
+            load.update(walkthrough.healed_routes(deployment.id, serving).load)
+    links = [
+        ReservedLink(each, mbps, claimed.fabric.capacity_mbps[each]) for each, mbps in load.items() if mbps
+    ]
+    return tuple(heapq.nlargest(_LINKS_SHOWN, links, key=lambda each: each.mbps / each.capacity_mbps))
 
 
 def _without_deleted(present: Situation) -> Situation:
@@ -176,22 +205,43 @@ def _harms_at_rest(switches: list[str], request: Maintenance, claimed: Situation
 
 def suppose_vacated(
     present: Situation, name: str, names: tuple[str, ...], *, allow_drops: bool = False
-) -> Procedure[tuple[Situation, set[str], Reasons]]:
-    """Return a draft with no copies on these switches, and which deployments moved and which could not."""
+) -> Procedure[tuple[Situation, set[str], Reasons, set[str]]]:
+    """Return a draft with no copies on these switches, and the deployments that moved and could not.
+
+    Last come those that would lack a spare when the switches are granted.
+    """
     asked = intent.request_maintenance(present, name, names, tenancy.OPERATOR, allow_drops=allow_drops)
-    draft = replace(present, state=asked, memory=Memory(), policy=replace(present.policy, wait_for_rest_s=0))
-    moved, stuck = set[str](), {}
-    for key, move in wanted_moves(draft).items():
+    draft = replace(
+        present,
+        state=asked,
+        memory=Memory(),
+        policy=replace(present.policy, wait_for_rest_s=0, wait_for_room_s=0),
+    )
+    moved, stuck, degraded = set[str](), dict[str, tuple[Reason, ...]](), set[str]()
+    if spares.are_rebuilt_afterwards(draft):
+        cornered = {key: move for key, move in wanted_moves(draft).items() if move.without_spares}
+        yield from _suppose_moves(draft, cornered, moved, stuck)
+        degraded = {move.old.chain.name for move in wanted_moves(draft).values()}
+    others = {key: move for key, move in wanted_moves(draft).items() if move.old.chain.name not in stuck}
+    yield from _suppose_moves(draft, others, moved, stuck)
+    return draft, moved, stuck, degraded | stuck.keys()
+
+
+def _suppose_moves(
+    draft: Situation, moves: dict[str, Move], moved: set[str], stuck: Reasons
+) -> Procedure[None]:
+    made = set[str]()
+    for key, move in moves.items():
         deployment = draft.state.deployments[key]
-        if deployment.name in moved:
+        if deployment.name in made:
             continue  # The deployment has already moved to make room for another.
         outcome = yield from _suppose_move(draft, deployment, move)
         if isinstance(outcome, Refusal):
             stuck[deployment.name] = outcome.reasons
             draft.update_deployment(deployment, stuck=outcome.reasons, stuck_release=move.old.serial)
         else:
-            moved.update(outcome)
-    return draft, moved, stuck
+            made.update(outcome)
+    moved |= made
 
 
 def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Procedure[list[str] | Refusal]:
@@ -208,6 +258,11 @@ def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Proce
         )
 
     outcome = yield from fit(whole := Compiled(old.build, {}))
+    if isinstance(outcome, Refusal) and move.without_spares:
+        if plan := (yield from in_worker(draft, partial(displacing.find_plan, deployment.id, move))):
+            return _suppose_room_made(draft, deployment, old, plan)
+    elif isinstance(outcome, Refusal) and spares.are_rebuilt_afterwards(draft):
+        return outcome  # The searches for all such spares would take minutes.
     if isinstance(outcome, Refusal) and not move.successor:
         outcome = yield from admission.fitter.fit_in_pieces(
             subject_of(draft.state, deployment, old), whole, fit, outcome
@@ -224,6 +279,10 @@ def _suppose_move(draft: Situation, deployment: Deployment, move: Move) -> Proce
         outcome = yield from admission.fitter.first_split_that_fits(subject, fit)
     if isinstance(outcome, Refusal):
         return outcome
+    for serial in draft.state.releases.keys() & outcome.releases.keys():
+        if outcome.releases[serial] is not draft.state.releases[serial]:  # It may have other layouts.
+            draft.state.releases[serial] = outcome.releases[serial]
+    old = draft.state.releases[old.serial]
     rest.suppose_moved(draft, deployment, old, outcome.releases[max(outcome.releases)])
     return [deployment.name]
 

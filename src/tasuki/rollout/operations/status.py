@@ -137,7 +137,10 @@ def goes_round_briefly(situation: Situation, routes: Generation) -> bool:
 
 
 def lost_copies(situation: Situation, deployment: Deployment) -> int:
-    """Count the serving copies that a failure has taken. A copy that is away by plan is not lost."""
+    """Count the serving copies that a failure has taken. A copy that is away by plan is not lost.
+
+    A spare that was given up for a drain is lost from the end of that drain until it is rebuilt.
+    """
     if deployment.lacks_routes:
         return 0
     serving, lost = situation.state.release(deployment.serving), 0
@@ -146,6 +149,8 @@ def lost_copies(situation: Situation, deployment: Deployment) -> int:
         is_usable = situation.up(copy.switch) and copy.switch not in isolated
         is_there = is_usable and segment.id in situation.loaded(copy.switch)
         lost += not is_there and situation.admin_state(copy.switch) is AdminState.IN_SERVICE
+    if serving and not situation.state.requested():
+        lost += sum(max(0, serving.chain.service.copies - len(hosts)) for hosts in serving.hosts)
     return lost
 
 

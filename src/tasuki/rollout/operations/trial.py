@@ -298,7 +298,7 @@ def _cannot_drain(draft: Situation, remodelled: set[str]) -> Procedure[tuple[Rea
     for switch in _most_needed_first(calm.state, remodelled)[:_MOST_RESTARTS_TRIED]:
         if not walkthrough.harm_of_draining(switch):
             continue
-        vacated, _, stuck = yield from forecast.suppose_vacated(calm, "trial of a restart", (switch,))
+        vacated, _, stuck, _ = yield from forecast.suppose_vacated(calm, "trial of a restart", (switch,))
         if harms := Walkthrough(vacated, granted).harm_of_draining(switch):
             message = f"{switch} must restart to change its model, and cannot be drained. {harms[0].message}"
             remedy = "Add room beside it first, in a change of its own."

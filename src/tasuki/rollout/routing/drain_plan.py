@@ -19,7 +19,7 @@ from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.plans import Plan, plans_of, unsettled
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
-from tasuki.rollout.routing import pace
+from tasuki.rollout.routing import pace, spares
 from tasuki.rollout.view.jobs import Procedure
 from tasuki.rollout.view.memory import DrainPlan
 from tasuki.rollout.view.situation import Situation
@@ -47,13 +47,15 @@ def advance(
         memory.drain_plan = DrainPlan(plan.requested)
         return
     riding = frozenset([state.generations[number].deployment for number in (yield from riders(leaving))])
+    staying = spares.staying_on(situation, leaving)
     if not situation.policy.grants_hosts_early:
-        riding = frozenset(name for name in riding if not _has_a_copy_on(plans_of(state)[name], leaving))
-    crossing = filterfalse((plan.excepted | riding).__contains__, _only_crossing(situation, leaving))
+        riding -= {name for name in riding - staying if _has_a_copy_on(plans_of(state)[name], leaving)}
+    crossing = filterfalse((plan.excepted | riding).__contains__, _only_crossing(situation, leaving, staying))
     memory.drain_plan = replace(
         plan,
         leaving=leaving,
         riding=riding,
+        staying=staying,
         claimed_s=plan.claimed_s if plan.leaving <= leaving else situation.now_s,
         to_detour=frozenset(islice(crossing, situation.policy.detours_ahead_of_a_drain)),
     )
@@ -66,10 +68,12 @@ def _is_obstructed(situation: Situation) -> bool:
     return any(plan.deployment.stuck for plan in unsettled(state))
 
 
-def _only_crossing(situation: Situation, leaving: frozenset[str]) -> Iterator[str]:
+def _only_crossing(situation: Situation, leaving: frozenset[str], staying: frozenset[str]) -> Iterator[str]:
     """Yield the deployments to detour. They wait until all moves, which take longer, are placed."""
     plans = list(map(plans_of(situation.state).__getitem__, situation.state.deployments))
-    if not any(_must_move(situation.state, plan, leaving) for plan in plans):
+    if not any(
+        _must_move(situation.state, plan, leaving) for plan in plans if plan.deployment.id not in staying
+    ):
         for plan in plans:
             crosses = plan.generations and not leaving.isdisjoint(plan.generations[-1].routing.lasting)
             if crosses and plan.coming is plan.serving and plan.deployment.id not in situation.state.resting:
@@ -96,7 +100,8 @@ def to_keep_off(situation: Situation, deployment: str, release: Release) -> froz
     """Return the switches in service that a release's next routes should do without."""
     plan = situation.memory.drain_plan
     is_bound = deployment in plan.excepted or deployment in situation.state.resting
-    return plan.leaving if plan.leaving.isdisjoint(release.switches) and not is_bound else frozenset()
+    can_keep_off = deployment in plan.staying or plan.leaving.isdisjoint(release.switches)
+    return plan.leaving if can_keep_off and not is_bound else frozenset()
 
 
 def make_an_exception(situation: Situation, deployment: str) -> None:

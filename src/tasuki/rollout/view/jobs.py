@@ -122,6 +122,7 @@ class PlaceJob:
     seed: int = 0
     loosely: bool = False
     successor: Placed | None = None
+    without_spares: bool = False
 
     def run(self, network: Network) -> Placement | Refusal:
         return place(
@@ -134,6 +135,7 @@ class PlaceJob:
             avoid=self.avoid,
             seed=self.seed,
             loosely=self.loosely,
+            without_spares=self.without_spares,
         )
 
 

@@ -62,6 +62,8 @@ class DrainPlan:
     to_detour: frozenset[str] = frozenset()
     excepted: frozenset[str] = frozenset()
     riding: frozenset[str] = frozenset()
+    staying: frozenset[str] = frozenset()
+    """The deployments that have only spares on the switches, and move those after the grant."""
 
 
 @dataclass(slots=True)

@@ -157,7 +157,7 @@ def _busy(situation: Situation) -> set[str]:
     state, fabric = situation.state, situation.fabric
     loading = set(situation.reprogramming())
     for plan in unsettled(state):
-        if plan.coming and plan.coming is not plan.serving:
+        if plan.coming:
             for segment, copy in plan.coming.copies():
                 if segment.id not in situation.loaded(copy.switch):
                     loading.add(copy.switch)
