@@ -6,7 +6,6 @@ import struct
 from tasuki.checksums import with_checksum
 from tasuki.errors import InputError
 
-USUAL_SOURCE = "10.0.0.1:49152"
 LONGEST_BYTES = 0xFFFF
 
 _MACS = bytes.fromhex("020000000002020000000001")
@@ -27,28 +26,42 @@ def from_hex(text: str) -> bytes:
     return frame
 
 
-def build(source: str, destination: str, *, tcp: bool) -> bytes:
-    """A UDP datagram or a TCP SYN over IPv4, between two addresses given as IP:PORT."""
-    (from_ip, from_port), (to_ip, to_port) = _address(source), _address(destination)
+def build(source: str | None, destination: str, *, tcp: bool) -> bytes:
+    """A UDP datagram or a TCP SYN, between two addresses given as IPV4:PORT or [IPV6]:PORT."""
+    to_ip, to_port = _address(destination)
+    from_ip, from_port = _address(source or usual_source(destination))
+    if len(from_ip) != len(to_ip):
+        raise InputError(f"{source} and {destination} must both be IPv4, or both IPv6.")
     if tcp:
         protocol, sum_at = _TCP, 16
         segment = struct.pack("!HHIIBBHHH", from_port, to_port, 0, 0, 5 << 4, _SYN, 0xFFFF, 0, 0) + _PAYLOAD
     else:
         protocol, sum_at = _UDP, 6
         segment = struct.pack("!HHHH", from_port, to_port, 8 + len(_PAYLOAD), 0) + _PAYLOAD
-    pseudo_header = from_ip + to_ip + struct.pack("!HH", protocol, len(segment))
-    header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(segment), 0, _HOP_LIMIT, protocol, 0) + from_ip + to_ip
-    return (
-        _MACS
-        + b"\x08\x00"
-        + with_checksum(header, at=10)
-        + with_checksum(segment, at=sum_at, also=pseudo_header)
-    )
+    addresses = from_ip + to_ip
+    segment = with_checksum(segment, at=sum_at, also=addresses + struct.pack("!HH", protocol, len(segment)))
+    if len(to_ip) > 4:
+        return (
+            _MACS
+            + struct.pack("!HIHBB", 0x86DD, 6 << 28, len(segment), protocol, _HOP_LIMIT)
+            + addresses
+            + segment
+        )
+    header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(segment), 0, _HOP_LIMIT, protocol, 0) + addresses
+    return _MACS + b"\x08\x00" + with_checksum(header, at=10) + segment
+
+
+def usual_source(destination: str) -> str:
+    return "[2001:db8::1]:49152" if destination.startswith("[") else "10.0.0.1:49152"
 
 
 def _address(text: str) -> tuple[bytes, int]:
     host, _, port = text.rpartition(":")
     try:
-        return ipaddress.IPv4Address(host).packed, int.from_bytes(int(port).to_bytes(2))
+        is_ipv6 = host.startswith("[") and host.endswith("]")
+        address = ipaddress.IPv6Address(host[1:-1]) if is_ipv6 else ipaddress.IPv4Address(host)
+        return address.packed, int.from_bytes(int(port).to_bytes(2))
     except (ValueError, OverflowError):
-        raise InputError(f"{text} is not an IPv4 address and a port, such as 10.0.0.2:80.") from None
+        raise InputError(
+            f"{text} is not an address and a port, such as 10.0.0.2:80 or [2001:db8::2]:80."
+        ) from None

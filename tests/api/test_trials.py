@@ -39,19 +39,19 @@ def last_row(mark: int) -> list[dict]:
 
 @contextmanager
 def sending(rig, vni: int, *frames: bytes):
-    """Send these frames in turn, a few hundred times a second."""
+    """Send these frames in turn, a few hundred times a second, but not while the yielded event is set."""
     host, port = rig.client.endpoint(RACKS[0]).vxlan.split(":")
-    ended = threading.Event()
+    ended, silent = threading.Event(), threading.Event()
 
     def send():
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
             while not ended.wait(0.005):
-                for frame in frames:
+                for frame in () if silent.is_set() else frames:
                     sender.sendto(b"\x08\0\0\0" + vni.to_bytes(3) + b"\0" + frame, (host, int(port)))
 
     (thread := threading.Thread(target=send)).start()
     try:
-        yield
+        yield silent
     finally:
         ended.set()
         thread.join()
@@ -177,8 +177,16 @@ def test_a_tenant_replays_only_its_own_packets_with_its_written_rows(rig):
 # The guard
 
 
-def guard(rig, name: str, watch_s: float = 5) -> GuardedEdit:
-    return GuardedEdit(Session(rig.client, as_json=False), name, 20, watch_s, timeout_s=120)
+def guarded_edit(rig, name: str, document: bytes, watch_s: float = 5) -> int:
+    return rig.client.apply(name, document, undo_if_drops=20, watch_s=watch_s).version
+
+
+def expect_failure(rig, name: str, version: int, words: str) -> None:
+    """Follow a guard as the command does."""
+    guarded = GuardedEdit(Session(rig.client, as_json=False), name, 5, timeout_s=120)
+    guarded.watch(version)
+    with pytest.raises(TasukiError, match=words):
+        guarded.raise_if_failed()
 
 
 def test_the_guard_undoes_an_edit_that_drops_more_and_keeps_one_that_drops_as_many(rig, tmp_path):
@@ -203,16 +211,16 @@ def test_the_guard_undoes_an_edit_that_drops_more_and_keeps_one_that_drops_as_ma
 def test_the_guard_never_undoes_a_later_edit_and_watches_no_paused_rollout(rig):
     client, vni = rig.client, rig.vni()
     rig.deploy("shared", vni, **FIREWALL)
-    with sending(rig, vni, REQUEST):
-        guarded = guard(rig, "shared")
-        rig.deploy("shared", vni, **BROKEN)
+    with sending(rig, vni, REQUEST) as silent:
+        version = guarded_edit(rig, "shared", body(vni, **BROKEN), watch_s=20)
+        silent.set()  # No verdict comes before the later edit.
+        client.wait_until_live("shared", version)
         client.pause("shared")
         client.apply("shared", body(vni, **firewall.with_web_marked(BROKEN, 10)))
-        guarded.watch(2)
-        with pytest.raises(TasukiError, match="not undone, since someone has submitted a later one"):
-            guarded.raise_if_failed()
+        silent.clear()
+        expect_failure(rig, "shared", version, "not undone, since someone has submitted a later one")
         with pytest.raises(ConflictError, match="Nothing was sent"):
-            guard(rig, "shared")
+            guarded_edit(rig, "shared", body(vni, **FIREWALL))
     assert client.deployment("shared").version == 3
 
 
@@ -220,13 +228,46 @@ def test_the_guard_blames_no_version_for_the_drops_of_the_next(rig):
     vni = rig.vni()
     rig.deploy("overtaken", vni, **FIREWALL)
     with sending(rig, vni, REQUEST):
-        guarded = guard(rig, "overtaken")
-        rig.deploy("overtaken", vni, **firewall.with_web_marked(FIREWALL, 10))
+        guarded_edit(rig, "overtaken", body(vni, **firewall.with_web_marked(FIREWALL, 10)), watch_s=60)
+        rig.client.wait_until_live("overtaken", 2)
         rig.deploy("overtaken", vni, **BROKEN)
-        guarded.watch(2)
-    with pytest.raises(TasukiError, match="A later version replaced version 2"):
-        guarded.raise_if_failed()
+        expect_failure(rig, "overtaken", 2, "A later version replaced version 2")
     assert rig.client.deployment("overtaken").version == 3
+
+
+@pytest.mark.parametrize(("most_fall", "state"), [(None, "undone"), (100, "passed")])
+def test_the_guard_undoes_an_edit_after_which_the_traffic_stops_though_nobody_waits(rig, most_fall, state):
+    token = rig.add_tenant("acme", vni := rig.vni())
+    rig.deploy("acme.app", vni, **FIREWALL)
+    with sending(rig, vni, REQUEST, REQUEST, REQUEST), Client(rig.cluster.api, token) as acme:
+        edit = body(vni, **firewall.with_web_marked(FIREWALL, 10))
+        acme.apply("app", edit, undo_if_drops=20, undo_if_traffic_falls=most_fall, watch_s=3)
+    [event] = eventually(
+        lambda: rig.client.events(
+            kinds=["guard_failed", "guard_passed"], since_s=rig.client.versions("acme.app")[1].acknowledged_s
+        )
+    )
+    assert ("fell by more than 90%" in event.message) == (state == "undone")
+    _, edited, *undos = rig.client.versions("acme.app")
+    assert (edited.guard.state, edited.is_rejected) == (state, state == "undone")
+    assert [each.author for each in undos] == ["acme"] * (state == "undone")
+
+
+def test_an_edit_that_breaks_checksums_is_found_before_any_packet_meets_it(rig, tmp_path):
+    vni, file = rig.vni(), tmp_path / "summed.json"
+    rig.deploy("summed", vni, **FIREWALL)
+    file.write_bytes(body(vni, **FIREWALL | {"program": FIREWALL["program"] | {"checksums": []}}))
+    with sending(rig, vni, REQUEST):
+        planned = tasuki(rig, "plan", file, "--replay", "--sample", 0.5)
+        refused = tasuki(rig, "apply", file, "--undo-if-drops", 5)
+    assert "would leave with a wrong checksum" in planned.stdout
+    assert (refused.exit_code, "broken_checksums" in refused.stdout) == (3, True)
+    assert rig.client.deployment("summed").version == 1
+
+
+@pytest.mark.parametrize("query", ["undo_if_drops=100", "undo_if_drops=nan", "undo_if_drops=5&watch_s=0"])
+def test_a_guard_that_makes_no_sense_is_bad_input(rig, query):
+    assert rig.http().put(f"/v1/deployments/odd?{query}", content=body(rig.vni())).status_code == 422
 
 
 def test_a_replay_outlasts_a_drain_and_the_guard_a_change_of_leader(tmp_path):
@@ -234,18 +275,18 @@ def test_a_replay_outlasts_a_drain_and_the_guard_a_change_of_leader(tmp_path):
         client, vni = rig.client, rig.vni()
         rig.deploy("app", vni, **FIREWALL)
         hops = client.trace("app", api.TraceRequest(port=1, frame=REQUEST.hex())).hops
-        with sending(rig, vni, REQUEST):
+        with sending(rig, vni, REQUEST) as silent:
             planning = pool.submit(client.plan, "app", body(vni, **BROKEN), replay_s=2)
             client.drain(
                 "host", api.MaintenanceRequest(switches=[hop.node for hop in hops if hop.segment == 0])
             )
-            guarded, replay = guard(rig, "app"), planning.result().replay
+            version, replay = guarded_edit(rig, "app", body(vni, **BROKEN)), planning.result().replay
+            silent.set()  # This leader is to reach no verdict.
             assert replay.packets == replay.changed > 0
 
-            rig.deploy("app", vni, **BROKEN)
+            client.wait_until_live("app", version)
             rig.cluster.signal(signal.SIGKILL, client.cluster().leader)
-            guarded.watch(2)
-        with pytest.raises(TasukiError, match="Version 3 undoes the edit, and is live"):
-            guarded.raise_if_failed()
+            silent.clear()
+            expect_failure(rig, "app", version, "rose by more.*Version 3 undoes the edit, and is live")
         with pytest.raises(api.RefusedError, match="It parts from version 3"):
             client.apply("app", body(vni, **BROKEN, tests=[firewall.REQUEST | {"out_port": 2}]))

@@ -75,10 +75,10 @@ def test_back_and_forward_show_the_trace_that_the_address_names(page, visit, rig
     page.get_by_role("link", name="step1").click()
     to.fill("nowhere")
     page.get_by_role("button", name="Trace").click()
-    expect(verdict).to_contain_text("is not an IPv4 address")
+    expect(verdict).to_contain_text("is not an address and a port")
     for go, destination, words in (
         (page.go_back, "10.0.0.2:80", "sends it out of port 2"),
-        (page.go_forward, "nowhere", "is not an IPv4 address"),
+        (page.go_forward, "nowhere", "is not an address and a port"),
     ):
         go()
         expect(verdict).to_contain_text(words)

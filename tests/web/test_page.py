@@ -320,4 +320,4 @@ def test_a_tenant_sees_its_entries_and_traces_a_packet(page, visit, rig):
     expect(page.get_by_role("status").last).to_contain_text("Version 1 sends it out of port 2")
     page.get_by_label("To", exact=True).fill("nowhere")
     page.get_by_role("button", name="Trace").click()
-    expect(page.get_by_text("is not an IPv4 address")).to_be_visible()
+    expect(page.get_by_text("is not an address and a port")).to_be_visible()

@@ -5,7 +5,7 @@ from typing import Any, Literal
 from pydantic import Field, computed_field
 
 from tasuki.api.base import Document, Input, Reason
-from tasuki.api.trials import GrownValue, Replay
+from tasuki.api.trials import GrownValue, Guard, Replay
 
 
 class Port(Input):
@@ -204,6 +204,7 @@ class Version(Document):
     """Whether a controller's Write made it. An edit that overtakes such a version keeps its change."""
     is_rejected: bool = False
     """Whether a guard has undone it."""
+    guard: Guard | None = None
     is_cosmetic: bool = False
     """Whether it changed only what no switch gets, such as comments. It pushes no other version out."""
     phases_s: dict[str, float]

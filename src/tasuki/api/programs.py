@@ -149,15 +149,16 @@ class Register(Document):
 
 
 class TraceRequest(Input):
-    """A packet that enters at a port: a whole `frame`, or else UDP or a TCP SYN to an IPv4 `destination`."""
+    """A packet that enters at a port: a whole `frame`, or else UDP or a TCP SYN to a `destination`."""
 
     port: int = Field(ge=0, le=510)
     frame: str | None = Field(
         default=None, pattern=HEX_PATTERN, min_length=28, max_length=2 * frames.LONGEST_BYTES
     )
     """An Ethernet frame, in hex."""
-    source: str = frames.USUAL_SOURCE
+    source: str | None = None
     destination: str | None = None
+    """As IPV4:PORT or [IPV6]:PORT."""
     tcp: bool = False
 
     def frame_bytes(self) -> bytes:

@@ -1,5 +1,7 @@
 """Trying an edit: what it would do to real packets, and what it does to them just after its flip."""
 
+from typing import Literal
+
 from pydantic import Field
 
 from tasuki.api.base import Document
@@ -9,6 +11,7 @@ MOST_REPLAYED_PACKETS = 10_000
 OWN_DROPS = ("program", "no_such_port", "too_many_passes")
 """The reasons for a drop that are the program's own doing."""
 USUAL_SAMPLING_S, LONGEST_SAMPLING_S = 2.0, 30.0
+USUAL_WATCH_S, USUAL_FALL_PERCENT = 5.0, 90.0
 
 
 class GrownValue(CarriedValue):
@@ -57,6 +60,8 @@ class Replay(Document):
     """The commonest first. They add up to less than `changed` if packets change in very many ways."""
     too_big: int = 0
     """How many packets exceed the new version's tenant MTU, whether or not they count as `changed`."""
+    broken_checksums: int = 0
+    """How many packets entered with valid checksums, and would lose them in the new version alone."""
 
 
 class Verdicts(Document):
@@ -73,3 +78,29 @@ class Verdicts(Document):
     """The packets that entered, and the copies made of them."""
     dropped: int
     """By the program's own doing: as `program`, `no_such_port` or `too_many_passes`."""
+    delivered: int = 0
+
+
+GuardState = Literal["watching", "passed", "undoing", "undone", "not_undone", "overtaken", "blind"]
+
+
+class GuardTally(Document):
+    """What one version did while it was watched."""
+
+    watched_s: float
+    packets: int
+    dropped: int
+    delivered: int
+
+
+class Guard(Document):
+    """The watch over a version. It is `blind` if the nodes did not answer for a minute."""
+
+    state: GuardState
+    before: GuardTally
+    after: GuardTally
+    findings: str
+    """What it saw, in words."""
+    outcome: str
+    """Unless it has passed, what was wrong and what was done."""
+    undone_by_version: int | None

@@ -27,6 +27,7 @@ _LONG_TIMEOUT_S = 3600.0
 PATIENCE_S = 15.0
 """For how long to try again: longer than it takes to elect a new leader."""
 POLL_S = 0.05
+_GUARD_POLL_S = 0.25
 
 Answer = TypeVar("Answer")
 
@@ -89,13 +90,23 @@ class Client:
         idempotency_key: str | None = None,
         message: str | None = None,
         on_progress: Callable[[int, int], object] | None = None,
+        undo_if_drops: float | None = None,
+        undo_if_traffic_falls: float | None = None,
+        watch_s: float | None = None,
     ) -> api.Acknowledgement:
         """`body` is an `api.DeploymentRequest` as JSON, such as `read_deployment` gives.
 
         Of a large deployment, only the rows that the latest version lacks are sent, unless it has an
         `idempotency_key`. `on_progress` is called with the bytes sent so far, and the total.
+        With `undo_if_drops` the cluster guards the version: see `wait_for_guard`.
         """
-        key, query = idempotency_key or uuid.uuid4().hex, {"base_version": base_version, "message": message}
+        key = idempotency_key or uuid.uuid4().hex
+        query: dict[str, str | float | None] = {"base_version": base_version, "message": message}
+        query |= {
+            "undo_if_drops": undo_if_drops,
+            "undo_if_traffic_falls": undo_if_traffic_falls,
+            "watch_s": watch_s,
+        }
         whole = Request("PUT", _path("deployments", name), SOLVE_TIMEOUT_S, body, query, key)
         whole = replace(whole, on_progress=on_progress)
         if idempotency_key:  # A repeat must be the same request, whichever version is the latest by then.
@@ -232,6 +243,19 @@ class Client:
                 )
             on_progress(deployment)
         return deployment
+
+    def wait_for_guard(self, name: str, version: int, *, timeout_s: float = 3900.0) -> api.Guard | None:
+        """Wait until a version's guard, if it has one, has judged it, and has undone it if need be."""
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            guard = next((each.guard for each in self.versions(name) if each.number == version), None)
+            if guard is None or guard.state not in ("watching", "undoing"):
+                return guard
+            if time.monotonic() > deadline_s:
+                raise UnavailableError(
+                    f"The guard of version {version} of {name} is still {guard.state}. It goes on."
+                )
+            time.sleep(_GUARD_POLL_S)
 
     def deployment(self, name: str) -> api.Deployment:
         """Return a deployment's status. Its counts may be stale, in which case `stale_counts_s` is set."""

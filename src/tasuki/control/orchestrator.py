@@ -20,6 +20,7 @@ from tasuki.control.hangs import die_if_hung
 from tasuki.control.health import Health, record_silent_machines
 from tasuki.control.http import serve
 from tasuki.control.http.context import ServerContext
+from tasuki.control.http.guarding import carry_out_guards
 from tasuki.control.leading.deleting import empty_the_trash
 from tasuki.control.leading.forgetting import forget_counts
 from tasuki.control.leading.leader import FabricChangedError, Leader
@@ -213,6 +214,7 @@ async def _lead(server: ServerContext, term: Term, solvers: _Solvers, absent: Co
         tasks.create_task(record_silent_machines(leader, server.settings, server.machines_heard_s))
         tasks.create_task(forget_counts(leader))
         tasks.create_task(empty_the_trash(leader))
+        tasks.create_task(carry_out_guards(server, leader))
         tasks.create_task(expire_unheard_packet_ins(leader))
         await term.lost()
         raise DeposedError("Another orchestrator leads.")

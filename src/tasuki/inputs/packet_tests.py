@@ -109,7 +109,7 @@ def _frame_of(test: _Test) -> bytes:
     if test.frame and (test.src, test.dst, test.tcp) == (None, None, None):
         return _from_hex(test.frame, "in")
     if test.frame is None and test.dst is not None:
-        return frames.build(test.src or frames.USUAL_SOURCE, test.dst, tcp=bool(test.tcp))
+        return frames.build(test.src, test.dst, tcp=bool(test.tcp))
     raise InputError("give the packet either as `in`, in hex, or by `dst`, with optional `src` and `tcp`")
 
 

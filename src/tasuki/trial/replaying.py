@@ -13,6 +13,7 @@ from itertools import islice, zip_longest
 from typing import Any, NamedTuple, Protocol
 
 from tasuki import api, p4
+from tasuki.checksums import has_wrong_checksum
 from tasuki.trial.parting import Comparison, Parting
 from tasuki.trial.unsplit import MOST_COPIES, Passes, Unsplit, changed_fields, few, fields_in
 
@@ -65,7 +66,7 @@ class Side:
 
 
 def replay(sample: Sample, old: Side, new: Side, live_version: int) -> api.Replay:
-    kinds = _changed_by_kind(sample, old, new)
+    kinds, broken_checksums = _changed_by_kind(sample, old, new)
     traced = dict(_trace(sample, old, new, _choose(sample, kinds, old, new)))
     counts: Counter[Parting | None] = Counter()
     estimated, examples = set[Parting | None](), dict[Parting | None, api.ReplayedPacket]()
@@ -92,19 +93,27 @@ def replay(sample: Sample, old: Side, new: Side, live_version: int) -> api.Repla
         duration_s=round(sample.duration_s, 2),
         packets=len(sample.packets),
         changed=sum(map(len, kinds)),
+        broken_checksums=broken_checksums,
         causes=tuple(causes[:MOST_CAUSES]),
     )
 
 
-def _changed_by_kind(sample: Sample, old: Side, new: Side) -> list[list[int]]:
-    """List the indexes of the packets that change in each way, the commonest way first."""
+def _changed_by_kind(sample: Sample, old: Side, new: Side) -> tuple[list[list[int]], int]:
+    """List the indexes of the packets that change in each way, the commonest way first.
+
+    Also count those that only the new version gives a wrong checksum.
+    """
     kinds: dict[Hashable, list[int]] = defaultdict(list)
-    old_run, new_run = _Run(old, sample), _Run(new, sample)
+    old_run, new_run, broken = _Run(old, sample), _Run(new, sample), 0
     for index, packet in enumerate(sample.packets):
         before, after = old_run.send(index), new_run.send(index)
         if before != after:
             kinds[packet.port, _kind_of_change(before, after)].append(index)
-    return sorted(kinds.values(), key=len, reverse=True)
+            was_wrong, is_wrong = (
+                any(has_wrong_checksum(f) for _, f in each) for each in ([packet, *before], after)
+            )
+            broken += is_wrong and not was_wrong
+    return sorted(kinds.values(), key=len, reverse=True), broken
 
 
 def _kind_of_change(before: _Ending, after: _Ending) -> Hashable:

@@ -58,6 +58,9 @@ def replay(shown: api.Replay) -> Lines:
         yield from headers(cause.example.headers, 6)
     if rest := shown.changed - sum(cause.packets for cause in shown.causes):
         yield indented(plain(f"{_share(rest, shown.packets)} change in rarer ways."))
+    if shown.broken_checksums:
+        broken = counted(shown.broken_checksums, "packet")
+        yield plain(f"{broken} would leave with a wrong checksum, which hosts discard.", "bold red")
     if shown.too_big:
         yield plain(f"{counted(shown.too_big, 'packet')} would exceed the new tenant MTU.", "bold yellow")
 

@@ -24,6 +24,7 @@ from tasuki.errors import ConflictError, TasukiError
 
 if TYPE_CHECKING:
     from collections.abc import Callable, Sequence
+    from typing import Any
 
     from tasuki import api
     from tasuki.cli.remote.session import Session
@@ -154,6 +155,16 @@ def apply(
             help="Wait, and undo it if the share of packets that its program drops rises by more points.",
         ),
     ] = None,
+    undo_if_traffic_falls: Annotated[
+        float | None,
+        typer.Option(
+            min=1,
+            max=100,
+            metavar="PERCENT",
+            show_default="90",
+            help="With --undo-if-drops, also undo it if its deliveries fall by more. 100 is never.",
+        ),
+    ] = None,
     watch_s: Annotated[
         float | None,
         typer.Option(
@@ -188,8 +199,8 @@ def apply(
 
     if len(files) > 1 and (name or base_version is not None):
         raise typer.BadParameter("--name and --base-version are for one file")
-    if watch_s is not None and undo_if_drops is None:
-        raise typer.BadParameter("--watch needs --undo-if-drops")
+    if (watch_s or undo_if_traffic_falls) and undo_if_drops is None:
+        raise typer.BadParameter("--watch and --undo-if-traffic-falls need --undo-if-drops")
     with session.progress("Reading"):
         given = preprocessing(defines, include_dirs)
         read = partial(
@@ -212,7 +223,10 @@ def apply(
         send = partial(_upload, session, each, body, base_version, message)
         if undo_if_drops is None:
             return submit(session, each, send, wait_s=wait_s)
-        guarded = GuardedEdit(session, each, undo_if_drops, watch_s or _USUAL_WATCH_S, timeout_s)
+        guarded = GuardedEdit(session, each, watch_s or _USUAL_WATCH_S, timeout_s)
+        send = partial(
+            send, undo_if_drops=undo_if_drops, undo_if_traffic_falls=undo_if_traffic_falls, watch_s=watch_s
+        )
         is_accepted = submit(session, each, send, wait_s=wait_s, afterwards=guarded.watch)
         guarded.raise_if_failed()
         return is_accepted
@@ -264,11 +278,11 @@ def _test_unchanged(
 
 
 def _upload(
-    session: "Session", name: str, body: bytes, base_version: int | None, message: str | None
+    session: "Session", name: str, body: bytes, base_version: int | None, message: str | None, **guard: "Any"
 ) -> "api.Acknowledgement":
     with session.progress_bar("Uploading") as report:
         return session.client.apply(
-            name, body, base_version=base_version, message=message, on_progress=report
+            name, body, base_version=base_version, message=message, on_progress=report, **guard
         )
 
 

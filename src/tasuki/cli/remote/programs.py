@@ -137,9 +137,10 @@ def trace(
     session: "Session",
     subject: NameOrFile,
     port: Annotated[int, typer.Option(min=0, max=510, help="Where the packet enters.")],
-    source: Annotated[str, typer.Option("--src", metavar="IP:PORT", help="Its source.")] = "10.0.0.1:49152",
+    source: Annotated[str | None, typer.Option("--src", metavar="IP:PORT", help="Its source.")] = None,
     destination: Annotated[
-        str | None, typer.Option("--dst", metavar="IP:PORT", help="Its destination.")
+        str | None,
+        typer.Option("--dst", metavar="IP:PORT", help="Its destination. An IPv6 address goes in brackets."),
     ] = None,
     tcp: Annotated[bool, typer.Option("--tcp", help="A TCP SYN, instead of UDP.")] = False,
     frame: Annotated[str | None, typer.Option(metavar="HEX", help="Or a whole Ethernet frame.")] = None,
@@ -183,7 +184,8 @@ def trace(
     if as_test:
         from tasuki.client.testing import as_yaml, expecting
 
-        sent = {"src": source, "dst": destination, "tcp": tcp} if destination else {"in": packet.hex()}
+        ends = {"src": source or frames.usual_source(destination or ""), "dst": destination, "tcp": tcp}
+        sent = ends if destination else {"in": packet.hex()}
         test = {"port": port, **sent, **expecting(found)}
         if session.as_json:
             session.say(test, "")

@@ -155,7 +155,7 @@ def undo(
     latest = session.client.deployment(name).version
     number = session.client.version_before(name, latest) if to is None else to
     if any(each.is_rejected for each in session.client.versions(name) if each.number == number):
-        why = f"A guard undid version {number} of {name}, because it dropped more packets."
+        why = f"A guard undid version {number} of {name}, because it harmed its traffic."
         if to is None:
             raise ConflictError(f"{why} Nothing was sent. Name the version to go back to with --to.")
         typer.echo(f"warning: {why}", err=True)

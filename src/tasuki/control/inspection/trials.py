@@ -64,17 +64,31 @@ async def replay(
 ) -> tuple[api.Replay, trial.Sample]:
     """Run the serving version and a document on the next packets that enter."""
     live = await snapshot_of(leader, deployment)
+    sample = await take_sample(leader, deployment, sampling, tenant)
+    return await replay_sample(leader, live, sample, tenant, document), sample
+
+
+async def take_sample(
+    leader: Leader, deployment: Deployment, sampling: Sampling, tenant: str | None
+) -> trial.Sample:
+    """Return the next packets that enter. A replay dates them."""
     async with sampling_turn(deployment):
         began_s = time.monotonic()
         packets = await _sample(
             leader, deployment, tenant, sampling.most_packets, began_s + sampling.longest_s
         )
-    sample = trial.Sample(packets, live.now_us, time.monotonic() - began_s)
+    return trial.Sample(packets, 0, time.monotonic() - began_s)
+
+
+async def replay_sample(
+    leader: Leader, live: Snapshot, sample: trial.Sample, tenant: str | None, document: Document
+) -> api.Replay:
+    sample = replace(sample, began_us=live.now_us)
     replaying = partial(
         candidates.replay, await _candidate(leader, document), live, sample, leader.target_compiler
     )
     encoded = await leader.workers.run(partial(answers.encoded, replaying), tenant)
-    return api.Replay.model_validate_json(encoded), sample
+    return api.Replay.model_validate_json(encoded)
 
 
 async def _sample(
@@ -179,4 +193,5 @@ async def read_verdicts(leader: Leader, deployment: Deployment) -> api.Verdicts:
         nodes=tuple(in_reach),
         packets=sum(each.get(kind, 0) for each in counts.values() for kind in ("entered", "replicated")),
         dropped=sum(each.get(reason, 0) for each in counts.values() for reason in api.OWN_DROPS),
+        delivered=sum(each.get("delivered", 0) for each in counts.values()),
     )

@@ -234,6 +234,7 @@ def _version(version: Version) -> api.Version:
         has_served=version.flipped_s is not None or version.live_s is not None,
         is_a_write=version.amends,
         is_rejected=version.is_rejected,
+        guard=api.Guard.model_validate(version.guard) if version.guard else None,
         is_cosmetic=version.is_cosmetic,
         phases_s=phases_of(version),
         others_detoured=len(version.detoured),

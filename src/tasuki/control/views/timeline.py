@@ -20,6 +20,7 @@ _ERRORS = (
     "conversion_failed",
     "counts_lost",
     "failed",
+    "guard_failed",
     "machine_silent",
     "packets_lost",
     "register_writes_lost",
@@ -31,7 +32,7 @@ _WARNINGS = ("given_up", "live_where_reachable", "outdated", "recovered", "resta
 
 _OTHER_KINDS = (
     *("acknowledged", "flipped", "live", "paused", "resumed", "rearranged", "deleted", WRITE_EVENT),
-    *("history_changed", "brought_back", "purged"),
+    *("history_changed", "brought_back", "purged", "guard_passed"),
     *("maintenance_requested", "maintenance_ended", "move_requested", "move_cancelled", "moved"),
     *("fabric_requested", "fabric_changed", "upgrade_requested", "upgraded", "restarting", "machine_removed"),
     *("stopped", "started", "rotated", "tenant_changed", "tenant_removed", "token_added", "token_removed"),

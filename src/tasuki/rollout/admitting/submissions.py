@@ -9,6 +9,7 @@ from tasuki.place import (
 )
 from tasuki.rollout.admitting.making_room import PlannedMove
 from tasuki.rollout.model.deployment_records import Build, Deployment, EntriesChange, Release
+from tasuki.rollout.model.guards import Guard
 from tasuki.rollout.model.heritage import Heritage
 from tasuki.rollout.model.records import TokenRole
 from tasuki.rollout.model.state import State, Tenant, version_key
@@ -54,6 +55,7 @@ class Submission:
     restores: int | None = None
     rejects: bool = False
     """Whether it is a guard's undo, which marks the version before it as bad."""
+    guard: Guard | None = None
     arrived_s: float | None = None
     message: str = ""
     sent: str = ""
@@ -96,6 +98,7 @@ class Submission:
             idempotency_key=self.idempotency_key,
             restores=self.restores,
             rejects=self.rejects,
+            guard=self.guard,
             arrived_s=self.arrived_s,
             message=self.message,
             sent=self.sent,

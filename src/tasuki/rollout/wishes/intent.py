@@ -17,6 +17,7 @@ from tasuki.rollout.model.deployment_records import (
     Version,
 )
 from tasuki.rollout.model.generation_records import Stage
+from tasuki.rollout.model.guards import Guard
 from tasuki.rollout.model.heritage import Heritage, HeritageChangedError, require_heritage, settle_kept_rows
 from tasuki.rollout.model.history import forget_versions, pass_over
 from tasuki.rollout.model.indexed import cached_while_alive, inverted
@@ -67,6 +68,7 @@ class Edit:
     clears_arrays: bool = False
     heritage: Heritage | None = None
     rejects: bool = False
+    guard: Guard | None = None
 
     @property
     def request(self) -> str:
@@ -314,6 +316,7 @@ def _remember(situation: Situation, edit: Edit, build: Build, *, follows: int, i
         disputed=edit.entries.disputed,
         notes_arguments=True,
         is_cosmetic=is_cosmetic,
+        guard=edit.guard,
     )
     if edit.rejects:
         undone = version_key(edit.deployment, follows)

@@ -24,13 +24,15 @@ from tasuki.control.http.access import (
     sent_deployment,
 )
 from tasuki.control.http.openapi import DEPLOYMENT_BODY, PLANS_BODY
+from tasuki.control.inspection import watching
 from tasuki.control.leading.documents import Document
 from tasuki.control.leading.submitting import Submitted, dry_run, submit
 from tasuki.digests import digest, digest_of_file
-from tasuki.errors import InputError, NotFoundError
+from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.fabric import Refusal, check_endpoints
 from tasuki.rollout import Proposal, Submission, reconciler, version_key
 from tasuki.rollout.model.deployment_records import EntriesChange, Receipt
+from tasuki.rollout.model.guards import Guard
 from tasuki.rollout.wishes import intent
 
 router = APIRouter(prefix="/v1/deployments", tags=["deployments"], route_class=DeploymentRoute)
@@ -68,11 +70,21 @@ async def put_deployment(
     base_version: BaseVersion = None,
     message: Annotated[str, Query(max_length=LONGEST_MESSAGE, description="Why, for the history.")] = "",
     rows_of: RowsOf = None,
+    undo_if_drops: Annotated[
+        float | None, Query(ge=0, lt=100, description="Guard it: by how many points its drops may rise.")
+    ] = None,
+    undo_if_traffic_falls: Annotated[
+        float, Query(gt=0, le=100, description="If guarded, by what percentage its deliveries may fall.")
+    ] = api.USUAL_FALL_PERCENT,
+    watch_s: Annotated[
+        float, Query(ge=0.5, le=3600, description="If guarded, for how long.")
+    ] = api.USUAL_WATCH_S,
 ) -> api.Acknowledgement:
     """Split and place a new version. A success is the acknowledgement: the version is durable."""
     body = await sent_deployment(request)
+    guard = None if undo_if_drops is None else Guard(undo_if_drops, undo_if_traffic_falls, watch_s)
     acknowledgement = _answer_to_a_copy(context, name, idempotency_key) or await submit_version(
-        context, name, body, idempotency_key, base_version, message=message, rows_of=rows_of
+        context, name, body, idempotency_key, base_version, message=message, rows_of=rows_of, guard=guard
     )
     response.status_code = 201 if acknowledgement.version == 1 else 200
     return acknowledgement
@@ -329,6 +341,29 @@ async def _digest_for_receipt(
     )
 
 
+async def _guarded(
+    context: RequestContext, wanted: Submission, document: Document, guard: Guard
+) -> tuple[Submission, Document]:
+    """Measure the version that serves, and add the check of checksums. A first version gets no guard."""
+    leader, tenant = context.leader, context.tenant
+    if (known := wanted.own_deployment(leader.state)) is None:
+        return wanted, document
+    if known.paused:
+        raise ConflictError(
+            f"The rollout of {known.name} is paused, so a new version could not be watched. Nothing was sent."
+        )
+    before, sample = await watching.measure_before(leader, known, context.packet_counts()[known.id], tenant)
+
+    async def try_out(with_entries: Document) -> object:
+        refusal = await document.trial(with_entries) if document.trial else None
+        return refusal or await watching.refusal_for_checksums(
+            leader, known, guard, sample, tenant, with_entries
+        )
+
+    wanted = replace(wanted, guard=replace(guard, before=before), arrived_s=leader.situation().now_s)
+    return wanted, replace(document, trial=try_out)
+
+
 async def submit_version(
     context: RequestContext,
     name: str,
@@ -347,6 +382,7 @@ async def submit_version(
     amends: bool = False,
     rows_of: int | None = None,
     was_stored: bool = False,
+    guard: Guard | None = None,
 ) -> api.Acknowledgement:
     """Return once the version is durable. A refusal is raised.
 
@@ -357,6 +393,8 @@ async def submit_version(
         wanted, document = await _read(
             context, name, body, is_sent=of is None and not was_stored, rows_of=rows_of
         )
+        if guard:
+            wanted, document = await _guarded(context, wanted, document, guard)
     caller = context.caller
     wanted = replace(
         wanted,
@@ -373,11 +411,11 @@ async def submit_version(
         amends=amends,
         accepts_loss=wanted.accepts_loss or amends,
     )
-    context.server.undecided_since_s.append(context.arrived_s)
+    context.server.undecided_since_s.append(since_s := wanted.arrived_s or context.arrived_s)
     try:
         outcome = (await submit(context.leader, wanted, document, of=of)).outcome
     finally:
-        context.server.undecided_since_s.remove(context.arrived_s)
+        context.server.undecided_since_s.remove(since_s)
     if isinstance(outcome, Refusal):
         reasons = views.reasons(outcome.reasons)
         refusal = api.Refusal(at_s=time.time(), deployment=wanted.name, author=caller.name, reasons=reasons)

@@ -31,6 +31,7 @@ const EVENT_TONES = new Map(
     restarted: "warn",
     stranded: "bad",
     rejected: "bad",
+    guard_failed: "bad",
     packets_lost: "bad",
     register_writes_lost: "bad",
     counts_lost: "bad",
