@@ -33,11 +33,11 @@ from tasuki.shards import (
 )
 from tasuki.side_by_side import Mapper, one_by_one
 from tasuki.split import search
-from tasuki.split.carry import Abstraction, Part, Witness, abstract, parts_of, witness_of
-from tasuki.split.dataflow import lower
+from tasuki.split.analysis import analyse, leave_analysis, verified
+from tasuki.split.carry import Abstraction, Part, Witness, parts_of, witness_of
 from tasuki.split.emit import outlines_of
 from tasuki.split.forking import Isolation, cannot_fork, forked
-from tasuki.split.naming import names_of_array_users, with_names
+from tasuki.split.naming import names_of_array_users, stable_names, with_names
 from tasuki.split.packaging import Writer, plain_split, segment_of
 from tasuki.split.parsing import PREFIX
 from tasuki.split.plain import PlainSplitter
@@ -50,7 +50,7 @@ from tasuki.split.report import (
 )
 from tasuki.split.result import ALL_PASSES, Limits, Pass, Segment, Solver, Split
 from tasuki.split.shard_refusals import of_the_source, refuse_by_size
-from tasuki.split.verifier import verify, verify_segment, without_unused_arrays
+from tasuki.split.verifier import verify_segment, without_unused_arrays
 
 _SHARE_NEAR_PREVIOUS = 0.25
 _WRITING_FACTOR = 1.5
@@ -109,7 +109,7 @@ def split(
     passes: Collection[Pass] = ALL_PASSES,
     try_segment: Callable[[Segment, p4.Program], object] = lambda *_: None,
     sharding: Sharding | None = None,
-    renames_array_users: bool = False,
+    renames_statements: bool = False,
     on_draft: Callable[[Split], object] | None = None,
     mapper: Mapper = one_by_one,
     on_tried: Callable[[Segment, Any], object] = lambda *_: None,
@@ -120,8 +120,8 @@ def split(
     `try_segment` is given each new segment, also as loaded, and raises `UnsupportedError` to turn it down.
     What no switch can hold is first cut into shards: as `sharding` says, or else as `sharding_for` does. A
     table that is to be steered has its shards in a row if no split is found for that. A split that will be
-    edited `renames_array_users`, so that p4c's line numbers change no segment. An offline plan does not, so
-    that its reader finds each use of an array under the source's name. `on_draft` is given the likely result
+    edited `renames_statements`, so that p4c's line numbers change no segment. An offline plan does not, so
+    that its reader finds each table under the source's name. `on_draft` is given the likely result
     as soon as there is one, untried. It changes no result. The `mapper` writes and tries segments, perhaps
     in other processes. So what `try_segment` returns is given to `on_tried`, in this one.
     """
@@ -132,7 +132,7 @@ def split(
         sharding = sharding_for(program, limits, None if improve else previous)
     if sharding and (refusal := refuse_by_size(program, sharding, limits)):
         return refusal
-    names = names_of_array_users(program) if renames_array_users and not sharding.arrays else {}
+    names = None if not renames_statements else {} if sharding.arrays else names_of_array_users(program)
     growth_bytes = p4.least_growth_bytes(program), p4.greatest_growth_bytes(program)
     completed = partial(
         replace,
@@ -174,6 +174,15 @@ def split(
             else found
         )
     return replace(completed(found), sharding=sharding)
+
+
+def analyse_ahead(program: p4.Program, previous: Split, clock: Callable[[], float]) -> None:
+    """Leave in the memo what an edit's `split` will probably begin with. That changes no result."""
+    memo = _memo_of(previous)
+    if memo.start and not (previous.sharding or _reserved_names(program) or verified(program)):
+        passes = ALL_PASSES if memo.parks else ALL_PASSES - {"park"}
+        with collector_paused():
+            leave_analysis(with_names(program, names_of_array_users(program)), passes, clock)
 
 
 def sharding_for(
@@ -270,7 +279,7 @@ class _Judge:
 
 def _split(
     program: p4.Program,
-    new_names: dict[str, str],
+    new_names: dict[str, str] | None,
     steered: Sequence[str],
     judge: _Judge,
     time_limit_s: float,
@@ -282,12 +291,12 @@ def _split(
     passes: Collection[Pass],
 ) -> Split | Refusal:
     deadline_s, limits = clock() + time_limit_s, judge.limits
-    if refusal := _reserved_names(program) or verify(program):
+    if refusal := _reserved_names(program) or verified(program):
         return refusal
     needs_the_search = bool(limits.carving or steered)
-    if not needs_the_search and (whole := _unsplit(program, limits, previous)):
+    if not needs_the_search and (whole := _unsplit(program, new_names, limits, previous)):
         return judge.loaded(whole, replays_the_parser=False)
-    program = with_names(program, new_names)
+    program = with_names(program, new_names or {})
     with collector_paused():
         if solver == "plain":
             return judge.decide(_propose_plainly(program, limits))
@@ -417,7 +426,8 @@ class _Compiler:
         mapper: Mapper,
     ) -> None:
         at_first_s = left_s()
-        self._abstraction = abstraction = abstract(lower(program), passes)
+        abstraction, ahead_s = analyse(program, passes)
+        self._abstraction = abstraction
         self._isolation, laid_out = isolation, cache(partial(parts_of, abstraction, layouts={}))
         self._parts: Callable[[_Segments], list[Part]] = lambda segments: laid_out(
             isolation.with_directories_last(segments, abstraction.problem)
@@ -430,10 +440,11 @@ class _Compiler:
         )
         self._witnesses: list[Witness] = []
         self._mapper = mapper
-        self._left_s, self.improves, self.was_misled = left_s, improves, False
+        self._left_s: Callable[[], float] = lambda: left_s() - ahead_s
+        self.improves, self.was_misled = improves, False
         is_small = len(program.tables()) <= _MOST_TABLES_SEARCHED_TWICE
         self.is_worth_two_searches = is_small and bool(abstraction.flow.departure.valid)
-        self.analysis_s = at_first_s - left_s()
+        self.analysis_s = at_first_s - self._left_s()
 
     def search_s(self) -> float:
         return self._left_s() - _WRITING_FACTOR * self.analysis_s
@@ -550,12 +561,16 @@ def _reserved_names(program: p4.Program) -> Refusal | None:
     return Refusal((Reason("unsupported", message, subjects=reserved, remedy="Rename them."),))
 
 
-def _unsplit(program: p4.Program, limits: Limits, previous: Split | None) -> Split | None:
+def _unsplit(
+    program: p4.Program, new_names: dict[str, str] | None, limits: Limits, previous: Split | None
+) -> Split | None:
     """A program that fits one switch runs as it was written. A tight fit is worth one thorough look."""
     if _overflows(program, limits.model):
         return None
     if not limits.holds(needs_of(program), thorough=previous is None or len(previous.segments) <= 1):
         return None
+    if new_names is not None:
+        program = with_names(program, stable_names(program) | new_names)
     return Split((segment_of(without_unused_arrays(program)),), 0)
 
 
