@@ -42,7 +42,10 @@ async def measure_before(
 
     watching = asyncio.create_task(watch_the_latest())
     try:
-        sample, tally = await take_sample(leader, deployment, _SAMPLING, tenant), await watching
+        sample = trial.Sample((), 0, 0.0)
+        if not leader.state.target(deployment).chain.service.stock:  # Stock switches give no samples.
+            sample = await take_sample(leader, deployment, _SAMPLING, tenant)
+        tally = await watching
     finally:
         watching.cancel()
     if not tally.packets:
