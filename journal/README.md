@@ -111,7 +111,7 @@ One that is *superseded in part* says at its top by what.
 ### Failures
 
 - [Parking packets at a dead end](decisions/parking-at-a-dead-end.md), *superseded in part*
-- [A lease at the ingress](decisions/a-lease-at-the-ingress.md), *in the simulator only, as a patch*
+- [A lease at the ingress](decisions/a-lease-at-the-ingress.md)
 - [Taking back a switch that was only paused](decisions/taking-back-a-paused-switch.md), *superseded in part*
 - [An endpoint that comes back](decisions/a-returning-endpoint.md)
 - [Counting a crash's losses within 5 s](decisions/repairing-in-time.md)

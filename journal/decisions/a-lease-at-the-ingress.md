@@ -1,8 +1,5 @@
 # A lease at the ingress
 
-> **It works in the simulator, and no real node has it.** The code is [a patch](a-lease-at-the-ingress.patch) to `NodeMachine`, which applies to `8b6fc97f`.
-> [The plan](#the-native-side) says what the datapath still needs.
-
 ## The problem
 
 A failure may cost the packets of one second. But a rack sends into a broken path until bad news reaches it, and `Refuse`, `Doubt` and `DeadEnd` travel hop by hop, each behind its own timer.
@@ -25,7 +22,7 @@ The idea is to turn that round, so that silence stops the rack. A design review 
 | At steered shards it divides into parts, and the rack needs all. It follows every further pass. | Nobody knows which way a packet will take. |
 | An entry that could only buffer *denies* the lease. Only then does the rack report its packets as `buffered`. | A slow way must not make the leader lay routes. |
 | A last segment that has the probe straight from its rack sends it one hop further, to any switch. | Otherwise a leaf with no uplinks grants leases. |
-| A new generation starts with a lease, dated from its installation. A busy port probes it while it is dormant. An invited rack starts with none. | Binding has just tried every link. Otherwise each flip would hold packets for a round trip. |
+| A new generation starts with no lease. | [An earlier form](#a-flip-waits-for-a-round-trip) gave it one, which was not safe, and seldom of use. |
 | A group that awaits a barrier is probed by the hop to come. | A ride-out is no failure. In six `--rides` seeds with no fault, none of 1,180 answers was a denial. |
 
 The lease needs a clock that runs while the process is paused. `NodeMachine` takes it as `lease_clock`, and has no leases without one.
@@ -83,7 +80,7 @@ Two segments on spines, and no failure. *Starved* gives the switches one turn in
 - **The chosen design** gives that bound up: a failure costs two round trips, where those are over 0.8 s. Such a machine already loses packets that are seconds old.
   It still holds packets when the round trip *jumps* by over 0.6 s, until two answers have come. No design can tell that from a failure.
 
-An idle lane's first packet took 0.41 s and not 0.22 s: one round trip to the last segment. A busy lane's took 0.21 s either way. An edit held no packet at the rack.
+An idle lane's first packet took 0.41 s and not 0.22 s: one round trip to the last segment. A busy lane's took 0.21 s either way.
 On real nodes in one process, with probes through Python and one hop to the segment, the first packet took 2.1 ms and not 0.5 ms (medians of seven).
 
 **As flow control, no.** Probes behind packets do move a backlog to the rack, where a flip need not wait for it, and that edit took 7 s and not 38.
@@ -96,7 +93,7 @@ Each message was suppressed at its sender.
 
 | taken out | without a lease | with it | verdict |
 |---|---|---|---|
-| `Doubt` | A pod that is cut off for a moment loses 1.5 s. | That test passes. | **Delete it**, with `doubts.py`, `is_doubted` and `_undoubted` in `emulator/node/links.py`. Silent backups are then found in turn, 0.9 s each, while packets wait at the rack. |
+| `Doubt` | A pod that is cut off for a moment loses 1.5 s. | That test passes. | **Deleted**, with `doubts.py`, `is_doubted` and `_undoubted` in `emulator/node/links.py`. Silent backups are then found in turn, 0.9 s each, while packets wait at the rack. |
 | The message `DeadEnd` | The tests that it was written for pass too. | They pass. One test of counts sees its waiting packets later. | Unproved. Invitations seem to have replaced it in those tests. It speaks of ways behind the last segment, which no probe sees. |
 | `learn_of_missed_routes`, with the three messages | | A rack that has missed two commits loses 3.7 s. | Keep it. The stale routes are whole, so they grant leases. |
 | All of `Refuse` | | With no leader, a leaf with no uplinks keeps flows that its twin could carry, and loses them. | Keep it. A soft refusal steers, and a lease can only stop. |
@@ -107,8 +104,6 @@ The grant lets the rack's whole backlog go, and it is lost at a switch that the 
 
 With all three messages out, 100 seeds of those five worlds passed. So did 100 with only `Doubt` and `DeadEnd` out. Only the written scenarios found these cases.
 
-The patch adds about 350 lines to `src/`, and `Doubt` would take about 100 away. It deletes nothing yet, since real nodes still need `Doubt`.
-
 ## What went wrong
 
 - A leaf granted a lease in the very turn in which it lost its last uplink, since it judged by its last refusal. An entry is now judged afresh for each probe. `Refuse` had hidden that.
@@ -116,40 +111,53 @@ The patch adds about 350 lines to `src/`, and `Doubt` would take about 100 away.
 
 ## What is open
 
-- A rack that gets its config late dates its first lease too late, by as much. A link that broke after it was bound, and before that, is then missed for 0.8 s.
 - A probe divides at each set of steered shards, so three sets of four make 64 parts. Join the parts at the switches if that occurs.
 - One silent shard stops its whole lane.
 
-Of 1,102 tests in `tests/rollout` that inject faults, eight still fail with the patch. 100 tests of `tests/simulator` passed and one failed. The rest of both folders was not run.
+## On real nodes
 
-| test | why |
+Probes cannot go through Python, where a message blocks its link and costs a turn. `native/leases.c` serves them, and is a cache of the machine's decisions, as the fast path of registers is.
+
+| part | how |
 |---|---|
-| `test_late_counts.py`, two cases of a copier that answers | They need packets that are feared lost, and those now wait at the rack. The rest of each case passes. |
-| `test_waiting_packets.py`, of unknown fate | It needs a loss too. A probe seems to use up the simulator's first batch into the silence. That may flatter the counts above, within the lease. |
-| `test_stops.py`, a packet inside at a restore with no leader | An expected failure passes, since its one packet awaits a lease. The issue is not mended. |
-| `test_healing.py`, flows that lose every copy | An expected failure passes, since nothing is lost. Make it assert the wait, which stays. |
-| `test_shown_counts.py`, two | An age is 0.1 s and 0.2 s outside its limit. Not traced. |
-| `test_restore_sources.py`, a retirement | The scenario's report of a machine calls itself while it awaits an answer. Not traced. |
-| `simulator/test_no_leader.py`, seed 57 | Flows wait for a leader, since an owner has vacated its way to the standby in a ride-out, and then yields. The racks are refused, and send no probe. The lease only changed the draws. |
+| a switch | A probe follows its entry's rule, if every exit of that is a link with a session. So it needs no table of its own, and cannot disagree with the packets. All else goes to Python, which alone denies. |
+| a rack | It sends a port's probes with a batch of its packets, in the same `sendmsg`. It takes whole grants, and leaves divided ones to Python. |
+| packets with no lease | They wait in the packet loop (`lane_holds.py`), which reads the deadlines from shared memory. Python takes them only at a denial, a flip, a sweep or a VNI's transfer. |
+| a stock switch's agent | It gives every probe to the machine, behind a marker on the cable. So the protocol is the same. |
 
-## The native side
+`benchmarks.packets.line_rate` on `kestrel`, seed 7911, at 3 million packets a second for 45 s, with 15 edits and a drain of 80 switches, on 32 cores with etcd. Three runs each, in turn.
 
-Paths are under `src/tasuki`. Probes cannot go through Python: a message blocks its link until Python has read it.
-
-| file | change | lines |
+| | without | with |
 |---|---|---|
-| `emulator/datapath/frames.py`, `engine/native/datapath.h` | A frame for probes and answers: the receiver's tag, the generation, the lane, the time, the part, and a stack of link numbers as the way back. | 40 |
-| `engine/native/leases.c`, new, called from `take_frame` in `links.c` | Look up the tag's rule, and check the generation with the outboxes' `Sender`. Write a part to each exit's link, past its outbox. Pop the stack for an answer. Hand anything else to `lease_probes.py` without blocking the link: no rule, a hold, an exit with no route, an overdue gate. | 130 |
-| `forwarding/packets.py`, `machine/traffic/rules.py`, `engine/native/loop.h` | A `Rule` says which groups a probe follows, or that it ends there, or that Python must decide. An `IngressRule` has a deadline for each lane, in memory that both threads see, as its lane numbers are. | 50 |
-| `engine/native/hosts.c` | Send the due probes **with a port's batch**, so that they wake nobody on the way out. Take answers as `_take_answer` does. Call Python only for a denial, and for a lease that ends. | 70 |
-| `engine/native/loop.c`, `outboxes.c` | `loop_enter` compares the lane's deadline with the batch's time. **Packets with no lease wait in a native queue** of outbox pieces, and an answer sends them on. Python takes them into its buffer only on a denial or a flip, as it takes those of a dead link. | 120 |
-| `forwarding/loop.py`, `tests/emulator/datapath/twin` | The same in Python. `Leases.expire` then goes. | 150 |
-| `emulator/node/core.py` | Give the machine its clock. Then delete `Doubt`, and rewrite the four known issues. | |
+| lost | 951,806, 0, 0 | 0, 0, 0 |
+| cores | 22.7, 20.2, 23.3 | 21.4, 21.6, 21.6 |
+| a packet's delay, p99 | 7,054, 220, 623 ms | 262, 220, 262 ms |
+| an edit, p50 | 1.59, 1.53, 1.77 s | 1.63, 1.62, 1.61 s |
+| the drain | 5.9, 7.4, 8.8 s | 6.9, 7.2, 8.9 s |
 
-**Do not leave the native queue out.** Without it, a stall of 0.6 s would send 3 million packets a second through Python, which would prolong the stall.
+Only the second run without is a fair baseline: the first fell behind as it started, and the third had 92 s of its cores stolen. Against that one, **the lease costs 1.3 cores**, of which 0.7 are the switches'. The loss in the first run is no gain of the lease's.
+The plan was to count ended leases before enforcing them. The enforced run answers the same question, so that step was left out.
 
-**The cost is an estimate.** 500 busy lanes, five probes a second and ten hops make 25,000 frames a second each way. Handling them should take under 0.1 cores. The answers travel against the packets, and may each wake a switch.
-At [35 to 55 µs](batch-interval.md) that is up to 1.4 cores, and less as far as a deployment's ports probe at the same instant and their answers merge. A packet pays one comparison, and no byte.
-If that is too much, probe every 0.3 s. A signed datagram straight to the rack would cost a tenth, but a firewall or a partial cut would then stop flows that have a path.
+### A flip waits for a round trip
 
-Measure first, at 3 million packets a second with edits and a drain, with deadlines that are counted and not enforced: how often a lease would end, and for how many packets.
+The simulator's first form gave a new generation a lease, dated from its installation, and probed it while it was dormant. That was dropped.
+
+- A generation is installed while its switches are still being reprogrammed, and is committed within milliseconds of their return. No dormant probe can pass before then, so the common edit would have waited anyway.
+- Dormant entries have no rules, so their probes would have gone through Python at every hop.
+- A rack that got its config late dated the lease too late. The invariant now has no exception.
+
+The cost is in the table above: 40 ms of the p99 at most. Fewer packets are held behind the rack, since the old routes close meanwhile: 0.47 to 0.54 million against 0.60.
+
+## The tests that it broke
+
+None of these was a fault of the lease. Probes change the simulator's draws, and an idle lane's packet no longer enters a failure.
+
+| test | cause | change |
+|---|---|---|
+| Those that need a packet inside a failure | It now waits at the rack. | They take a lease first. |
+| `test_shown_counts.py`, a new leader | Its limit of 25 s took in an election of random length. | It compares with the true age, within 3 s and not 6. |
+| `test_restore_sources.py`, a retirement | A supervisor's report awaited a leader that the test had stalled, and reported again meanwhile. | Supervisors are quiet during the stall. |
+| `test_fabric_changes.py`, a blocked change | The simulated operator undoes such a change with a chance of 2% in each tick. | It does not, in that test. |
+| `test_stored_stops.py` | A packet was sent in the tick in which the stop ended, and counted after the test's first reading. | It reads a second later. |
+| `test_stops.py`, a restore with no leader | The known issue shows only if the packet is slower than the restore. | It tries eight timings. |
+| `test_healing.py`, every copy is silent | Nothing is lost any more. | It asserts that, and expects the wait to fail. |

@@ -27,6 +27,12 @@ def cut_links(cluster: Scenario, switch: str, neighbours) -> None:
     cluster.wiring.cut |= {frozenset((switch, neighbour)) for neighbour in neighbours}
 
 
+def take_a_lease(cluster: Scenario) -> None:
+    """Sends a packet, so that the next ones leave the first rack at once, whatever has failed meanwhile."""
+    send_across(cluster, 1)
+    idle(cluster, 1)
+
+
 def all_arrive(cluster: Scenario) -> bool:
     first = len(cluster.promises.packets)
     cluster.wait(2)
@@ -50,6 +56,7 @@ def test_a_leaf_that_has_lost_its_uplinks_is_routed_round_permanently(uplinks):
     cluster = Scenario(small_clos(planes=uplinks))
     cluster.deploy("a", "x")
     leaf = first_switch(cluster.leader.state.current("a"), RACKS[0])
+    take_a_lease(cluster)
     cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) - {RACKS[0]})
     cluster.wait(8)
     assert all_arrive(cluster)
@@ -117,6 +124,7 @@ def test_an_idle_rack_that_is_silent_hides_no_losses(is_frozen):
     current = cluster.leader.state.current("a")
     host = next(each.path[each.runs[0]] for each in current.routing.routes if each.share)
     port = cluster.leader.state.release(current.release).chain.service.ports[0]
+    take_a_lease(cluster)
     cluster.wiring.processes[host].paused = True
     for _ in range(20):
         cluster.wiring.processes[port.endpoint].datagrams.append(cluster.promises.datagram("a", port, 2))

@@ -440,6 +440,7 @@ def test_a_paused_version_that_takes_the_room_of_the_last_gets_no_model_refused(
 def test_a_blocked_change_holds_up_no_restart_of_the_control_plane():
     """A rotation of secrets needs those. The machine's switch, whose model is outdated, still waits."""
     cluster = Refit(small_clos(racks=1, spines=1))
+    cluster._undo_if_blocked = lambda: None  # The simulated operator would do so at a random time.
     cluster.deploy("a", "a")
     retired, failed = sorted(name for name in cluster.fabric.switches if "spine" in name)
     assert not cluster.ask_for(without(cluster.fabric, retired)).reasons

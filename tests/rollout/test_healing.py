@@ -9,6 +9,7 @@ from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_dead_links import send_across
 from tests.rollout.test_partitions import RACKS, cut_off, idle, whole_rack
 from tests.simulator.promises import Packet
+from tests.support.known_issues import expect_once_mended, known_issue
 
 
 def healed_but_unheard(segments: str, *, is_a_pod: bool, next_segments: str) -> Scenario:
@@ -82,9 +83,7 @@ def test_the_drain_of_a_switch_with_packets_for_an_unheard_rack_ends():
     assert {cluster.situation.admin_state(switch) for switch in asked} == {AdminState.DRAINED}
 
 
-@pytest.mark.xfail(
-    reason="Only the copies of a version's own placement are used.", raises=AssertionError, strict=True
-)
+@known_issue("Only the copies of a version's own placement are used.")
 def test_flows_that_lose_every_copy_go_on_by_a_switch_that_still_has_their_segment():
     cluster = Scenario(small_clos(pods=3, spines=4))
     build = cluster.build("a", "x")
@@ -104,3 +103,4 @@ def test_flows_that_lose_every_copy_go_on_by_a_switch_that_still_has_their_segme
     sent = send_across(cluster, 20)
     idle(cluster, 15)
     assert all(packet.delivered for packet in sent)
+    expect_once_mended(max(packet.delivered_s - packet.sent_s for packet in sent) < 3)

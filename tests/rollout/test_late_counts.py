@@ -68,6 +68,7 @@ def test_a_packet_is_feared_lost_only_once_however_many_silent_sources_it_crosse
 @pytest.mark.parametrize("is_given_up", [False, True], ids=["silent", "given up"])
 def test_packets_that_were_feared_lost_are_taken_back_when_their_copier_answers(is_given_up):
     world, name, copier = copying.world_with_a_copier(0, copies=2)
+    copying.send_bursts(world, 0.3)  # These take the leases, so that the next ones reach the copier.
     world.out_of_reach.add(copier)
     copying.send_bursts(world, 0.3)
     world.note_failure()

@@ -8,7 +8,7 @@ from tasuki import p4
 from tasuki.rollout import Build, Stage
 from tasuki.rollout.routing.configs import NodeConfigs
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_dead_links import cut_links
+from tests.rollout.test_dead_links import cut_links, take_a_lease
 from tests.rollout.test_order import on_spines
 from tests.rollout.test_partitions import cut_off, first_switch, heal, idle, whole_rack
 from tests.simulator.histories import includes
@@ -146,6 +146,7 @@ def test_a_stuck_packet_is_not_dropped_because_other_flows_have_passed_it(segmen
     cluster.settle()
     port = cluster.leader.state.target(cluster.deployment("a")).chain.service.ports[0]
     leaf = first_switch(cluster.leader.state.current("a"), port.endpoint)
+    take_a_lease(cluster)
     cluster.wiring.long_silent.update(cluster.fabric.switches)
     cut_links(cluster, leaf, set(cluster.fabric.neighbours[leaf]) & cluster.fabric.switches.keys())
     with cluster.stalled():

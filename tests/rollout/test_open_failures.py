@@ -55,9 +55,6 @@ def with_the_only_holder_cut_off_and_an_edit() -> Scenario:
     return cluster
 
 
-@pytest.mark.xfail(
-    reason="A switch learns that an idle link is dead only from a packet.", raises=AssertionError, strict=True
-)
 def test_the_first_packets_to_reach_a_switch_with_no_way_on_are_not_lost():
     _, sent = sent_to_a_switch_with_no_way_on()
     assert all(packet.delivered for packet in sent)
@@ -97,12 +94,11 @@ def last_loss_s_in_a_cut_between_two_machines(timing: int, *, after_the_flip_s: 
     return max(lost_after_s(cluster, failed_s), default=0)
 
 
-@known_issue("An owner's way to its standby has no backup, and no route resumes what an unheard switch has.")
 def test_two_machines_that_are_cut_from_each_other_lose_at_most_a_second():
     for timing in range(12):
-        expect_once_mended(last_loss_s_in_a_cut_between_two_machines(timing, after_the_flip_s=0) <= 1)
+        assert last_loss_s_in_a_cut_between_two_machines(timing, after_the_flip_s=0) <= 1
     for timing in range(101, 112, 2):
-        expect_once_mended(last_loss_s_in_a_cut_between_two_machines(timing, after_the_flip_s=1.5) <= 1)
+        assert last_loss_s_in_a_cut_between_two_machines(timing, after_the_flip_s=1.5) <= 1
 
 
 def test_a_rack_that_an_upgrade_restarts_gets_each_flow_in_order():

@@ -115,8 +115,10 @@ def test_a_retirement_goes_on_and_moves_the_backups_copies():
     cluster, backup, host = with_a_backup(copies=1)
     cluster.ask_for(without(cluster.fabric, host))
     cluster.until(lambda: cluster.leader.state.maintenance and cluster.leader.state.topology.is_under_way)
+    cluster.follow = False  # A supervisor's report would await the stalled leader's answer.
     with cluster.stalled():
         idle(cluster, 1)
+    cluster.follow = True
     restore(cluster, backup)
     idle(cluster, 40)
     assert host not in cluster.wiring.processes

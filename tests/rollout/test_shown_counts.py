@@ -191,25 +191,28 @@ def test_a_leader_that_wakes_does_not_take_the_reports_from_before_its_pause_for
     assert age_s(cluster) < 1
 
 
-def new_leader_with_a_rack_long_unheard() -> Scenario:
+def new_leader_with_a_rack_long_unheard() -> tuple[Scenario, float]:
+    """Returns it with the time at which the rack went out of reach."""
     cluster = Scenario(small_clos(pods=3))
     cluster.deploy("a", "x", racks=(0, 2))
     cluster.deploy("b", "x", racks=(2, 4))
     cluster.out_of_reach.add(RACKS[0])
+    began_s = cluster.now_s
     cluster.wait(20)
     cluster.leader = None
     cluster.until(lambda: cluster.leader and RACKS[0] in cluster.situation.observed.down)
-    return cluster
+    return cluster, began_s
 
 
 def test_a_new_leader_says_at_once_that_counts_are_stale_if_it_has_never_heard_their_rack():
-    cluster = new_leader_with_a_rack_long_unheard()
+    cluster, _ = new_leader_with_a_rack_long_unheard()
     assert stale_counts_s(cluster.situation, "a") is not None
     assert stale_counts_s(cluster.situation, "b") is None
 
 
 def test_a_new_leader_knows_how_stale_counts_are():
-    assert 19 <= stale_counts_s(new_leader_with_a_rack_long_unheard().situation, "a") <= 25
+    cluster, began_s = new_leader_with_a_rack_long_unheard()
+    assert 0 <= stale_counts_s(cluster.situation, "a") - (cluster.now_s - began_s) <= 3
 
 
 def test_a_new_leader_knows_how_stale_a_rack_is_that_fell_silent_with_no_leader():
@@ -245,14 +248,14 @@ def test_counts_are_dated_by_a_racks_last_report_and_not_by_when_it_was_missed()
 
 
 def test_drops_say_that_they_are_stale_as_a_status_does():
-    cluster = new_leader_with_a_rack_long_unheard()
+    cluster, _ = new_leader_with_a_rack_long_unheard()
     counts = Counts({name: Counter(too_big=1) for name in "ab"}, cluster.situation.counted)
     rows = drops(cluster.situation, counts, None)
     assert {row.deployment: bool(row.stale_counts_s) for row in rows} == {"a": True, "b": False, None: True}
 
 
 def test_drops_say_that_they_are_stale_where_no_drop_is_known_yet():
-    situation = new_leader_with_a_rack_long_unheard().situation
+    situation = new_leader_with_a_rack_long_unheard()[0].situation
     rows = drops(situation, Counts({}, situation.counted), None)
     assert {(row.deployment, row.packets) for row in rows if row.stale_counts_s >= 19} == {
         ("a", 0),

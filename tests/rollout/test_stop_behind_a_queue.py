@@ -5,7 +5,7 @@ import pytest
 from tasuki.rollout import packet_counts, reconciler
 from tests.rollout.scenario import Scenario
 from tests.rollout.test_custody import REGISTER, expect_counting_to_go_on, losses
-from tests.rollout.test_dead_links import send_across
+from tests.rollout.test_dead_links import send_across, take_a_lease
 from tests.rollout.test_full_links import fabric
 from tests.rollout.test_partitions import idle
 from tests.rollout.test_stops import restart_all
@@ -103,7 +103,7 @@ def with_packets_buffered_for(node: str, *, paused_s: float) -> tuple[Scenario, 
     """The first packet goes into the paused node, and so shows its neighbour that the link is dead."""
     cluster = Scenario(fabric("wh9 hm9 me9", "m", from_rack="w", to_rack="e"))
     cluster.deploy("a", "X", copies=1)
-    idle(cluster, 1)
+    take_a_lease(cluster)
     cluster.fail_node(node, "pause", paused_s)
     send_across(cluster, 1)
     idle(cluster, 1.6)

@@ -285,11 +285,13 @@ def send_one_packet_after(interruption: Callable[[Scenario], object], after_s: f
     world = Scenario(small_clos(model=replace(MODEL, reprogram_ms=20_000)))
     world.deploy("a", "x")
     world.send_packets = lambda: None
+    port = world.promises.stored["a"][1].chain.service.ports[0]
+    # This takes a lease, so that the next packet does not wait at its rack.
+    world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram("a", port, 2))
     world.wait(2)
     before = packet_counts(world.leader.state)["a"]
     interruption(world)
     world.wait(after_s)
-    port = world.promises.stored["a"][1].chain.service.ports[0]
     world.wiring.processes[port.endpoint].datagrams.append(world.promises.datagram("a", port, 2))
     world.wait(25)
     start(world)
@@ -309,8 +311,14 @@ def test_what_is_sent_while_a_deployment_waits_long_for_routes_is_counted_as_its
 
 @known_issue("With no leader to stop it first, a restore removes the old routes without letting them close.")
 def test_a_packet_that_is_inside_at_a_restore_with_no_leader_is_not_blamed_on_a_switch():
-    packet, counts = send_one_packet_after(restore, 0)
-    expect_once_mended(counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1})
+    for timing in range(8):  # In some, the packet outruns the restore.
+
+        def restore_at_this_timing(world: Scenario, timing: int = timing) -> None:
+            world.rng.seed(timing)
+            restore(world)
+
+        packet, counts = send_one_packet_after(restore_at_this_timing, 0)
+        expect_once_mended(counts == {"entered": 1, "delivered" if packet.delivered else "no_path": 1})
 
 
 def test_a_packet_that_is_inside_at_a_restore_is_not_blamed_on_a_switch():

@@ -38,9 +38,10 @@ def test_a_stopped_store_stays_stopped_and_then_starts_with_its_registers(
 ):
     world = counting_cluster()
     stop(world)
+    world.send_packets, send_packets = lambda: None, world.send_packets
+    world.wait(1)  # A packet may have been sent in the tick in which the stop ended.
     before = packet_counts(world.leader.state)["a"]
     reopen_as_schema_4(world, is_stopped=True, is_starting=True, load_at_stop={})
-    world.send_packets, send_packets = lambda: None, world.send_packets
     world.wait(3)
     assert world.deployment("a").run_state.value == "stopped"
     assert packet_counts(world.leader.state)["a"] == before

@@ -16,7 +16,7 @@ from tasuki.rollout.operations import stopping
 from tasuki.rollout.view.observed import Observer
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
-from tests.rollout.test_dead_links import send_across
+from tests.rollout.test_dead_links import send_across, take_a_lease
 from tests.rollout.test_drain_plan import ask_for
 from tests.rollout.test_partitions import RACKS, cut_off, heal, idle, whole_rack
 from tests.rollout.test_returning_machines import send_busily
@@ -156,6 +156,7 @@ def test_what_a_crashed_rack_delivered_unreported_is_of_unknown_fate():
 def test_what_a_switch_has_lost_is_of_unknown_fate_until_the_switch_is_known_to_be_dead():
     cluster = deployed()
     hosts = every_copy(cluster)
+    take_a_lease(cluster)
     for host in hosts:
         cluster.wiring.processes[host].paused = True
     send_across(cluster, 20)

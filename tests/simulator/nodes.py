@@ -68,11 +68,17 @@ class Session:
 
 
 class WatchedLoop(PacketLoop):
-    """Tells which VNIs it has a rule for."""
+    """Tells which VNIs it has a rule for, and how many packets have ever waited for a lease."""
 
-    def __init__(self, budget_bytes: int) -> None:
-        super().__init__(budget_bytes)
+    def __init__(self, budget_bytes: int, clock: Callable[[], float]) -> None:
+        super().__init__(budget_bytes, clock=clock)
         self.vnis: set[int] = set()
+        self.unleased_packets = 0
+
+    def _enter(self, vni, *rest) -> None:
+        before = sum(self.held(vni).values())
+        super()._enter(vni, *rest)
+        self.unleased_packets += sum(self.held(vni).values()) - before
 
     def set_ingress(self, vni, rule, /) -> None:
         super().set_ingress(vni, rule)
@@ -93,6 +99,7 @@ class Process:
             new_loop=self._new_loop,
             empty_sockets=self._empty_sockets,
             log=self.disk,
+            lease_clock=self._now_s,
         )
         self.machine.await_ports(None)
         self.sessions: dict[str, Session] = {}
@@ -116,13 +123,16 @@ class Process:
         self.machine.recover(disk.checkpoint, disk.records, is_log_whole=disk.is_whole)
         self.disk.compact(self.machine.freeze(is_final=True)())
 
+    def _now_s(self) -> float:
+        return self.promises.histories.now_s
+
     def _new_cells(self, width_bits: int, size: int) -> Cells:
         cells = Cells(self.name, width_bits, size)
         cells.on_copy = self.promises.histories.note_copy
         return cells
 
     def _new_loop(self, budget_bytes: int) -> WatchedLoop:
-        self.loop = WatchedLoop(budget_bytes)
+        self.loop = WatchedLoop(budget_bytes, self._now_s)
         return self.loop
 
     def _empty_sockets(self) -> bool:
@@ -400,8 +410,6 @@ class Wiring:
                 self._end(process, neighbour)
             elif now_s > process.silent_since_s[neighbour] + FENCE_S / 3 and neighbour in process.sessions:
                 process.machine.suspect(neighbour, is_suspect=True)
-            elif now_s > process.silent_since_s[neighbour] + FENCE_S / 6:
-                process.machine.doubt(neighbour)
 
     @staticmethod
     def _end(process: Process, neighbour: str) -> None:

@@ -81,7 +81,8 @@ class Graph:
         entries = {name: self._entries_of(name) for name in self._entries}
         first_tags = dict.fromkeys(self._entries, 100 * self.generation)
         ports = tuple(port for port in self._ports if port.endpoint == node)
-        bindings, hosts = {0: self._binding}, self._segment_hosts()
+        hosts = self._segment_hosts()
+        bindings = dict.fromkeys({0, *self._last_segments}, self._binding)
         ordered = ordered_groups(entries, [0] if self._binding.registers else [])
         return NodeRoutes(
             "tenant",
@@ -94,10 +95,16 @@ class Graph:
             earlier_holders={each.id: self.earlier_holders for each in self._binding.registers},
             demand=self._demand if node == "west" else (),
             ingresses=("east", "west"),
+            last_segments=frozenset(self._last_segments),
             ordered_groups=ordered[node],
             growth_bytes=self._growth_bytes,
             segment_hosts=hosts if self._growth_bytes and any(node in each for each in hosts) else (),
         )
+
+    @property
+    def _last_segments(self):
+        actions = (action for entries in self._entries.values() for action, *_ in entries)
+        return sorted(action.segment for action in actions if isinstance(action, Run))[-1:]
 
     def _segment_hosts(self):
         hosts = defaultdict(dict)

@@ -241,6 +241,8 @@ class PacketLoop:
 
     def _enter(self, vni: int, rule: IngressRule, frame: bytes, excess: int) -> None:
         self._counts[rule.tag, Event.ENTERED] += 1
+        if rule.renewals:
+            rule.renewals[0] = self._clock()
         if len(frame) > rule.most_bytes:
             self._append(rule.tag, 0, Exit(rule.too_big, rule.tag), _Packet(frame, excess))
             return

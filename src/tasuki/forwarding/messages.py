@@ -103,18 +103,39 @@ class Refuse(_Message, frozen=True):
     is_for_a_receipt: bool = False
 
 
-class Doubt(_Message, frozen=True):
-    """The receiver is on a backup that may be needed, and is to probe its links, or those of one entry."""
-
-    generation: int
-    entry: int | None = None
-
-
 class DeadEnd(_Message, frozen=True):
     """Some packets of this entry of the *sender's* will never get a hop. Their ingress is to wait."""
 
     generation: int
     entry: int
+
+
+class _OfALease(_Message, frozen=True):
+    """About the lane that is the `group` of the `Ingress` with this tag. `sent_s` is by its rack's clock.
+
+    `weight` is the part of `WHOLE_PROBE` that has come this way. `way_back` has, for each switch that is yet
+    to pass the answer on, the number that it gives the link by which the probe came.
+    """
+
+    generation: int
+    ingress_tag: int
+    group: int
+    sent_s: float
+    weight: int
+    way_back: tuple[int, ...]
+
+
+class LeaseProbe(_OfALease, frozen=True):
+    """Asks whether a lane's packets would come from the receiver's entry `tag` through every segment."""
+
+    tag: int
+    ends_here: bool = False
+
+
+class LeaseReply(_OfALease, frozen=True):
+    """Answers one part of a `LeaseProbe`."""
+
+    is_granted: bool
 
 
 class Commit(_Message, frozen=True):
@@ -349,5 +370,7 @@ StreamMessage = Writes | Receipt | Status | Grant | Broken | Watch
 InBand = Close | Flush | Waited | Barrier | Passed | Silence | Vacated
 """These follow the packets on one edge."""
 AboutALink = Bind | Unbind | Recall | Invite | Rebind | Suspend | Suspended | Confirm
-EdgeMessage = AboutALink | Refuse | Leave | Doubt | DeadEnd | BarrierReply | InBand
+AheadOfPackets = Ping | Pong | LeaseProbe | LeaseReply
+"""These pass all that waits for their link."""
+EdgeMessage = AboutALink | LeaseProbe | LeaseReply | Refuse | Leave | DeadEnd | BarrierReply | InBand
 Message = EdgeMessage | StreamMessage | Commit | LastDelivery | Ping | Pong

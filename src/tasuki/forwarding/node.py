@@ -155,6 +155,8 @@ class NodeRoutes:
     """By step of a pass, the switches that may run it. Only they are told, and only if packets can grow."""
     further_shards: tuple[int, ...] = ()
     """The segments that a packet runs instead of the one before them, and so in the same step."""
+    last_segments: frozenset[int] = frozenset()
+    """The segments on this switch that end a pass, and choose a packet's port."""
     twinned_segments: frozenset[int] = frozenset()
     """The segments on this switch that have no registers, and a copy on another switch."""
     ordered_groups: Mapping[int, tuple[int, ...]] = field(default_factory=dict)

@@ -213,6 +213,7 @@ class Rule:
     which every further copy is excess. One that `may_defer` runs only for so long in a turn.
     A frame that its runner gives out with more than `large_bytes` leaves a trace in `MAY_GROW_OUTLET`.
     A runner with registers has a `holder`, whose number is the tag of one of its entries.
+    Only a last segment has `ways_out`: where it sends a lease's probe that has come straight from a rack.
     """
 
     sources: frozenset[int]
@@ -225,6 +226,7 @@ class Rule:
     large_bytes: int = LARGEST_PACKET_BYTES
     ordering: Ordering = field(default_factory=Ordering)
     holder: int = NO_TAG
+    ways_out: tuple[Exit, ...] | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -236,6 +238,7 @@ class IngressRule:
 
     `lease_ends` says, by the loop's clock, until when each group may send packets over a link. Later packets
     are held in the loop: see `lane_holds.py`. The loop reads the array itself, so a lease needs no new rule.
+    It writes each packet's time to the first word of `renewals`: see `PortLeases`.
     """
 
     tag: int
@@ -246,6 +249,7 @@ class IngressRule:
     growth_bytes: int = 0
     lanes: Lanes | None = None
     lease_ends: "memoryview[float] | None" = None
+    renewals: "memoryview[float] | None" = None
 
 
 class Loop(Protocol):

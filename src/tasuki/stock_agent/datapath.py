@@ -24,7 +24,7 @@ from tasuki.emulator.datapath.interface import SwitchDatapath
 from tasuki.errors import InputError
 from tasuki.forwarding import TICK_S, Batch, Message
 from tasuki.forwarding.machine.outboxes import PlainOutboxes
-from tasuki.forwarding.messages import Bind, InBand, Ping, Pong, Rebind
+from tasuki.forwarding.messages import Bind, InBand, LeaseProbe, Ping, Pong, Rebind
 from tasuki.forwarding.packets import split_records
 from tasuki.stock import HEADER_BYTES, Kind, LinkHeader, Order
 from tasuki.stock_agent.loop import StockLoop
@@ -37,8 +37,9 @@ _NEAR = 1 << 20
 _MOST_UNSENT_BYTES = _MOST_READ_BYTES = 1 << 20
 _BYTES_IN_A_TURN = 2048
 """Of a backlog, for each link to a switch. Each packet takes a call, and probes cannot wait for all."""
-_BEHIND_A_MARKER = InBand | Bind | Rebind | Ping | Pong
+_BEHIND_A_MARKER = InBand | Bind | Rebind | Ping | Pong | LeaseProbe
 """The messages that follow packets, and those that show a link to be alive."""
+_UPCALLS = {frames.MESSAGE: Upcall.MESSAGE, frames.STREAM: Upcall.STREAM, frames.LEASE: Upcall.LEASE}
 
 
 @dataclass(slots=True)
@@ -269,7 +270,7 @@ class StockDatapath(SwitchDatapath):
         self._take_arrivals(link, session)
         while len(session.unread) >= frames.HEADER.size:
             kind, body = frames.split_frame(session.unread)
-            if body is None or (has_message and kind not in (frames.MESSAGE, frames.STREAM)):
+            if body is None or (has_message and kind not in _UPCALLS):
                 break
             if kind == frames.PROBE and is_cabled and not self._await(link, session, int.from_bytes(body)):
                 break
@@ -285,9 +286,7 @@ class StockDatapath(SwitchDatapath):
                 self._loop.process(link, body)
             elif kind != frames.ALIVE:
                 self._loop.settle()
-                self._upcalls.append(
-                    (Upcall.MESSAGE if kind == frames.MESSAGE else Upcall.STREAM, link, body)
-                )
+                self._upcalls.append((_UPCALLS[kind], link, body))
                 has_message = True
         return has_message
 

@@ -24,6 +24,8 @@ from tasuki.forwarding.messages import (
     Commit,
     Confirm,
     Grant,
+    LeaseProbe,
+    LeaseReply,
     Offer,
     Pair,
     Rebind,
@@ -111,7 +113,10 @@ def random_item(rng):
     address = 100 + entry, generation, flip()
     offers = {COUNT.id: Offer(stamp(), {generation: Standing(rng.randrange(3), flip(), flip(), flip())})}
     pair = Pair(rng.randrange(3), *(flip() for _ in range(5)), stamp(), rng.choice([None, stamp()]), flip())
+    lease = generation, 100, 0, rng.random(), rng.randrange(3), (rng.randrange(6),) * rng.randrange(3)
     rare = [
+        LeaseProbe(*lease, 100 + entry, flip()),
+        LeaseReply(*lease, flip()),
         Unbind(generation),
         Commit("tenant", (1, generation)),
         Recall(generation),
@@ -151,6 +156,8 @@ def receive_frames(machine, neighbour, data):
             machine.receive_packets(neighbour, body)
         elif kind == frames.STREAM:
             machine.receive(neighbour, frames.decode_stream(body))
+        elif kind == frames.LEASE:
+            machine.receive(neighbour, frames.decode_lease(body))
         elif kind == frames.MESSAGE:
             machine.receive(neighbour, frames.decode_message(body))
 

@@ -149,21 +149,6 @@ async def test_a_silent_neighbour_is_not_fenced_while_its_machine_sees_it_workin
     assert not any(progress.cut for progress in rig.progress(1).values())
 
 
-async def test_a_silent_neighbour_is_doubted_only_once_its_machine_no_longer_sees_it_working(owner_apart):
-    rig = owner_apart
-
-    def has_doubts():
-        return any(node._machine._doubts.needs_tick for node in rig.nodes.values())
-
-    with process_probe_of(rig.directory) as pids:
-        await freeze(rig)
-        await rig.traffic(40)
-        await asyncio.sleep(rig.fence_s / 2)
-        assert not has_doubts()
-        pids["b"] = rig.owner_pid
-        await until(has_doubts)
-
-
 async def test_a_starved_switch_keeps_its_other_links_when_a_neighbour_is_reprogrammed(owner_apart):
     rig = owner_apart
     with process_probe_of(rig.directory):
@@ -256,13 +241,15 @@ async def test_time_during_which_a_node_was_not_running_is_not_held_against_its_
 async def test_a_node_that_finds_its_session_ended_discards_what_it_had_not_read(start_rig):
     rig = await start_rig()
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))
+    await rig.traffic(1)  # This takes a lease.
+    await rig.all_delivered()
     sent = []
     with rig.stopped("a"), rig.nodes["west"].tap("a", lambda *packet: sent.append(packet)):
         await rig.traffic(1)
         await until(lambda: sent)
         rig.nodes["west"].take_down()
     await until(lambda: rig.progress(1)["a"].cut)
-    assert rig.counts() == {"entered": 1}
+    assert rig.counts() == {"entered": 2, "delivered": 1}
 
 
 @pytest.mark.parametrize("absent", "ad")

@@ -8,12 +8,13 @@ import msgspec
 from tasuki.errors import InputError
 from tasuki.fabric import TAG_BYTES
 from tasuki.forwarding import Batch, Message
-from tasuki.forwarding.messages import Goodbye, Receipt, Update, Writes
+from tasuki.forwarding.messages import Goodbye, LeaseProbe, LeaseReply, Receipt, Update, Writes
 from tasuki.forwarding.packets import ORIGIN_BYTES, RECORD_HEADER
 from tasuki.forwarding.terms import Stamp
 
-PACKETS, MESSAGE, PROBE, ALIVE, STREAM, IN_RING = range(6)
+PACKETS, MESSAGE, PROBE, ALIVE, STREAM, LEASE, IN_RING = range(7)
 """A `STREAM` frame has `Writes` or a `Receipt`. Packets may overtake it, and a datapath may serve it.
+The same goes for a `LEASE` frame, which has a `LeaseProbe` or a `LeaseReply`.
 
 An `IN_RING` frame says where packets are in the link's ring. Only a receiver that has taken a ring gets one.
 """
@@ -23,6 +24,11 @@ FENCED = b"\xfffenced"
 HEADER = struct.Struct("<BI")
 STREAM_HEAD = struct.Struct("<HQ??")
 """The tag, the generation, whether it goes back, and whether it is a receipt."""
+LEASE_HEAD = struct.Struct("<QHHdQH??")
+"""The generation, the lane, the time, the weight, the tag, whether it is a reply, and its last field.
+
+The way back follows, with two bytes for each link.
+"""
 LENGTH_BYTES = RECORD_HEADER.size - TAG_BYTES
 _LARGEST_FRAME_BYTES = 1 << 28
 
@@ -61,11 +67,29 @@ def encode(items: Sequence[Batch | Message | SessionMessage]) -> tuple[bytes, in
             head = STREAM_HEAD.pack(item.tag, item.generation, item.goes_back, isinstance(item, Receipt))
             rest = item.updates if isinstance(item, Writes) else (item.stamp, item.bytes_per_s)
             kind, body = STREAM, head + _encode(rest)
+        elif isinstance(item, LeaseProbe | LeaseReply):
+            kind, body = LEASE, _encode_lease(item)
         else:
             kind, body = MESSAGE, _encode(item)
         parts += (HEADER.pack(kind, len(body)), body)
         charged_bytes += len(body)
     return b"".join(parts), charged_bytes
+
+
+def _encode_lease(item: LeaseProbe | LeaseReply) -> bytes:
+    own = (0, True, item.is_granted) if isinstance(item, LeaseReply) else (item.tag, False, item.ends_here)
+    head = LEASE_HEAD.pack(item.generation, item.ingress_tag, item.group, item.sent_s, item.weight, *own)
+    return head + struct.pack(f"<{len(item.way_back)}H", *item.way_back)
+
+
+def decode_lease(body: bytes) -> LeaseProbe | LeaseReply:
+    try:
+        generation, ingress_tag, group, sent_s, weight, tag, is_reply, last = LEASE_HEAD.unpack_from(body)
+        way_back = tuple(link for (link,) in struct.iter_unpack("<H", body[LEASE_HEAD.size :]))
+    except struct.error as error:
+        raise InputError(f"A neighbour sent a probe or an answer that cannot be read: {error}.") from error
+    about = generation, ingress_tag, group, sent_s, weight, way_back
+    return LeaseReply(*about, last) if is_reply else LeaseProbe(*about, tag, last)
 
 
 def decode_message(body: bytes) -> Message | SessionMessage:
@@ -89,7 +113,7 @@ def decode_stream(body: bytes) -> Writes | Receipt:
 def split_frame(stream: bytearray) -> tuple[int, bytes | None]:
     """Returns the first frame's kind, and its body unless that is cut short. Its header must be whole."""
     kind, length = HEADER.unpack_from(stream)
-    if kind > STREAM or length > _LARGEST_FRAME_BYTES:
+    if kind > LEASE or length > _LARGEST_FRAME_BYTES:
         raise InputError(f"A neighbour sent a frame of kind {kind} and {length} bytes.")
     end = HEADER.size + length
     return kind, bytes(stream[HEADER.size : end]) if end <= len(stream) else None

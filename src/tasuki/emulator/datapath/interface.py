@@ -38,6 +38,8 @@ class Upcall(enum.IntEnum):
     """The body is writes or a receipt that the datapath could not serve."""
     UNSTEADY = 13
     """The subject is an offloaded holder, which exports nothing more until it has been reclaimed."""
+    LEASE = 14
+    """The body is a lease's probe or answer that the datapath could not serve."""
 
 
 GATED = 4

@@ -56,6 +56,8 @@ class NativeLoop:
         limits = rule.may_defer, rule.sheds_excess, rule.large_bytes
         self._loop.add(tag, tag, sources, exits, machine, rule.in_port, _NO_OUTLET, 0, *limits, rule.holder)
         self._keep_counts(tag, tag)
+        if rule.ways_out is not None:
+            self._loop.set_ways_out(tag, _exits(dict(enumerate(rule.ways_out))))
         if machine:
             order = rule.ordering
             self._loop.set_ordering(
@@ -78,6 +80,8 @@ class NativeLoop:
                 self._loop.set_lanes(_VNI_KEY | vni, rule.lanes.first, rule.lanes.numbers)
             if rule.lease_ends:
                 self._loop.set_lease_ends(_VNI_KEY | vni, rule.lease_ends)
+            if rule.renewals:
+                self._loop.set_renewals(_VNI_KEY | vni, rule.renewals)
         self._loop.give_up_held(_VNI_KEY | vni, False)
 
     def held(self, vni: int, /) -> dict[int, int]:

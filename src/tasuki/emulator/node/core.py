@@ -123,6 +123,7 @@ class Node:
             outboxes=outboxes,
             empty_sockets=self._empty_sockets,
             log=self._log or NO_LOG,
+            lease_clock=time.monotonic,
         )
         self._overload = Overload(name)
         self._grown = GrownTracer(name, directory, self._machine, self.exclusive)
@@ -202,7 +203,8 @@ class Node:
         deadline_s = time.monotonic() + _LONGEST_FLUSH_S
         while not self.has_left:
             with self.exclusive():
-                if not self._machine.waiting or time.monotonic() > deadline_s:
+                has_sent_all = not (self._machine.waiting or self._machine.awaits_a_lease)
+                if has_sent_all or time.monotonic() > deadline_s:
                     deadline_s = 0
                     self.has_left = self._links.say_goodbye() and self._machine.deliver_all()
             await asyncio.sleep(_GOODBYE_POLL_S)
@@ -432,7 +434,8 @@ class Node:
         return self._machine.probed()
 
     def waiting_packets(self) -> dict[str, int]:
-        return self._machine.waiting_packets()
+        with self._locked():
+            return self._machine.waiting_packets()
 
     def slow_path_packets(self) -> dict[str, int]:
         return self._machine.slow_path_packets()

@@ -32,8 +32,6 @@ from tasuki.wire.peers import Origin
 from tasuki.wire.process_probe import ProcessState, ProcessStates
 
 _CHECKS_PER_FENCE = 6
-# A machine says in this part of the fence time whether a silent neighbour only waits for a core.
-_ANSWERS_PER_FENCE = 45
 # A dial takes several turns of both processes, where a probe takes one.
 _FENCES_PER_DIAL = 3
 # With no word of it, a silent neighbour of a full machine most likely waits for a core too.
@@ -85,8 +83,6 @@ class Links:
         self._watched: frozenset[str] = frozenset()
         # For how many checks this process has watched a probe or a dial go unanswered.
         self._silent_checks: dict[Link, int] = {}
-        # The silent links that the machine has not been told of.
-        self._undoubted: dict[Link, asyncio.TimerHandle] = {}
         self._greetings: dict[Link, Greeting] = {}
         self._next_check: asyncio.TimerHandle | None = None
         self._challenges = Challenges(name, directory.keyring)
@@ -152,14 +148,13 @@ class Links:
             self._receive(link, frames.decode_message, body)
         elif kind == Upcall.STREAM:
             self._receive(link, frames.decode_stream, body)
+        elif kind == Upcall.LEASE:
+            self._receive(link, frames.decode_lease, body)
         elif kind == Upcall.ENDED:
             self._fail(link, "the neighbour ended the session, or garbled it")
         elif kind == Upcall.SILENT:
             self._silent_checks[link] = 1
             self._dead_interval(link)  # This asks the neighbour's machine, which needs time to answer.
-            self._undoubted[link] = self._loop.call_later(
-                self._fence_s / _ANSWERS_PER_FENCE, self._doubt, link
-            )
         elif kind == Upcall.HEARD:
             self._end_silence(link)
             self._machine.suspect(link.neighbour, is_suspect=False)
@@ -210,27 +205,11 @@ class Links:
             link.update_attention()
         self._watched = awaited
 
-    def _doubt(self, link: Link) -> None:
-        """Has the machine probe the backups of a silent neighbour, unless that only waits for a core.
-
-        A doubt keeps dozens of nodes busy for seconds, which on a full machine would silence more of them.
-        """
-        if link in self._undoubted and not self._only_waits_for_a_core(link):
-            self._undoubted.pop(link).cancel()
-            with self._turn():
-                self._machine.doubt(link.neighbour)
-
-    def _only_waits_for_a_core(self, link: Link) -> bool:
-        is_working = self._process_states.of(link.neighbour) is ProcessState.WORKING
-        return is_working and not (link.session and tcp.is_unacknowledged(link.session))
-
     def _check(self) -> None:
         """Silence is counted in checks, not read off the clock: a process that was not running made none."""
         with self._turn():
             self._datapath.poll()  # An answer may be waiting for a thread that has had no core.
         with self._turn():
-            for link in list(self._undoubted):
-                self._doubt(link)
             self._next_check = None
             for link in list(self._silent_checks):
                 self._silent_checks[link] += 1
@@ -247,8 +226,6 @@ class Links:
 
     def _end_silence(self, link: Link) -> None:
         self._silent_checks.pop(link, None)
-        if doubting := self._undoubted.pop(link, None):
-            doubting.cancel()
         if greeting := self._greetings.pop(link, None):
             greeting.cancel()
 

@@ -1,4 +1,4 @@
-"""The state machine that every node runs. It does no I/O and reads no clock."""
+"""The state machine that every node runs. It does no I/O, and reads a clock only for leases."""
 
 from tasuki.forwarding.machine.checks import check_routes
 from tasuki.forwarding.machine.core import Changed, NodeMachine, Notice

@@ -288,6 +288,11 @@ class Closing:
             for source in sorted(set(vertex.entry.sources).intersection(generation.listeners())):
                 self._traffic.send(source, vertex.refusal)
 
+    def stops_packets(self, vertex: Vertex) -> bool:
+        """Whether a failure has left an entry where it had better get no packets."""
+        self._refuse_while_stuck(vertex)  # A session may have ended since it was last examined.
+        return (vertex.has_refused and not vertex.has_softened) or vertex.has_no_way_on
+
     def _awaits_a_receipt(self, vertex: Vertex) -> bool:
         """Whether an entry, or one that refuses its packets, is an owner whose receipt is overdue."""
         refusals = filter(None, map(vertex.generation.refused.get, vertex.hops()))
@@ -352,7 +357,7 @@ class Closing:
         if self._traffic.ports.has_successor(vertex):
             return
         for place in self._traffic.buffer.places_of(vertex):
-            if vertex not in self.releasing and vertex.next_hop(place.group):
+            if vertex not in self.releasing and vertex.may_send(place.group):
                 self._traffic.groups.send_buffered(place)
                 if place in self._traffic.buffer:
                     self.releasing[vertex] = None

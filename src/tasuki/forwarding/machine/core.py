@@ -58,18 +58,21 @@ class NodeMachine(Reception):
         outboxes: Outboxes | None = None,
         empty_sockets: Callable[[], bool] = lambda: True,
         log: Log = NO_LOG,
+        lease_clock: Callable[[], float] | None = None,
     ) -> None:
         """`segments` is given a binding's cells by array name. `new_buckets` makes the cells of meters.
 
         `spare_bytes` says how much excess a neighbour's link could take now. `empty_sockets` gives the loop
         all the datagrams that hosts have sent so far, and says whether it could. Whoever gives it `outboxes`
-        sends what is in them, and calls `note_sent` instead of `take`.
+        sends what is in them, and calls `note_sent` instead of `take`. With a `lease_clock`, a rack's packets
+        wait for leases. It must be the loop's clock, and go on while the process is paused.
         """
         loop = new_loop(fabric.metadata_budget_bytes)
         traffic = Traffic(name, loop, outboxes or PlainOutboxes(loop), spare_bytes)
         copies = Copies(new_cells, new_buckets or new_cells, traffic.marks, log)
         custody = Custody(traffic, copies, fast_path)
-        super().__init__(name, traffic, copies, custody, segments, digests, empty_sockets)
+        parts = traffic, copies, custody, segments, digests, empty_sockets, lease_clock
+        super().__init__(name, *parts, has_a_fast_path=fast_path is not None)
         self._budget_bytes = fabric.metadata_budget_bytes
         self._add_links(fabric.cabling(name))
 
@@ -167,8 +170,7 @@ class NodeMachine(Reception):
         self._traffic.books.unstamped = False
         self._closing.tick()
         self._dead_ends.tick()
-        if self._doubts.tick():
-            self._awaited = None
+        self._renewals.renew()
 
     def export(self) -> None:
         """To be called while `has_unexported_packets`, as often as is worth the time. Else a tick does it."""
@@ -208,6 +210,7 @@ class NodeMachine(Reception):
         if closing.settled:
             self._custody.offload.offload_holders()
         if self.settled:
+            self._renewals.renew()
             return []
         # The ports of an invitation are guarded only once its notice has been acted on.
         if not self._notices:
@@ -216,6 +219,7 @@ class NodeMachine(Reception):
             closing.settle()
             self._outages.move_on()
             self._awaited = None
+        self._renewals.renew()
         notices: list[Notice] = [*self._notices, *traffic.for_hosts, *[Changed()] * closing.changed]
         self._notices, closing.changed = [], False
         traffic.for_hosts.clear()
@@ -266,6 +270,11 @@ class NodeMachine(Reception):
         return any(gate.unstamped for gate in self._traffic.busy_gates)
 
     @property
+    def awaits_a_lease(self) -> bool:
+        """Whether it has packets that will leave as soon as a probe is back."""
+        return self._renewals.awaits_an_answer
+
+    @property
     def needs_turn(self) -> bool:
         return bool(self._closing.releasing)
 
@@ -278,7 +287,7 @@ class NodeMachine(Reception):
             or self._closing.leaves.emptying
             or self._custody.gates.needs_tick
             or self._dead_ends.needs_tick
-            or self._doubts.needs_tick
+            or self._renewals.needs_tick
             or any(self._closing.firm_refusal_ticks.values())
             or (self._traffic.books.unstamped and self.holds_registers)
         )

@@ -75,7 +75,7 @@ class Generation:
         self.loading: dict[str, list[StreamMessage]] = {n: [] for n in self.neighbours if n in routes.loading}
         self.unconfirmed = set(self.outbound)
         self.cut: set[str] = set()
-        self.awake = self.superseded = self.is_doubted = self.is_by_invitation = False
+        self.awake = self.superseded = self.is_by_invitation = False
         self.balance = self.copier_exits = 0
         self.run_s = self.recent_work_s = 0.0
         self.admitted: Counter[str] = Counter()
@@ -147,6 +147,9 @@ class Generation:
 
     def has_open_edge(self, neighbour: str) -> bool:
         return self.inbound[neighbour] > 0 or self.outbound[neighbour] > 0
+
+    def tag_of(self, hop: Hop) -> int:
+        return self.routes.first_tags[hop.node] + hop.entry
 
     def hops_on(self, neighbour: str) -> list[Hop]:
         hops = (hop for vertex in self.vertices for hop in vertex.hops() if hop.node == neighbour)
@@ -240,7 +243,7 @@ class Generation:
     def awaited(self) -> Iterable[str]:
         """The neighbours whose silence would hold something up, or hide a holder's death."""
         is_wholly_open = self.awake and not self.superseded and 0 < self.open_vertices == len(self.vertices)
-        is_unsettled = self.unbound or self.recovering or self.refused or self.is_doubted or self.order
+        is_unsettled = self.unbound or self.recovering or self.refused or self.order
         if is_wholly_open and not (is_unsettled or self._has_turns):
             # This is the case for all but a few of the hundreds of generations on a spine.
             return self._stream_neighbours
@@ -254,8 +257,6 @@ class Generation:
             yield from +self.inbound
         elif self.awake:
             yield from (hop.node for hop in self.refused if hop.node not in self.dead)
-            if self.is_doubted:
-                yield from +self.outbound
         for vertex in self.vertices if self.awake else ():
             # A stream's messages outlast its edges, and a holder may still be waiting for one.
             if vertex.entry.watched and (self.superseded or not vertex.closed):

@@ -62,13 +62,15 @@ class Inspection:
         return {deployment: dict(counts) for deployment, counts in self._traffic.books.counts.items()}
 
     def waiting_packets(self) -> dict[str, int]:
-        """Counts, by deployment, the packets that wait here for a route, for their turn or for cells."""
+        """Counts, by deployment, the packets that wait here for a route, a lease, their turn or cells."""
         waiting = self._traffic.buffer.packets.copy()
         for generation in self._generations.values():
             if (deployment := generation.routes.deployment) in self._traffic.holds.size_bytes:
                 waiting[deployment] += sum(
                     each.packets for vertex in generation.vertices for each in vertex.held
                 )
+        for entrance in self._traffic.rules.entrances.values():
+            waiting[entrance.generation.routes.deployment] += self._traffic.ports.awaiting_a_lease(entrance)
         return dict(+waiting)
 
     def slow_path_packets(self) -> dict[str, int]:

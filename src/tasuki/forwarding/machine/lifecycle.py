@@ -11,7 +11,9 @@ from tasuki.forwarding.machine.custody import Copies, Custody
 from tasuki.forwarding.machine.dead_ends import DeadEnds
 from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.invitations import Invitations, sharing_tags
+from tasuki.forwarding.machine.lease_probes import LeaseProbes
 from tasuki.forwarding.machine.outages import Outages
+from tasuki.forwarding.machine.renewals import Renewals
 from tasuki.forwarding.machine.sessions import Invited, Sessions
 from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.machine.vertex import Digests
@@ -39,6 +41,9 @@ class Lifecycle(Sessions):
         segments: Callable[[Binding, Mapping[str, Any]], Runner],
         digests: Callable[[Binding], Iterable[Digests]],
         empty_sockets: Callable[[], bool],
+        lease_clock: Callable[[], float] | None,
+        *,
+        has_a_fast_path: bool,
     ) -> None:
         super().__init__(name, traffic, copies, custody)
         self.reports_passing_packets = False
@@ -47,6 +52,10 @@ class Lifecycle(Sessions):
         self._once_admitted: deque[tuple[int, Mapping[str, int]]] = deque(maxlen=_REMEMBERED_GENERATIONS)
         self._newest_held = 0
         self._dead_ends = DeadEnds(self._traffic, self._closing)
+        self._renewals = Renewals(
+            traffic, lease_clock, self._closing.examine, has_a_fast_path=has_a_fast_path
+        )
+        self._lease_probes = LeaseProbes(self._traffic, self._closing.stops_packets)
         self._outages = Outages(self._generations, self._closing, self._rebinding, self._custody)
         self._invitations = Invitations()
         self._has_opened_ports = False
@@ -83,6 +92,7 @@ class Lifecycle(Sessions):
             self._custody.remove(generation)
             raise
         self._generations[generation.number] = generation
+        self._renewals.add(generation)
         self.reports_passing_packets |= bool(routes.copiers)
         self._newest_held = max(self._newest_held, generation.number)
         self._traffic.vertices.update((vertex.tag, vertex) for vertex in generation.vertices)
@@ -112,10 +122,12 @@ class Lifecycle(Sessions):
     def remove(self, number: int) -> None:
         if number in self._generations:
             self._custody.offload.reclaim(self._generations[number].routes.deployment)
+            self._traffic.ports.buffer_unleased(lambda each: each.generation.number == number)
         self._closing.account()
         if (generation := self._generations.pop(number, None)) is None:
             return
         self._invitations.accepted.discard(number)
+        self._renewals.remove(generation)
         self._custody.remove(generation)
         for vertex in generation.vertices:
             self._closing.retire(vertex)
@@ -177,6 +189,7 @@ class Lifecycle(Sessions):
         if newest <= (max(known.generations) if known else 0):
             return
         self._committed[deployment] = commit
+        self._traffic.ports.buffer_unleased(lambda each: each.generation.routes.deployment == deployment)
         self._closing.account()
         held = sorted(self._generations_of(deployment), key=lambda generation: generation.number)
         for neighbour in sorted(

@@ -22,7 +22,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from tasuki.forwarding import messages
-from tasuki.forwarding.messages import Commit, Message, Ping, Pong, Writes
+from tasuki.forwarding.messages import AheadOfPackets, Commit, Message, Writes
 from tasuki.forwarding.packets import (
     ORIGIN_BYTES,
     PIECE_BYTES,
@@ -100,7 +100,7 @@ class Lane(enum.IntEnum):
 
 
 _PASSABLE = Batch | messages.Close | messages.Flush | messages.Waited | messages.Barrier | messages.Passed
-_ANSWER = messages.Confirm | messages.BarrierReply | messages.Refuse | messages.Doubt
+_ANSWER = messages.Confirm | messages.BarrierReply | messages.Refuse
 _EXPRESS = messages.StreamMessage | messages.Bind | Commit | messages.LastDelivery | _ANSWER
 
 
@@ -164,7 +164,7 @@ class Outbox:
 
         A message stays behind its generation's other items, even once its deployment is unknown.
         """
-        if not isinstance(item, Batch | Commit | Ping | Pong):
+        if not isinstance(item, Batch | Commit | AheadOfPackets):
             if deployment == NO_DEPLOYMENT:
                 deployment = self._deployments.get(item.generation, deployment)
             self._deployments[item.generation] = deployment

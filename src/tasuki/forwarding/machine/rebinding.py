@@ -32,7 +32,6 @@ from tasuki.forwarding.machine.traffic import Traffic
 from tasuki.forwarding.messages import (
     Close,
     Commit,
-    Doubt,
     Invite,
     Leave,
     Rebind,
@@ -155,11 +154,6 @@ class Rebinding:
             generation.refused[hop] = refusal
         else:
             generation.refused.pop(hop, None)
-        if refusal.is_soft:
-            groups = (hops for vertex in generation.vertices for hops in vertex.entry.groups.values())
-            others = {each.node for hops in groups if hop in hops for each in hops} - {neighbour}
-            for other in sorted(others - generation.dead):
-                self._traffic.send(other, Doubt(generation.number))
         self._refresh(generation)
         self.lift_refusals(generation)
 

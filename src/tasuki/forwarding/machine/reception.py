@@ -8,11 +8,12 @@ from tasuki.forwarding.messages import (
     Commit,
     Confirm,
     DeadEnd,
-    Doubt,
     EdgeMessage,
     InBand,
     Invite,
     LastDelivery,
+    LeaseProbe,
+    LeaseReply,
     Leave,
     Message,
     Ping,
@@ -61,12 +62,6 @@ class Reception(Lifecycle):
         elif isinstance(message, Refuse):
             self._rebinding.hear_refusal(generation, neighbour, message)
             self._awaited = None
-        elif isinstance(message, Doubt):
-            if message.entry is None:
-                generation.is_doubted = True
-            elif 0 <= message.entry < len(generation.vertices):
-                self._doubts.doubt(generation.vertices[message.entry])
-            self._awaited = None
         elif isinstance(message, Suspend | Suspended):
             self._rebinding.hear_of_suspension(neighbour, generation, message)
         elif neighbour in generation.dead:
@@ -102,6 +97,12 @@ class Reception(Lifecycle):
             self._closing.receive(neighbour, generation, message)
         elif isinstance(message, Leave):
             self._rebinding.hear_leave(generation, neighbour, message)
+        elif isinstance(message, LeaseProbe):
+            self._lease_probes.hear(neighbour, generation, message)
+        elif isinstance(message, LeaseReply) and message.way_back:
+            self._lease_probes.pass_back(generation, message)
+        elif isinstance(message, LeaseReply):
+            self._closing.changed |= self._renewals.hear(generation, message)
         elif isinstance(message, BarrierReply):
             self._closing.barriers.hear_reply(message)
         elif isinstance(message, Bind | Unbind | Confirm) and neighbour in generation.neighbours:

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 from tasuki.forwarding.machine.closing import Closing
 from tasuki.forwarding.machine.custody import Copies, Custody
-from tasuki.forwarding.machine.doubts import Doubts
 from tasuki.forwarding.machine.inspection import Inspection
 from tasuki.forwarding.machine.probes import Probes
 from tasuki.forwarding.machine.rebinding import Rebinding
@@ -40,7 +39,6 @@ class Sessions(Inspection):
         # By neighbour, the generations that it has bound before this node, with their messages since.
         self._offered: defaultdict[str, dict[int, list[StreamMessage]]] = defaultdict(dict)
         self._closing = Closing(self._traffic, self._custody)
-        self._doubts = Doubts(self._traffic)
         self._rebinding = Rebinding(self._traffic, self._closing, self._committed)
         self._probes = Probes(self._traffic)
         self._notices: list[HangUp | Invited] = []
@@ -55,14 +53,6 @@ class Sessions(Inspection):
 
     def probed(self) -> dict[str, bool]:
         return dict(self._probes.outcomes)
-
-    def doubt(self, neighbour: str) -> None:
-        """A neighbour has not answered a probe."""
-        self._closing.account()
-        for generation in self._generations.values():
-            if generation.routes.ordered_groups and neighbour in generation.outbound:
-                self._doubts.note_silence(generation, neighbour)
-        self._awaited = None
 
     def suspect(self, neighbour: str, *, is_suspect: bool) -> None:
         """A neighbour has been silent for a good part of the fence time, or has been heard again."""
@@ -112,7 +102,6 @@ class Sessions(Inspection):
             self._awaited = self._probes.neighbours.union(
                 self._closing.deliveries.awaited(),
                 self._closing.barriers.awaited(),
-                self._doubts.awaited(),
                 *[g.awaited() for g in self._generations.values()],
             )
         return self._awaited

@@ -3,7 +3,7 @@
 import enum
 import math
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Protocol, cast
 
@@ -23,6 +23,7 @@ from tasuki.forwarding.entries import (
     Resume,
     Run,
 )
+from tasuki.forwarding.leases import PortLeases
 from tasuki.forwarding.machine.outbox import Batch
 from tasuki.forwarding.marks import Lanes
 from tasuki.forwarding.messages import Refuse
@@ -150,6 +151,7 @@ class Vertex:
         "is_vacated",
         "keeps_its_turn",
         "lanes",
+        "leases",
         "leave_serial",
         "moving",
         "received_from",
@@ -183,6 +185,7 @@ class Vertex:
         self.deferred_from_s: float | None = None
         self.held: deque[Batch] = deque()
         self.has_backlog = False
+        self.leases: PortLeases | None = None
         self.hops_in_use: dict[int, Hop] = {}
         self.moving: frozenset[int] = _NONE
         self.displaced: frozenset[int] = _NONE
@@ -224,6 +227,11 @@ class Vertex:
     @property
     def is_relocating(self) -> bool:
         return self.index in self.generation.routes.relocating
+
+    @property
+    def is_last_segment(self) -> bool:
+        action = self.entry.action
+        return isinstance(action, Run) and action.segment in self.generation.routes.last_segments
 
     @property
     def may_leave(self) -> bool:
@@ -288,8 +296,20 @@ class Vertex:
         return self.has_a_hop(group) or self.drops(group) or self.lacks_an_invited_endpoint(group)
 
     def has_a_hop(self, group: int) -> bool:
-        """Whether a group sends packets on, or will as soon as its barrier has ended."""
-        return group in self.moving or bool(self.next_hop(group))
+        """Whether a group sends packets on, or will as soon as its barrier has ended or its probe is back."""
+        return not self.is_denied(group) and (group in self.moving or bool(self.next_hop(group)))
+
+    def is_denied(self, group: int) -> bool:
+        return self.leases is not None and group in self.leases.denied
+
+    def may_send(self, group: int) -> bool:
+        """Whether a group has a hop now, and a lease if it needs one.
+
+        A superseded `Ingress` probes no more. If no later one takes its packets, only a denial keeps them.
+        """
+        if self.is_denied(group) or not self.next_hop(group):
+            return False
+        return self.leases is None or not self.has_input or self.leases.holds(group)
 
     def next_hop(self, group: int) -> Hop | None:
         """The first of its `ways`, unless that refuses. A backup's packets would overtake earlier ones there.
@@ -355,16 +375,22 @@ class Vertex:
     def live_hops(self) -> list[Hop]:
         return list(filter(self.is_live, self.hops()))
 
+    def ways_to_switches(self, endpoints: Container[str]) -> list[Hop]:
+        """One live hop for each switch that it may send to."""
+        return list({hop.node: hop for hop in self.live_hops() if hop.node not in endpoints}.values())
+
     @property
     def has_no_way_on(self) -> bool:
         """Whether it has lost its cells or the hops of all its groups, and could only buffer a packet."""
         if self.duty is Duty.BUFFER:
             return True
-        groups = []
-        for group, hops in self.entry.groups.items():
-            if hops and (group == TO_STANDBY) == (self.duty is Duty.PASS):
-                groups.append(group)
+        groups = self.groups_on_duty()
         return bool(groups) and not any(map(self._takes_packets, groups))
+
+    def groups_on_duty(self) -> list[int]:
+        """The groups with hops that its next packets may take."""
+        is_passing, groups = self.duty is Duty.PASS, self.entry.groups
+        return [group for group, hops in groups.items() if hops and (group == TO_STANDBY) == is_passing]
 
     @property
     def buffers_all(self) -> bool:

@@ -306,6 +306,7 @@ def _share(fabric: Fabric, state: State, release: Release, generation: Generatio
         growth_bytes=chain.greatest_growth_bytes,
         segment_hosts=_segment_hosts(release, generation) if bindings and chain.greatest_growth_bytes else (),
         further_shards=chain.forks.further_shards if bindings else (),
+        last_segments=frozenset(bindings).intersection(chain.forks.beside(len(chain.segments) - 1)),
         twinned_segments=frozenset(
             index
             for index, each in bindings.items()

@@ -322,7 +322,7 @@ class Link:
             except InputError:
                 self.end_session()
                 return
-            would_overtake = self._blocked and kind in (frames.PACKETS, frames.STREAM)
+            would_overtake = self._blocked and kind in (frames.PACKETS, frames.STREAM, frames.LEASE)
             self._stalled = would_overtake or self._shared.is_python_behind
             if self._stalled or body is None:
                 break
@@ -346,6 +346,8 @@ class Link:
             self._blocked = True
         elif kind == frames.STREAM:
             self._tell(Upcall.STREAM, body)
+        elif kind == frames.LEASE:
+            self._tell(Upcall.LEASE, body)
 
 
 def _since_last_data_s(descriptor: int) -> float:

@@ -110,6 +110,7 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
             serve_intake(self, intake);
     if (self->now >= Py_MIN(self->watch_at, self->silence_at))
         watch_links(self);
+    renew_leases(self);
     loop_release_held(self->loop);
     if (self->loop->outlet_count) {
         self->busy_at = self->now;
@@ -134,6 +135,7 @@ static void set_timer(Datapath *self) {
         if (intake->due_at)
             at = Py_MIN(at, intake->due_at);
     at = fmin(fmin(at, fmin(self->shrink_at, self->trim_at)), fmin(holders_due_at(self), outboxes_due_at(self)));
+    at = fmin(at, leases_due_at(self));
     if (at == self->timer_at)
         return;
     self->timer_at = at;
@@ -161,6 +163,7 @@ static bool try_lock(Datapath *self) {
 }
 
 static void give_lock(Datapath *self) {
+    write_ahead(self);
     note_runs(self);
     set_timer(self);
     unsigned activity = self->activity | (has_packets_for_pythons_gates(self) ? GATED : 0);
@@ -228,7 +231,7 @@ static PyObject *datapath_new(PyTypeObject *type, PyObject *arguments, PyObject 
     loop->lend_room = lend_room;
     loop->datapath = self;
     self->fence_s = fence_s;
-    self->timer_at = self->shrink_at = self->trim_at = self->watch_at = self->silence_at = INFINITY;
+    self->timer_at = self->shrink_at = self->trim_at = self->watch_at = self->silence_at = self->renew_at = INFINITY;
     pthread_mutex_init(&self->gate, NULL);
     pthread_mutex_init(&self->lock, NULL);
     if (!(loop->in_thread = start_thread(self))) {
@@ -288,7 +291,7 @@ static void datapath_dealloc(Datapath *self) {
         close_session(self, link);
     free_outboxes(self);
     Buffer *buffers[] = {&self->gathered, &self->upcalls, &self->spare, &self->links, &self->intakes, &self->policers,
-                         &self->deliveries, &self->dead_links};
+                         &self->deliveries, &self->dead_links, &self->links_ahead};
     for (size_t i = 0; i < Py_ARRAY_LENGTH(buffers); i++)
         release(buffers[i]);
     free_streams(self);

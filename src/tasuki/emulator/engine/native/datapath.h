@@ -8,6 +8,7 @@
  *   shared_rings.h  memory that carries a link's packets within a machine
  *   weight.c     the node's share of a machine that is short of cores
  *   hosts.c      datagrams from and to hosts: batching and policing
+ *   leases.c     probes that renew the leases of racks, and their answers
  *   streams.h    register writes, receipts and gates, while they are steady
  *
  * Every function is called with the lock held, by either thread, and none needs the GIL.
@@ -23,10 +24,11 @@
 /* The kinds of upcall. The first two are also bits of `activity`. */
 enum {
     MOVED = 1, SEGMENT_RAN, MESSAGE, ENDED, SILENT, HEARD, SENT, RECEIVED, SHED, UNREACHABLE, OVERLOADED, STREAM, UNSTEADY,
+    LEASE,
 };
 enum { GATED = 4, DROPPED = 8 }; /* More bits of `wake_on`. */
 /* As in tasuki.emulator.datapath.frames. */
-enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME, IN_RING_FRAME };
+enum { PACKETS_FRAME, MESSAGE_FRAME, PROBE_FRAME, ALIVE_FRAME, STREAM_FRAME, LEASE_FRAME, IN_RING_FRAME };
 enum { FRAME_HEADER_BYTES = 5 };
 enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 /* A policer's buckets: two for the demand, and then the limit of each class. */
@@ -56,6 +58,7 @@ typedef struct {
     Bucket inflow; /* The neighbour's credit, as far as what arrives shows it. */
     double sent_packet_bytes, received_packet_bytes, backlog_in_bytes;
     Buffer unread, unsent;
+    Buffer ahead; /* frames of leases, which go in front of whatever is written next */
     Outbox outbox;
     RingWriter ring_out;
     RingReader ring_in;
@@ -102,6 +105,8 @@ typedef struct {
     Buffer links, intakes, policers, deliveries, relays, holders; /* arrays of those structures */
     Buffer dead_links; /* the numbers of those that Python has yet to hear of */
     Buffer waiting_links, senders; /* the numbers of the links whose outbox is in use, and each `Sender` */
+    Buffer links_ahead;            /* the numbers of the links that have had frames of leases in this round */
+    double renew_at;               /* when some port is to be probed, even with no batch */
     Buffer gathered;               /* what is about to be written from an outbox */
     Unsent *unsent;                /* by tag */
     bool has_sent_awaited;         /* An entry that Python asked about has no piece left in an outbox. */
@@ -167,6 +172,7 @@ double outboxes_due_at(Datapath *);
 
 /* outboxes.c */
 Sender *find_sender(Datapath *, u64 generation);
+Sender *sender_with_tag(Datapath *, unsigned tag);
 Unsent *unsent_of(Datapath *, u16 tag);
 void queue_packets(Datapath *, Link *, Frame records, Frame origins);
 bool queue_outlet(void *datapath, Outlet *);
@@ -202,6 +208,12 @@ PyObject *add_relay(Datapath *, PyObject *arguments);
 PyObject *remove_relays(Datapath *, PyObject *arguments);
 PyObject *offload_holder(Datapath *, PyObject *arguments);
 PyObject *reclaim_holder(Datapath *, PyObject *arguments);
+
+/* leases.c */
+bool serve_lease(Datapath *, Link *, Frame body); /* False leaves the frame to Python. */
+void renew_leases(Datapath *);
+double leases_due_at(Datapath *);
+void write_ahead(Datapath *);
 
 /* hosts.c */
 size_t read_hosts(Datapath *, int socket, size_t enough);

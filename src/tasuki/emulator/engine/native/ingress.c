@@ -135,6 +135,10 @@ void loop_enter(Loop *self, Frame datagram, u16 excess) {
         return;
     }
     count(self, rule, ENTERED);
+    if (rule->renewals.buf) {
+        ((Renewals *)rule->renewals.buf)->entered_s = self->now_s;
+        self->is_renewal_due |= self->now_s >= rule->renew_at;
+    }
     if ((i64)frame.length > rule->too_big.most_bytes) {
         put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
         return;

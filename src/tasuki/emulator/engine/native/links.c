@@ -68,6 +68,7 @@ void close_session(Datapath *self, Link *link) {
     end_probe(self, link);
     release(&link->unread);
     release(&link->unsent);
+    release(&link->ahead);
     Outlet *outlet = loop_find_outlet(self->loop, INDEX_IN(self->links, link));
     if (outlet)
         make_own(&outlet->records);
@@ -120,20 +121,20 @@ Queue queue_between(void *datapath, i64 in_link, i64 out_link) {
 
 /* Writing */
 
-/* Sends two parts, and keeps what the socket has no room for. False means that the session has died. */
+/* Sends what is to go ahead and two parts, and keeps what the socket has no room for. False means that the session has
+ * died. */
 bool write_link(Datapath *self, Link *link, Frame head, Frame body) {
+    struct iovec parts[] = {{link->ahead.bytes, link->ahead.used}, {(void *)head.bytes, head.length}, {(void *)body.bytes, body.length}};
     ssize_t sent = 0;
+    link->ahead.used = 0;
     if (!link->unsent.used) {
-        struct iovec parts[] = {{(void *)head.bytes, head.length}, {(void *)body.bytes, body.length}};
-        sent = sendmsg(link->socket, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
+        sent = sendmsg(link->socket, &(struct msghdr){.msg_iov = parts, .msg_iovlen = Py_ARRAY_LENGTH(parts)}, MSG_NOSIGNAL);
         if (sent < 0 && errno != EAGAIN)
             return false;
-        sent = Py_MAX(sent, 0);
     }
-    body = from(body, Py_MAX(sent - (ssize_t)head.length, 0));
-    head = from(head, sent);
-    append(&link->unsent, head.bytes, head.length);
-    append(&link->unsent, body.bytes, body.length);
+    for (struct iovec *part = parts; part < parts + Py_ARRAY_LENGTH(parts); sent -= part++->iov_len)
+        if (part->iov_len && sent < (ssize_t)part->iov_len)
+            append(&link->unsent, (u8 *)part->iov_base + Py_MAX(sent, 0), part->iov_len - Py_MAX(sent, 0));
     link->spoke_at = self->now;
     set_interest(self, link);
     return true;
@@ -269,6 +270,8 @@ static bool take_frame(Datapath *self, Link *link, u8 kind, Frame body) {
     } else if (kind == STREAM_FRAME && (link->diverted || !serve_stream(self, link, body))) {
         tell(self, link, STREAM, body);
         link->diverted = true;
+    } else if (kind == LEASE_FRAME && !serve_lease(self, link, body)) {
+        tell(self, link, LEASE, body);
     }
     return true;
 }
@@ -294,7 +297,7 @@ static void take_frames(Datapath *self, Link *link) {
             end_session(self, link);
             return;
         }
-        bool would_overtake = link->blocked && (kind == PACKETS_FRAME || kind == IN_RING_FRAME || kind == STREAM_FRAME);
+        bool would_overtake = link->blocked && kind != MESSAGE_FRAME && kind != PROBE_FRAME && kind != ALIVE_FRAME;
         link->stalled = would_overtake || self->upcalls.used > MOST_UPCALL_BYTES;
         if (link->stalled || rest.length < FRAME_HEADER_BYTES + length)
             break;

@@ -204,14 +204,6 @@ static void run_with_copies(Loop *self, Rule *rule, Frame frame, Label label, u6
         self->excess_s += cpu_clock() - started_s;
 }
 
-/* Returns where a rule counts what a link brings, or NULL if the link may not send its tag. */
-static inline u64 *arrivals_from(Rule *rule, i64 link) {
-    for (size_t i = 0; rule && i < rule->number_count; i++)
-        if (rule->numbers[i] == link)
-            return &rule->arrivals[i];
-    return NULL;
-}
-
 static inline bool is_in_order(Loop *self, Rule *rule, Mark mark, Frame frame) {
     MarkTable *tables = (MarkTable *)self->mark_tables.bytes;
     if (rule->sees_flows && rule->table_count)

@@ -20,6 +20,16 @@ typedef struct {
     i64 group, outlet, tag, most_bytes, place, departures;
 } Exit;
 
+/* As `PortLeases.renewals` in tasuki.forwarding.leases. */
+typedef struct {
+    double probed_s, answered_s, round_trip_s;
+} LaneProbes;
+
+typedef struct {
+    double entered_s;
+    LaneProbes lanes[];
+} Renewals;
+
 /* For a tag, `numbers` are the links that may send it. For a VNI, they are the bounds between its groups. */
 typedef struct Rule {
     struct Rule *next, *next_counted;
@@ -38,6 +48,11 @@ typedef struct Rule {
     u64 first_lane;
     Py_buffer lane_numbers;
     Py_buffer lease_ends; /* for a VNI with leases, a double for each group */
+    /* See leases.c. A VNI with leases has its `Renewals`, and a last segment has an `Exit` for each way out. */
+    Py_buffer renewals;
+    double renew_at;
+    bool is_last;
+    Buffer ways_out;
 } Rule;
 
 /* Packets that wait to leave. `excess_bytes` is how much of `records` is beyond its demand. */
@@ -73,6 +88,7 @@ typedef struct {
     double excess_s; /* The time that segments have spent on excess since the node last caught up. */
     u64 turn, spell; /* A spell of turns lasts until the node has caught up. */
     bool has_deferred, has_dropped;
+    bool is_renewal_due; /* A packet has entered by a port that is to be probed. */
     bool is_behind; /* Set while some link has more waiting than was read. */
     bool in_thread; /* Set while a datapath's thread may use the loop, and Python therefore may not. */
     /* Says what a packet finds between two links. It is NULL, and queues are empty, without a datapath. */
@@ -110,6 +126,9 @@ void loop_free_holds(Loop *);
 
 /* Returns what to send on a link for these records, which must then be sent. It lasts until the next call. */
 Frame loop_with_markers(Loop *, i64 link, Frame records, Frame origins);
+
+/* Finds a tag's rule, even that of a VNI. */
+Rule *rule_with_tag(Loop *, i64 tag);
 
 /* Returns NULL for an outlet with no packets. */
 Outlet *loop_find_outlet(Loop *, i64 number);
@@ -158,6 +177,19 @@ static inline Rule **find_rule(Loop *self, i64 key) {
     while (*place && (*place)->key != key)
         place = &(*place)->next;
     return place;
+}
+
+/* Returns where a rule counts what a link brings, or NULL if the link may not send its tag. */
+static inline u64 *arrivals_from(Rule *rule, i64 link) {
+    for (size_t i = 0; rule && i < rule->number_count; i++)
+        if (rule->numbers[i] == link)
+            return &rule->arrivals[i];
+    return NULL;
+}
+
+/* Returns how many of a rule's groups have leases that the datapath can renew. */
+static inline size_t lane_count(Rule *rule) {
+    return rule->renewals.buf ? rule->lease_ends.len / sizeof(double) : 0;
 }
 
 static inline void mark_counted(Loop *self, Rule *rule) {

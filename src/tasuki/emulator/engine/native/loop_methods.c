@@ -138,6 +138,8 @@ static void drop_rule(Rule **place) {
     PyBuffer_Release(&rule->kept);
     PyBuffer_Release(&rule->lane_numbers);
     PyBuffer_Release(&rule->lease_ends);
+    PyBuffer_Release(&rule->renewals);
+    release(&rule->ways_out);
     PyMem_Free(rule->tables);
     PyMem_Free(rule);
 }
@@ -239,6 +241,36 @@ static PyObject *set_lease_ends(Loop *self, PyObject *arguments) {
     PyBuffer_Release(&rule->lease_ends);
     rule->lease_ends = (Py_buffer){0};
     return PyObject_GetBuffer(ends, &rule->lease_ends, PyBUF_WRITABLE) < 0 ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *set_renewals(Loop *self, PyObject *arguments) {
+    i64 key;
+    PyObject *words;
+    Py_buffer renewals;
+    Rule *rule;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "LO", &key, &words) || !(rule = rule_to_change(self, key)) ||
+        PyObject_GetBuffer(words, &renewals, PyBUF_WRITABLE) < 0)
+        return NULL;
+    if ((size_t)renewals.len != sizeof(Renewals) + rule->lease_ends.len / sizeof(double) * sizeof(LaneProbes)) {
+        PyBuffer_Release(&renewals);
+        return PyErr_Format(PyExc_ValueError, "the renewals do not fit the rule's leases");
+    }
+    PyBuffer_Release(&rule->renewals);
+    rule->renewals = renewals;
+    Py_RETURN_NONE;
+}
+
+static PyObject *set_ways_out(Loop *self, PyObject *arguments) {
+    i64 tag;
+    Frame exits;
+    Rule *rule;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "Ly#", &tag, &exits.bytes, &exits.length) ||
+        !(rule = rule_to_change(self, tag)))
+        return NULL;
+    rule->is_last = true;
+    rule->ways_out.used = 0;
+    append(&rule->ways_out, exits.bytes, exits.length - exits.length % sizeof(Exit));
+    Py_RETURN_NONE;
 }
 
 static PyObject *held(Loop *self, PyObject *arguments) {
@@ -371,6 +403,8 @@ PyTypeObject LoopType = {
         {"set_ordering", (PyCFunction)set_ordering, METH_VARARGS, NULL},
         {"set_lanes", (PyCFunction)set_lanes, METH_VARARGS, NULL},
         {"set_lease_ends", (PyCFunction)set_lease_ends, METH_VARARGS, NULL},
+        {"set_renewals", (PyCFunction)set_renewals, METH_VARARGS, NULL},
+        {"set_ways_out", (PyCFunction)set_ways_out, METH_VARARGS, NULL},
         {"held", (PyCFunction)held, METH_VARARGS, NULL},
         {"release_held", (PyCFunction)release_held, METH_NOARGS, NULL},
         {"give_up_held", (PyCFunction)give_up_held, METH_VARARGS, NULL},

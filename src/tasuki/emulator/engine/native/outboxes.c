@@ -12,7 +12,7 @@ Sender *find_sender(Datapath *self, u64 generation) {
     return NULL;
 }
 
-static Sender *sender_with_tag(Datapath *self, unsigned tag) {
+Sender *sender_with_tag(Datapath *self, unsigned tag) {
     FOR_EACH(Sender, sender, self->senders)
         if (tag - sender->first_tag < sender->tag_count)
             return sender;

@@ -68,7 +68,7 @@ void loop_let_out(Loop *self, Frame records, const Origin *origin) {
 
 /* Failing over */
 
-static Rule *rule_with_tag(Loop *self, i64 tag) {
+Rule *rule_with_tag(Loop *self, i64 tag) {
     Rule *found = *find_rule(self, tag);
     for (size_t i = 0; i < BUCKET_COUNT && !found; i++)
         for (found = self->buckets[i]; found && found->tag != tag;)

@@ -72,6 +72,7 @@ class Traffic:
         return self.books.collect(self.rules.deliveries)
 
     def sweep(self, deployment: str, number: int) -> None:
+        self.ports.buffer_unleased(lambda entrance: entrance.generation.routes.deployment == deployment)
         for end, batch in self.buffer.sweep(deployment, number):
             self.books.count_out(end.vertex.tag, "no_path", batch.packets)
 

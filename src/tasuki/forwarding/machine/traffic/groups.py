@@ -40,7 +40,7 @@ class Groups:
         Relocated packets that are stale await no rack, or drains in turn could keep them ahead of sweeps.
         """
         vertex, group = place
-        if vertex.next_hop(group) and place not in self._buffer:
+        if vertex.may_send(group) and place not in self._buffer:
             self._send_on(place, pieces)
             return
         is_stale = vertex.waited_s >= STALE_AFTER_S and vertex.lacks_an_invited_endpoint(group)

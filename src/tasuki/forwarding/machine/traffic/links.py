@@ -7,7 +7,7 @@ from tasuki.forwarding.machine.generation import Generation
 from tasuki.forwarding.machine.outbox import NO_DEPLOYMENT, Batch
 from tasuki.forwarding.machine.outboxes import NO_GENERATION, Outboxes, Sender
 from tasuki.forwarding.machine.vertex import Vertex
-from tasuki.forwarding.messages import Commit, LastDelivery, Message, Ping, Pong, StreamMessage
+from tasuki.forwarding.messages import AheadOfPackets, Commit, LastDelivery, Message, StreamMessage
 from tasuki.forwarding.packets import RELEASED
 
 _BYTES_PER_MEGABIT = 1e6 / 8
@@ -57,7 +57,7 @@ class Links:
         if isinstance(message, Commit | LastDelivery):
             self.outboxes.put_message(link, message.deployment, NO_GENERATION, message)
             return
-        number = NO_GENERATION if isinstance(message, Ping | Pong) else message.generation
+        number = NO_GENERATION if isinstance(message, AheadOfPackets) else message.generation
         held = self._generations.get(number)
         if held and neighbour in held.loading and isinstance(message, StreamMessage):
             held.loading[neighbour].append(message)

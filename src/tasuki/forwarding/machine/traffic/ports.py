@@ -68,6 +68,20 @@ class Ports:
                 entrance.generation.routes = replace(routes, waits=(*routes.waits, *dropping))
                 self._rules.open(entrance)
 
+    # Packets that wait in the loop for a lease
+
+    def awaiting_a_lease(self, entrance: Vertex) -> int:
+        is_in_use = self._rules.entrances.get(entrance.entrance_key) is entrance
+        return sum(self._loop.held(entrance.vni).values()) if is_in_use and entrance.vni is not None else 0
+
+    def buffer_unleased(self, is_chosen: Callable[[Vertex], bool]) -> None:
+        """Takes some ports' packets out of the loop, before anything is decided about them."""
+        for entrance in list(filter(is_chosen, self._rules.entrances.values())):
+            if entrance.vni is not None and self.awaiting_a_lease(entrance):
+                self._loop.give_up_held(entrance.vni)
+                self._sort_output()
+                self._rules.open(entrance)
+
     # Backlogs
 
     def has_successor(self, vertex: Vertex) -> bool:
@@ -136,6 +150,10 @@ class Ports:
         vertex = self._rules.entrances.get(deployment)
         if vertex is None or not vertex.has_input:
             return False
+        if vertex.leases:  # The loop checks the leases of VNIs only.
+            vertex.leases.note_packets()
+            if not vertex.leases.holds(0):
+                self._rules.open(vertex)
         self._enter(vertex, b"".join(record(EXCESS, frame) for frame in frames))
         self._sort_output()
         return True
@@ -154,6 +172,7 @@ class Ports:
     def give_up(self, vnis: Collection[int]) -> None:
         """Drops all that waits here of VNIs that have changed hands. It may be either owner's."""
         self._sort_output()
+        self.buffer_unleased(lambda entrance: entrance.vni in vnis)
         if packets := sum(map(self.strays.disown, vnis)):
             self.count_strays(None, packets)
         # A deployment that gets its VNI back would otherwise take these over.

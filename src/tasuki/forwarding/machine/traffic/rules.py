@@ -91,7 +91,7 @@ class Rules:
         if chosen:
             vertex.hops_in_use[group] = chosen
         for hop in reversed(hops[first:]):
-            tag = vertex.generation.routes.first_tags[hop.node] + hop.entry
+            tag = vertex.generation.tag_of(hop)
             exit_ = Exit(self._links.numbers[hop.node], tag, self._links.most_bytes[hop.node], backup=exit_)
         return exit_ or Exit(NO_ROUTE_OUTLET, vertex.tag)
 
@@ -115,7 +115,13 @@ class Rules:
             large_bytes=_large_bytes(vertex, run),
             ordering=ordering,
             holder=vertex.holder,
+            ways_out=self._ways_out(vertex) if vertex.is_last_segment else None,
         )
+
+    def _ways_out(self, last: Vertex) -> tuple[Exit, ...]:
+        endpoints = self._links.endpoints
+        hops = last.ways_to_switches(endpoints) if any(each in endpoints for each in last.sources) else ()
+        return tuple(Exit(self._links.numbers[hop.node], last.generation.tag_of(hop)) for hop in hops)
 
     def _exits(self, vertex: Vertex) -> dict[int, Exit | None]:
         """A group's new packets queue behind any that it has buffered."""
@@ -125,7 +131,7 @@ class Rules:
                 continue
             if vertex.drops(group):
                 exits[group] = None
-            elif NoRoute(vertex, group) in self._buffer or not vertex.next_hop(group):
+            elif NoRoute(vertex, group) in self._buffer or not _leads_on(vertex, group):
                 exits[group] = Exit(NO_ROUTE_OUTLET, vertex.tag)
             else:
                 exits[group] = self.exit(vertex, group)
@@ -162,6 +168,7 @@ class Rules:
         if vertex.vni is None:
             self._loop.set_rule(vertex.tag, Rule(frozenset([RELEASED]), exits))
         elif isinstance(action, Ingress):
+            leases = vertex.leases if vertex.has_input else None
             rule = IngressRule(
                 vertex.tag,
                 share_bounds(action.shares),
@@ -170,8 +177,17 @@ class Rules:
                 too_big=OWN_OUTLETS + vertex.tag,
                 growth_bytes=routes.growth_bytes,
                 lanes=vertex.lanes,
+                lease_ends=leases.ends if leases else None,
+                renewals=leases.renewals if leases else None,
             )
             self._loop.set_ingress(vertex.vni, rule)
+
+
+def _leads_on(vertex: Vertex, group: int) -> bool:
+    """The loop itself holds a VNI's packets for as long as their lease has merely run out."""
+    if vertex.vni is None:
+        return vertex.may_send(group)
+    return bool(vertex.next_hop(group)) and not vertex.is_denied(group)
 
 
 def _large_bytes(vertex: Vertex, run: Run) -> int:
