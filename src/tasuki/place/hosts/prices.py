@@ -54,9 +54,9 @@ class Prices:
     `second_wave`. A spare copy also pays `spare_hop` for each hop to the hosts before and after it,
     `spare_rent`, and `shared_risk` for a machine, and again for a domain, that it shares with another copy.
 
-    On a crowded fabric a placement `is_for_one_wave`. Each segment's first copy goes where an outage can begin
-    now, and pays `waits` elsewhere. Its spares may be loaded after the flip. It prefers the hosts that its
-    retiring segments leave, since any other room is what the neighbours there would grow into.
+    On a crowded fabric a placement `is_for_one_wave`. Each segment's first copy goes where an outage can
+    begin now, and pays `waits` elsewhere. Its spares may be loaded after the flip. It prefers the hosts that
+    its retiring segments leave, since any other room is what the neighbours there would grow into.
     """
 
     def __init__(self, site: Site, *, loosely: bool = False) -> None:
