@@ -1,6 +1,7 @@
 """Frees whole switches of a crowded fabric, by moving the segments that they hold alone into scraps.
 
-It runs in the background while few switches are idle, and at once for a move that finds no room.
+It runs in the background while few switches are idle and nobody edits, and at once for a move that finds no
+room. Only for such a move are segments carved: pieces add hops, and take the room that edits grow into.
 """
 
 import contextlib
@@ -12,9 +13,7 @@ from functools import partial
 from tasuki.errors import ConflictError
 from tasuki.fabric import Refusal
 from tasuki.place import Placement, lacks_room
-from tasuki.place.hosts.room import KEPT_IDLE_SHARE
 from tasuki.place.scraps import fills_a_switch
-from tasuki.rollout.admitting import crowding
 from tasuki.rollout.admitting.admission import Admission
 from tasuki.rollout.admitting.place_jobs import Move, find_placement
 from tasuki.rollout.admitting.submissions import subject_of
@@ -54,10 +53,8 @@ class Compaction:
         if situation.observed.down or 0 <= now_s - self._last_s < policy.compact_every_s:
             return None
         self._last_s = now_s
-        # Pieces take many switches out of service for a moment, and edits would wait for those switches.
         edited_s = max((version.acknowledged_s for version in state.versions.values()), default=-math.inf)
-        is_urgent = crowding.idle_share(situation) < KEPT_IDLE_SHARE / 3
-        if not is_urgent and 0 <= now_s - edited_s < policy.compact_after_edits_s:
+        if 0 <= now_s - edited_s < policy.compact_after_edits_s:
             return None
         return self._take_smallest(situation)
 
@@ -73,16 +70,16 @@ class Compaction:
                     break
             if (sparse := self._take_smallest(self._now())) is None:
                 break
-            may_fit = (yield from self.vacate(sparse)) is not None
+            may_fit = (yield from self.vacate(sparse, may_carve=True)) is not None
         return None
 
-    def vacate(self, sparse: Sparse) -> Procedure[State | None]:
+    def vacate(self, sparse: Sparse, *, may_carve: bool = False) -> Procedure[State | None]:
         """Begin to move a segment into scraps, whole or else in pieces. Give the state if that is stored."""
         name, old = sparse.deployment.id, sparse.release
         with contextlib.suppress(ConflictError):
             whole, subject = Compiled(old.build, {}), subject_of(self._now().state, sparse.deployment, old)
             carve = partial(self._admission.fitter.carve, spares_idle_switches=True, leaving=sparse.switches)
-            new = (yield from carve(subject, whole)) or whole
+            new = (may_carve and (yield from carve(subject, whole))) or whole
             if intent.lowers_the_mtu(old, new.build, self._now().fabric.mtu_bytes):
                 return None
             outlook, _ = self._admission.candidates.outlook(name)
