@@ -24,7 +24,7 @@ _SPARE_ON_HUB = 4.0
 _AFTER_A_MISS = 0.8
 _PRICE_WHEN_HOPS_BIND = 0.05
 _WAIT_OF_A_SPARE = 0.02
-_KEPT_IDLE = 40.0
+_KEPT_IDLE = 80.0
 _LAST_RESORT = 1000.0
 """More than all other prices of a switch together."""
 

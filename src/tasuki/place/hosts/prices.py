@@ -31,8 +31,8 @@ _SCARCE_MODEL = 6.0
 _TIGHT_FIT = 0.5
 _LEFT_OVER = 10.0
 _EVICTION = 30.0
-_EVICTION_IN_PLACE = 2.0
-_NOT_IN_PLACE = 30.0
+_EVICTION_IN_PLACE = 15.0
+_SCRAP_OF_OTHERS = 43.0
 _A_WHOLE_WAVE = 200.0
 _LOADED_ANYWAY = 0.6
 _LOADED_ALREADY = -10.0
@@ -55,8 +55,8 @@ class Prices:
     `spare_rent`, and `shared_risk` for a machine, and again for a domain, that it shares with another copy.
 
     On a crowded fabric a placement `is_for_one_wave`. Each segment's first copy goes where an outage can
-    begin now, and pays `waits` elsewhere. Its spares may be loaded after the flip. It prefers the hosts that
-    its retiring segments leave, since any other room is what the neighbours there would grow into.
+    begin now, and pays `waits` elsewhere. Its spares may be loaded after the flip. It prefers an idle switch,
+    and then the hosts that it leaves: any other room is what the residents there would grow into.
     """
 
     def __init__(self, site: Site, *, loosely: bool = False) -> None:
@@ -92,7 +92,7 @@ class Prices:
             self.second_wave, self._eviction = _A_WHOLE_WAVE, _EVICTION_IN_PLACE
             self.waits += _A_WHOLE_WAVE * network.mask(site.occupancy.busy)
             vacated = network.mask(host for name in site.retiring for host in site.serving_hosts[name])
-            self.base += _NOT_IN_PLACE * (vacated.any() & ~vacated)
+            self.base += _SCRAP_OF_OTHERS * (vacated.any() & ~vacated & ~site.empty)
         else:
             self.base += busy * network.mask(site.occupancy.busy)
         self.base += np.clip(hops_per_s * (outage_s - shortest_s), 0, _LONGEST_WAIT)
