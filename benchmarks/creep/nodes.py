@@ -1,6 +1,6 @@
 """Nodes that do what they are told at no cost, and carry no packets. Only reprogramming takes its time."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import replace
 from functools import partial
 from itertools import count
@@ -30,9 +30,19 @@ class InstantNodes:
     def start(self, name: str) -> None:
         self._say(name, NodeReport(f"boot {next(self._boots)}", 0))
 
-    def kill(self, name: str) -> None:
-        del self._reports[name]
-        self._report(name, None)
+    def kill(self, names: Collection[str], state: State) -> None:
+        """End these nodes. Their neighbours find the links dead, as they would under traffic."""
+        for name in names:
+            del self._reports[name]
+            self._report(name, None)
+        for name, last in list(self._reports.items()):
+            dead = set(self._fabric.neighbours[name]).intersection(names)
+            progress = dict(last.generations)
+            for number in progress.keys() & state.generations.keys():
+                if cut := frozenset(dead.intersection(state.generations[number].routing.entries)):
+                    progress[number] = replace(progress[number], cut=cut, severed=dict.fromkeys(cut, 0))
+            if progress != last.generations:
+                self._say(name, structs.replace(last, generations=progress))
 
     def obey(self, name: str, config: NodeConfig, state: State) -> None:
         """`state` is the one that the config came from. It stands in for what neighbours would tell."""
@@ -56,15 +66,17 @@ class InstantNodes:
                 progress[routes.generation] = Progress(Phase.INSTALLED if last.reprogramming else Phase.READY)
             elif routes.generation in last.generations:
                 is_open = routes.generation == commits[-1] and name in routing.lasting
-                progress[routes.generation] = Progress(
-                    Phase.AWAKE if is_open else Phase.CLOSED,
+                progress[routes.generation] = replace(
+                    last.generations[routes.generation],
+                    phase=Phase.AWAKE if is_open else Phase.CLOSED,
                     confirmed=held,
                     left_for=config.leaving.get(routes.generation, 0),
                     is_unloaded=last.reprogramming,
                 )
         kept = {each: last.registers[each] for each in config.kept_registers & last.registers.keys()}
         registers = _holdings(name, map(state.generations.__getitem__, progress), kept)
-        report = structs.replace(last, generations=progress, registers=registers)
+        probed = {each: each in self._reports for each in config.probes}
+        report = structs.replace(last, generations=progress, registers=registers, probed=probed)
         if report != self._reports[name]:
             self._say(name, structs.replace(report, revision=config.revision))
 

@@ -50,6 +50,11 @@ def draw_programs(rng: random.Random, fabric: Fabric, count: int, *, small: bool
     return [replace(each, service=replace(each.service, max_hops=None)) for each in chains]
 
 
+def _reachable_version(cluster: Cluster, name: str) -> int:
+    deployment = cluster.state.deployments[name]
+    return deployment.reachable_version or deployment.live_version or 0
+
+
 def roll_out(cluster: Cluster, chains: Sequence[Chain], gap_s: float) -> str:
     """Submit each chain in its turn, whether or not the others are live. Each is timed from that turn."""
     began_s, waiting, times_s, refused = cluster.now_s, dict[int, tuple[str, float]](), [], []
@@ -63,7 +68,7 @@ def roll_out(cluster: Cluster, chains: Sequence[Chain], gap_s: float) -> str:
             answer, (name, due_s) = cluster.answers[ticket], waiting[ticket]
             if not isinstance(answer, Receipt):
                 refused.append(answer)
-            elif (cluster.state.deployments[name].live_version or 0) >= answer.version:
+            elif _reachable_version(cluster, name) >= answer.version:
                 times_s.append(cluster.now_s - due_s)
             else:
                 continue
