@@ -56,8 +56,7 @@ def disturb(cluster: Cluster, rng: random.Random, *, drain: bool) -> None:
     """Kills switches for long enough that their copies are rebuilt. A drained switch is not restarted."""
     switches = cluster.network.switches
     killed = rng.sample(switches, max(1, round(KILLED_SHARE * len(switches))))
-    for name in killed:
-        cluster.nodes.kill(name)
+    cluster.nodes.kill(killed, cluster.state)
     cluster.wait(OUTAGE_S)
     for name in killed:
         cluster.nodes.start(name)

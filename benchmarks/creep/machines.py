@@ -2,7 +2,7 @@
 
     python -m benchmarks.creep.machines [--machines 8] [--edits 20] [--gap 1.5] [--seed 1]
 
-The fabric has the shape of `kestrel`, and its 60 tenants have its uneven demand. See `cluster.py` for the clock.
+The fabric has the shape of `kestrel`, and its tenants have its uneven demand. See `cluster.py` for the clock.
 """
 
 import argparse

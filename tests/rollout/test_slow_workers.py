@@ -106,14 +106,24 @@ def test_routes_are_ordered_again_only_if_one_of_their_own_switches_has_left_mea
     cluster.deploy("a", "x")
     release, orders = cluster.leader.state.target(cluster.deployment("a")), RouteOrders()
     job = route_job(cluster.situation, cluster.deployment("a"), release)
-    assert orders.order_lacking([(release, job)], {}, cluster.situation.inevitable_failures)
+    assert orders.order_lacking(
+        [(release, job)],
+        {},
+        cluster.situation.inevitable_failures,
+        cluster.situation.lost_with_their_switches,
+    )
     [order] = orders.take_unsent()
     order.routing, order.answered_s = job.run(cluster.network, {}), cluster.now_s
     switches, crossed = cluster.fabric.switches.keys(), order.routing.entries.keys()
     for switch, is_ordered_again in ((min(switches - crossed), False), (min(switches & crossed), True)):
         later = replace(job, outage=replace(job.outage, draining=frozenset([switch])))
         assert (
-            orders.order_lacking([(release, later)], {}, cluster.situation.inevitable_failures)
+            orders.order_lacking(
+                [(release, later)],
+                {},
+                cluster.situation.inevitable_failures,
+                cluster.situation.lost_with_their_switches,
+            )
             == is_ordered_again
         )
 

@@ -7,8 +7,9 @@ state in which a release is stored is not the one on which it was rehearsed. Fou
    which every candidate is accepted already. Of two releases, the later is thus rehearsed beside the earlier.
 2. The gate runs again on the state that is stored. The rehearsal is repeated if its deployment has changed,
    or if something has been granted that would have had to respect the release.
-3. A release that fails beside a candidate is tried again if that candidate is then rejected. So is a release
-   that passed beside a rejected candidate which hid an unfinished rollout.
+3. A release that fails beside a candidate is tried again if that candidate is then rejected. One that passed
+   beside a candidate which hid an unfinished rollout *depends* on that. It is decided after it, in the same
+   write if possible, and is withdrawn with it.
 4. Whichever of two releases is stored first, the later one's schedule is kept, since only it allows for both.
 """
 
@@ -17,6 +18,7 @@ import itertools
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from operator import attrgetter
 from typing import NamedTuple
 
 from tasuki.errors import TasukiError
@@ -35,17 +37,23 @@ Decide = Callable[[Situation], State | Refusal]
 """Gives the state in which one deployment has a new release, unless the gate rejects it."""
 
 _OUT_OF_DATE = Refusal(())
+_OUT_OF_TURN = Refusal(())
 _MOST_SECOND_CHANCES = 2
 """After this many second chances, the caller should try another placement."""
 
 
 @dataclass(eq=False, slots=True)
 class Candidate:
-    """A release, and its deployment before and after it. `is_accepted` is None until that is decided."""
+    """A release, and its deployment before and after it. `is_accepted` is None until it is durable or out.
+
+    It `is_in_line` once it has asked for its commit, and `is_decided` once a write has taken it in.
+    """
 
     before: Deployment | None
     after: Deployment
     release: Release
+    is_in_line: bool = False
+    is_decided: bool = False
     is_accepted: bool | None = None
 
     @property
@@ -75,6 +83,7 @@ class Candidates:
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
         self._by_deployment: dict[str, Candidate] = {}
+        self._depended_on: dict[Candidate, list[Candidate]] = {}
         self._held: list[tuple[str, Candidate]] = []
         self._awaited: dict[str, Callable[[], Procedure[None]]] = {}
         self._turns = itertools.count(1)
@@ -117,7 +126,7 @@ class Candidates:
         situation = self._now()
         for name, candidate in list(self._by_deployment.items()):
             if situation.state.deployments.get(name) != candidate.before:
-                del self._by_deployment[name]  # The candidate has been stored, or overtaken.
+                self._remove(candidate)  # It has been stored, or overtaken.
         rivals = list(self._by_deployment.values())
         if not has_held_room:
             rivals += [candidate for owner, candidate in self._held if owner != deployment]
@@ -149,9 +158,21 @@ class Candidates:
                 second_chances -= 1
             elif outcome is not _OUT_OF_DATE:
                 return outcome
-            else:
-                # Two candidates that each began again beside the other would invalidate each other for ever.
-                yield from until(lambda: not any(c.hides_a_rollout for c in self._by_deployment.values()))
+
+    def _remove(self, candidate: Candidate) -> None:
+        """Show a candidate no longer. Unless it has been decided, neither show those that depend on it."""
+        if self._is_shown(candidate):
+            del self._by_deployment[candidate.after.id]
+            for other in [] if candidate.is_decided else list(self._by_deployment.values()):
+                if candidate in self._depended_on[other]:
+                    self._remove(other)
+
+    def _is_shown(self, candidate: Candidate) -> bool:
+        return self._by_deployment.get(candidate.after.id) is candidate
+
+    def _await_turn(self, candidate: Candidate, is_ahead: Callable[[Candidate], bool]) -> Procedure[None]:
+        ahead = self._depended_on[candidate]
+        yield from until(lambda: not self._is_shown(candidate) or all(map(is_ahead, ahead)))
 
     def _rehearse_and_store(
         self, outlook: Situation, rivals: Sequence[Candidate], decide: Decide
@@ -167,9 +188,10 @@ class Candidates:
 
         def store(verdict: Rehearsed, ordered: frozenset[str], situation: Situation) -> State | Refusal:
             is_overtaken = situation.state.deployments.get(name) != candidate.before
-            is_withdrawn = self._by_deployment.get(name) is not candidate
-            if is_overtaken or is_withdrawn or not rehearsal.grants(situation) <= granted:
+            if is_overtaken or not self._is_shown(candidate) or not rehearsal.grants(situation) <= granted:
                 return _OUT_OF_DATE
+            if not all(each.is_decided for each in self._depended_on[candidate]):
+                return _OUT_OF_TURN  # One of them awaits its blobs, or has just been rejected.
             decided = _with_verdict(situation.state, decide(situation), verdict)
             if isinstance(decided, State) and ordered:
                 loading_first.add_to_timeline(replace(situation, state=decided), candidate.after, ordered)
@@ -177,24 +199,32 @@ class Candidates:
                 self._latest = _Turn(number, verdict.schedule)
             elif isinstance(decided, State):
                 self._latest.schedule.put_into(decided)
+            candidate.is_decided = isinstance(decided, State)
             return decided
 
         self._by_deployment[name] = candidate
+        self._depended_on[candidate] = [rival for rival in rivals if rival.hides_a_rollout]
         outcome: State | Refusal = _OUT_OF_DATE
         try:
             ordered = yield from self._load_first(candidate)
             verdict = yield from in_worker(outlook, partial(_rehearse, candidate))
             if isinstance(verdict, Obstacle):
-                outcome = verdict
-            elif (yield from were_all_accepted([rival for rival in rivals if rival.hides_a_rollout])):
-                if candidate.is_an_edit and name in self._awaited:
-                    yield from self._awaited[name]()
+                return verdict
+            if candidate.is_an_edit and name in self._awaited:
+                yield from self._awaited[name]()
+            for is_ahead in (attrgetter("is_in_line"), attrgetter("is_decided")):
+                yield from self._await_turn(candidate, is_ahead)
+                if not self._is_shown(candidate):
+                    return _OUT_OF_DATE
+                candidate.is_in_line = True
                 outcome = yield from commit(partial(store, verdict, ordered))
+                if outcome is not _OUT_OF_TURN:
+                    break
             return outcome
         finally:
             candidate.is_accepted = isinstance(outcome, State)
-            if self._by_deployment.get(name) is candidate:
-                del self._by_deployment[name]
+            self._remove(candidate)
+            del self._depended_on[candidate]
 
     def _load_first(self, candidate: Candidate) -> Procedure[frozenset[str]]:
         """Have the switches that an edit lacks reprogrammed at once, if they are idle.

@@ -24,6 +24,7 @@ class Races:
     def __init__(self, now: Callable[[], Situation]) -> None:
         self._now = now
         self.favoured: Search | None = None
+        self._favoured_until_s = 0.0
         self._standing_back = 0
 
     def favour(self, search: "Search", placing: Procedure[Outcome]) -> Procedure[Outcome]:
@@ -32,15 +33,15 @@ class Races:
         yield from until(lambda: self._is_free() or self._now().now_s >= deadline_s)
         if not self._is_free():
             return (yield from placing)
-        self.favoured = search
+        self.favoured, self._favoured_until_s = search, self._now().now_s + self._now().policy.give_way_s
         try:
             return (yield from placing)
         finally:
             self.favoured = None
 
     def stand_back(self) -> Procedure[None]:
-        """Wait for the favoured placement. That is bounded, so that one tenant cannot stall the others."""
-        deadline_s = self._now().now_s + self._now().policy.give_way_s
+        """Wait for the favoured placement, but not once it has proved slow: one must not stall all others."""
+        deadline_s = self._favoured_until_s
         self._standing_back += 1
         try:
             yield from until(lambda: self.favoured is None or self._now().now_s >= deadline_s)

@@ -18,6 +18,7 @@ from tasuki.place import (
     Route,
     Routing,
     SidePaths,
+    pairs_without_an_endpoint,
     single_failures,
 )
 from tasuki.rollout.model.run_states import RunState
@@ -243,6 +244,15 @@ class Release:
         """Return the paths to keep to while these switches are away."""
         is_detoured = self.detour_routes and not absent.isdisjoint(self.carrying)
         return self.detour_routes if is_detoured else self.placement.routes
+
+    def excusing(self, routing: Routing, racks: frozenset[str]) -> Routing:
+        """Return routes in which the flows of these racks do not count as stranded."""
+        if not (racks and routing.stranded):
+            return routing
+        excused = {reason.subjects for reason in pairs_without_an_endpoint(self.chain, racks)}
+        return replace(
+            routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused)
+        )
 
     def is_flawed_on(self, routing: Routing, inevitable: frozenset[str]) -> bool:
         """Say whether routes have a kind of flaw that its primary paths do not.

@@ -28,7 +28,6 @@ from tasuki.rollout.routing.harms import (
     are_hand_overs_moot,
     harm,
     new_pairs_at_lost_racks,
-    pairs_at,
     severed_racks,
     unrouted_hand_overs,
     worsened_links,
@@ -53,19 +52,11 @@ def _flows_at_stake(situation: Situation, deployment: Deployment, flip: Generati
     known = {port.port for port in serving.chain.service.ports} if serving else set()
     awaited = {port.endpoint for port in coming.chain.service.ports if port.port in known}
     awaited = {rack for rack in awaited if not is_given_up(situation, rack)}
-    routing = excusing(flip.routing, coming, severed_racks(situation, coming) - awaited)
+    routing = coming.excusing(flip.routing, severed_racks(situation, coming) - awaited)
     if are_hand_overs_moot(situation, situation.state.current(deployment.id)):
         moot = unrouted_hand_overs(routing)
         routing = replace(routing, warnings=tuple(each for each in routing.warnings if each not in moot))
-    return _excusing_pairs(routing, new_pairs_at_lost_racks(situation, serving, coming))
-
-
-def excusing(routing: Routing, release: Release, racks: frozenset[str]) -> Routing:
-    """Return routes in which the flows of these racks do not count as stranded."""
-    return _excusing_pairs(routing, pairs_at(release, racks)) if racks else routing
-
-
-def _excusing_pairs(routing: Routing, excused: set[tuple[str, ...]]) -> Routing:
+    excused = new_pairs_at_lost_racks(situation, serving, coming)
     return replace(routing, stranded=tuple(each for each in routing.stranded if each.subjects not in excused))
 
 
@@ -112,7 +103,9 @@ class Router:
         router = Router(_still_lent(situation, deployments), (), may_wait=False)
         jobs = yield from router._jobs(situation, deployments)
         charges = charges_of(situation.state, router._lenders)
-        return situation.memory.orders.order_lacking(jobs, charges, situation.inevitable_failures)
+        return situation.memory.orders.order_lacking(
+            jobs, charges, situation.inevitable_failures, situation.lost_with_their_switches
+        )
 
     def _jobs(
         self, situation: Situation, deployments: Sequence[Deployment]
@@ -140,7 +133,9 @@ class Router:
         best = yield from self._generation(situation, deployment, serial)
         if serial == deployment.serving:
             return best, ()
-        if not isinstance(best, Refusal) and not harm(NO_ROUTES, best.routing):
+        if not isinstance(best, Refusal) and not harm(
+            NO_ROUTES, _flows_at_stake(situation, deployment, best)
+        ):
             return best, ()
         staying = yield from self._generation(situation, deployment, deployment.serving)
         if isinstance(best, Refusal):

@@ -59,8 +59,7 @@ def need_for_routes(situation: Situation, deployment: Deployment) -> Need | None
         or _gains_from_what_is_back(situation, current, release)
     )
     if has_changed:
-        # Flows that are stranded lose packets for as long as they wait.
-        return Need.REPAIR if current.routing.stranded else Need.CHANGE
+        return Need.REPAIR if _is_dropping(situation, current) else Need.CHANGE
     if can_flip:
         return Need.FLIP
     if deployment.id in situation.memory.drain_plan.to_detour:
@@ -116,8 +115,16 @@ def may_need_repair(situation: Situation, deployment: Deployment) -> bool:
     current = situation.state.current(deployment.id)
     if current is None:
         return False
-    is_dropping = bool(current.routing.stranded)
+    is_dropping = _is_dropping(situation, current)
     return is_dropping or is_hit(situation, current) or buffering.needs_pickup(situation, deployment.id)
+
+
+def _is_dropping(situation: Situation, current: Generation) -> bool:
+    """Say whether flows are stranded that new routes might help. They lose packets while they wait."""
+    release = situation.state.release(current.release) if current.routing.stranded else None
+    if release is None:
+        return False
+    return bool(release.excusing(current.routing, situation.lost_with_their_switches(release)).stranded)
 
 
 def _gains_from_what_is_back(situation: Situation, current: Generation, release: Release) -> bool:

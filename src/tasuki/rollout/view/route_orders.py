@@ -32,6 +32,8 @@ class Order:
     charges: Mapping[str, Occupancy]
     number: int
     inevitable_failures: frozenset[str]
+    lost: frozenset[str]
+    """The racks whose flows no routes can help, and their switches."""
     wave: frozenset[str]
     """The deployments whose routes are needed for the same decision."""
     answered_s: float = math.inf
@@ -48,7 +50,7 @@ class Order:
     @property
     def is_in_vain(self) -> bool:
         routing = self.routing
-        if routing is None or routing.stranded or is_overloaded(routing):
+        if routing is None or self.release.excusing(routing, self.lost).stranded or is_overloaded(routing):
             return True
         return any(warning.code == "no_path" for warning in routing.warnings)
 
@@ -59,6 +61,9 @@ class Order:
             return False
         if replace(self.job, outage=new, spare_sram=job.spare_sram) != job:
             return False
+        if not self.lost.isdisjoint(old.nodes - new.nodes):
+            return False
+        routing = self.release.excusing(routing, self.lost)
         is_anything_back = not old.nodes | old.draining <= new.nodes | new.draining
         lacks_a_standby = job.chain.service.copies > 1 and (
             bool(routing.cells_only) or 1 in map(len, routing.holders.values())
@@ -106,6 +111,7 @@ class RouteOrders:
         jobs: Collection[tuple[Release, RouteJob]],
         charges: Mapping[str, Occupancy],
         inevitable_failures: Callable[[Release], frozenset[str]],
+        lost: Callable[[Release], frozenset[str]],
     ) -> bool:
         """Order the routes that these jobs still lack. Say whether their decision should await any."""
         lacking = [
@@ -125,6 +131,7 @@ class RouteOrders:
                     charges,
                     earlier.number + 1 if earlier else 1,
                     inevitable_failures(release),
+                    lost(release),
                     wave,
                 )
                 self._unsent.append(self._orders[job.deployment])

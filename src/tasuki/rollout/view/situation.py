@@ -161,6 +161,16 @@ class Situation:
             draining=frozenset(self.switches_in(AdminState.DRAINING)) - gone,
         )
 
+    def lost_with_their_switches(self, release: Release) -> frozenset[str]:
+        """Return a release's racks that are down together with all their switches, and those switches.
+
+        No routes can help the flows of such a rack, so those make no routes urgent, and none in vain.
+        """
+        down, neighbours = self.observed.down, self.fabric.neighbours
+        racks = down.keys() & {port.endpoint for port in release.chain.service.ports}
+        groups = ((rack, *neighbours.get(rack, ())) for rack in racks)
+        return frozenset(node for group in groups if all(each in down for each in group) for node in group)
+
     def silent_endpoints(self) -> frozenset[str]:
         """Return the endpoints that are out of reach, and may come back with what they held."""
         down = (name for name in self.observed.down if name in self.fabric.endpoints)

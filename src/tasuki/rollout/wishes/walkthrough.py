@@ -32,7 +32,6 @@ from tasuki.rollout.model.room import charge_for, largest_charge, wanted_by
 from tasuki.rollout.model.state import Node
 from tasuki.rollout.model.sums import others_of
 from tasuki.rollout.routing.harms import NO_ROUTES, harm, newly_stranded
-from tasuki.rollout.routing.router import excusing
 from tasuki.rollout.routing.schedule import Schedule, along, explicit_routes, usable
 from tasuki.rollout.view.giving_up import said_off
 from tasuki.rollout.view.route_jobs import RouteJob
@@ -376,7 +375,7 @@ class Walkthrough:
         resting = self._routes_at_rest(name, coming, hosts)
         routes = explicit_routes(coming.chain, resting)
         reasons = harm(
-            old, excusing(self._lay(job, coming, self._room, routes), coming, self._lost_racks(coming))
+            old, coming.excusing(self._lay(job, coming, self._room, routes), self._lost_racks(coming))
         )
         if not reasons and all(hosts):
             room, most_entries = _Room(self._room.charges), max(coming.placement.route_entries.values())
