@@ -1,4 +1,4 @@
-"""Builds the frames that users ask to trace."""
+"""Builds the frames that users ask to trace, and words those that they capture."""
 
 import ipaddress
 import struct
@@ -49,6 +49,25 @@ def build(source: str | None, destination: str, *, tcp: bool) -> bytes:
         )
     header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(segment), 0, _HOP_LIMIT, protocol, 0) + addresses
     return _MACS + b"\x08\x00" + with_checksum(header, at=10) + segment
+
+
+def in_brief(frame: bytes) -> str:
+    """Word a frame's ends if it is untagged TCP or UDP over IP, and otherwise its type."""
+    ether_type, packet = int.from_bytes(frame[12:14]), frame[_ETHERNET_HEADER_BYTES:]
+    if ether_type == 0x0800 and len(packet) >= 20:
+        protocol, start = packet[9], 4 * (packet[0] & 0xF)
+        ends = [str(ipaddress.IPv4Address(packet[at : at + 4])) for at in (12, 16)]
+    elif ether_type == 0x86DD and len(packet) >= 40:
+        protocol, start = packet[6], 40
+        ends = [f"[{ipaddress.IPv6Address(packet[at : at + 16])}]" for at in (8, 24)]
+    else:
+        return f"type {ether_type:#06x}, {len(frame)} bytes"
+    name = {_TCP: "TCP", _UDP: "UDP"}.get(protocol)
+    if name and len(packet) >= start + 4:
+        ends = [
+            f"{end}:{port}" for end, port in zip(ends, struct.unpack_from("!HH", packet, start), strict=True)
+        ]
+    return f"{name or f'protocol {protocol}'} {ends[0]} → {ends[1]}, {len(frame)} bytes"
 
 
 def usual_source(destination: str) -> str:

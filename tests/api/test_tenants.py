@@ -18,7 +18,7 @@ from tests.support.programs import samples
 from tests.support.waiting import eventually
 
 TENANTS_MAY = re.compile(
-    r"/v1/(deployments|deleted|plans|endpoints|events|rollouts|drops|refusals|caller|tokens)|/metrics|/healthz|/readyz"
+    r"/v1/(deployments|deleted|quotas|plans|endpoints|events|rollouts|drops|refusals|caller|tokens)|/metrics|/healthz|/readyz"
 )
 
 

@@ -76,7 +76,7 @@ def test_a_reader_is_refused_on_every_route_that_can_change_anything(rig, acme):
             for http, found in open_to.items():
                 if http.request(method, path, content=b"{}").status_code != 403:
                     found.add((method, template.rpartition("/")[2]))
-    assert open_to[scraper] == {("get", "caller")}
+    assert open_to[scraper] == {("get", "caller"), ("get", "metrics")}
     dry = {"plan", "plans", "explanation", "trace", "drop-samples", "captures", "sign-in-code"}
     assert {each for each in open_to[reader] if each[0] != "get"} == {("post", each) for each in dry}
     assert reader.post("/v1/deployments/app/plan", content=body(vni, mark=8)).json()["version"] == 2

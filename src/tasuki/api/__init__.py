@@ -83,6 +83,7 @@ from tasuki.api.hardware import (
     SpeedChange,
 )
 from tasuki.api.history import DeletedDeployment, HistoryRequest
+from tasuki.api.own_traffic import LeavingFrame, OwnCapture, OwnCaptureRequest, OwnPacket, Quota
 from tasuki.api.programs import (
     CarriedValue,
     CounterCell,
@@ -179,6 +180,7 @@ __all__ = [
     "Home",
     "Hop",
     "Host",
+    "LeavingFrame",
     "Link",
     "LinkEnds",
     "LinkLoad",
@@ -195,11 +197,15 @@ __all__ = [
     "MoveRequest",
     "NewTenant",
     "NewToken",
+    "OwnCapture",
+    "OwnCaptureRequest",
+    "OwnPacket",
     "Plan",
     "PlannedMove",
     "PlansRequest",
     "Port",
     "Problem",
+    "Quota",
     "Reason",
     "Refusal",
     "RefusedError",

@@ -134,6 +134,8 @@ class Counters(Document):
     """Switches that could not be asked. What they counted since they were last read is missing."""
     losses: int = 0
     """How often a switch has failed, and may have taken its latest counts with it."""
+    rows: dict[str, dict[int, str]] = Field(default_factory=dict)
+    """If asked for: by direct counter and index, the row of each of the 10,000 busiest cells that has one."""
 
 
 class Register(Document):

@@ -7,7 +7,7 @@ from pydantic import Field
 from tasuki.api.base import Document, Input
 
 TokenRole = Literal["write", "read", "metrics"]
-"""All that the owner may do; only what changes nothing, dry runs included; only `GET /metrics`."""
+"""All that the owner may do; only what changes nothing, dry runs included; only the metrics."""
 
 
 class TokenRequest(Input):

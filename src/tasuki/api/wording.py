@@ -23,9 +23,14 @@ def show_row(row: Row, table: TableSummary) -> str:
     """Word a row on one line. Keys that match anything are left out."""
     if row.get("default_action"):
         return f"default  ->  {show_calls(row, table)}"
+    return show_match(row, table, f"  ->  {show_calls(row, table)}")
+
+
+def show_match(row: Row, table: TableSummary, action: str = "") -> str:
+    """Word what tells a row from the others. Any `action` goes before its priority."""
     words = (f"{key.name}={text}" for key in table.keys if (text := show_key(row["match"][key.name], key)))
     priority = f"  (priority {row['priority']})" if "priority" in row else ""
-    return f"{' '.join(words) or 'anything'}  ->  {show_calls(row, table)}{priority}"
+    return f"{' '.join(words) or 'anything'}{action}{priority}"
 
 
 def show_key(given: Any, key: TableKey) -> str:

@@ -328,8 +328,15 @@ class Client:
     def graph(self, name: str) -> api.Graph:
         return self._get(api.Graph, "deployments", name, "graph", timeout_s=SOLVE_TIMEOUT_S)
 
-    def counters(self, name: str) -> api.Counters:
-        return self._get(api.Counters, "deployments", name, "counters", timeout_s=SOLVE_TIMEOUT_S)
+    def counters(self, name: str, *, with_rows: bool = False) -> api.Counters:
+        path, query = _path("deployments", name, "counters"), {"with_rows": with_rows or None}
+        return self._ask(api.Counters, Request("GET", path, SOLVE_TIMEOUT_S, query=query))
+
+    def capture_own(self, name: str, wanted: api.OwnCaptureRequest) -> api.OwnCapture:
+        return self._tell(api.OwnCapture, "POST", wanted, "deployments", name, "captures")
+
+    def quotas(self) -> list[api.Quota]:
+        return self._get(list[api.Quota], "quotas")
 
     def registers(self, name: str) -> list[api.Register]:
         """Return every register whole, with as many requests as that takes."""

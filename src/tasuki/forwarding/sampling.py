@@ -6,7 +6,7 @@ frame's digest is among the outputs of the segment before, and so on back to the
 """
 
 import hashlib
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -30,6 +30,8 @@ class SegmentRun:
     frame: bytes | None
     outputs: list[bytes] = field(default_factory=list)
     drop: str | None = None
+    left: list[tuple[int, bytes]] = field(default_factory=list)
+    """The port and the frame of each of its `outputs`. Only a capture asks for them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +70,7 @@ class Sampler:
             self.runs[-1].drop = drop.name.lower()
         else:
             self.runs[-1].outputs.append(_digest(frame))
+            self.runs[-1].left.append((kind, frame))
 
 
 def dropped_packets(runs: Mapping[str, Sequence[SegmentRun]]) -> Iterator[DroppedPacket]:
@@ -82,6 +85,24 @@ def dropped_packets(runs: Mapping[str, Sequence[SegmentRun]]) -> Iterator[Droppe
             first = _first_run(run, makers) if run.drop else None
             if run.drop and first and first.frame:
                 yield DroppedPacket(run.generation, first.port, first.frame, run.drop, switch)
+
+
+def ways_of(runs: Sequence[SegmentRun]) -> Iterator[list[SegmentRun]]:
+    """Yield, for each packet that entered, its first run and then all the later runs of it and its copies.
+
+    Packets with the same bytes are matched in the order of `runs`. A way ends where nobody was sampling.
+    """
+    waiting: dict[tuple[int, bytes], dict[tuple[int, int], deque[SegmentRun]]] = defaultdict(dict)
+    for run in runs:
+        if run.frame is None:
+            waiting[run.generation, run.digest].setdefault(run.step, deque()).append(run)
+    for first in (run for run in runs if run.frame is not None):
+        way = [first]
+        for run in way:
+            for by_step in (waiting[run.generation, output] for output in run.outputs):
+                if later := [step for step, takers in by_step.items() if takers and step > run.step]:
+                    way.append(by_step[min(later)].popleft())
+        yield way
 
 
 def _first_run(run: SegmentRun, makers: Mapping[tuple[int, bytes], list[SegmentRun]]) -> SegmentRun | None:

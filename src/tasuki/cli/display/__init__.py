@@ -34,6 +34,7 @@ from tasuki.cli.display.hardware import (
     machines,
     move,
 )
+from tasuki.cli.display.own_traffic import own_packets, quotas
 from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
 from tasuki.cli.display.room import capacity
 from tasuki.cli.display.timeline import audit, events
@@ -65,9 +66,11 @@ __all__ = [
     "maintenance_plan",
     "move",
     "overview",
+    "own_packets",
     "packets",
     "plain",
     "plan",
+    "quotas",
     "refusal",
     "registers",
     "rollout",

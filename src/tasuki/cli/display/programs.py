@@ -132,9 +132,12 @@ def _cell(value: int) -> str:
 
 def counters(shown: api.Counters) -> Lines:
     rows = [
-        (name, str(c.index), c.packets, c.size_bytes) for name, cells in shown.arrays.items() for c in cells
+        (name, shown.rows.get(name, {}).get(c.index, str(c.index)), c.packets, c.size_bytes)
+        for name, cells in shown.arrays.items()
+        for c in cells
     ]
-    yield table(("COUNTER", ">INDEX", ">PACKETS", ">BYTES"), rows) if rows else "No counter has counted yet."
+    index = "INDEX OR ROW" if shown.rows else ">INDEX"
+    yield table(("COUNTER", index, ">PACKETS", ">BYTES"), rows) if rows else "No counter has counted yet."
     if shown.unreachable:
         yield plain(f"The latest counts of {few(shown.unreachable)} may be missing.", "yellow")
     if shown.losses:

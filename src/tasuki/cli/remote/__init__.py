@@ -4,6 +4,7 @@ import typer
 
 from tasuki.cli.remote import (
     capacity,
+    capturing,
     connect,
     deleting,
     deployments,
@@ -26,6 +27,7 @@ app.add_typer(page.app)
 app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
 app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)
+app.add_typer(capturing.app)
 app.add_typer(fabric.app)
 app.add_typer(timeline.app)
 app.add_typer(capacity.app)

@@ -1,4 +1,4 @@
-"""`capacity` and `maintain`: what the fabric can spare, and taking all of it through maintenance."""
+"""`capacity`, `quotas` and `maintain`: what can be spared, and taking the fabric through maintenance."""
 
 import os
 import subprocess
@@ -34,6 +34,19 @@ def capacity(session: "Session") -> None:
     with session.progress("Adding up"):
         found = session.client.capacity()
     session.show(found, display.capacity)
+
+
+@app.command(rich_help_panel=PANEL)
+@remote
+def quotas(session: "Session") -> None:
+    """Show what you use of each of your quotas. The operator sees every tenant's.
+
+    Example:
+      tasuki quotas
+    """
+    from tasuki.cli import display
+
+    session.show(session.client.quotas(), display.quotas)
 
 
 @app.command(rich_help_panel=PANEL)

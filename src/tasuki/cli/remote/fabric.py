@@ -1,4 +1,4 @@
-"""`switches`, `links`, `endpoints`, `drain`, `undrain` and `capture`."""
+"""`switches`, `links`, `endpoints`, `drain` and `undrain`."""
 
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -192,39 +192,6 @@ def undrain(
     parts = "switches" if known[name].switches else "links"
     words = f"Maintenance {name} has ended, and its {parts} return to service."
     session.say({"name": name, "switches": known[name].switches}, words)
-
-
-@app.command(rich_help_panel=PANEL)
-@remote
-def capture(
-    session: "Session",
-    node: Annotated[str, typer.Argument(help="A switch or an endpoint.")],
-    neighbour: Annotated[str, typer.Argument(help="The link's other end.")],
-    file: Annotated[
-        Path | None, typer.Option("--write", "-w", help="Save as pcap, instead of listing.")
-    ] = None,
-    seconds: Annotated[float, typer.Option(min=0.01, max=60, help="Stop after so long.")] = 2,
-    count: Annotated[int, typer.Option("--count", "-c", min=1, max=50_000, help="Or after so many.")] = 1000,
-) -> None:
-    """Capture the packets on a link, in both directions, with their tags and carried values.
-
-    Examples:
-      tasuki capture pod0-leaf0 pod0-agg0 -c 10
-      tasuki capture pod0-leaf0 pod0-agg0 -w link.pcap
-    """
-    from tasuki import api
-    from tasuki.cli import display
-    from tasuki.client import pcap
-
-    wanted = api.CaptureRequest(node=node, neighbour=neighbour, duration_s=seconds, most_packets=count)
-    with session.progress(f"Capturing between {node} and {neighbour}"):
-        packets = session.client.capture(wanted)
-    if file is None:
-        session.show(packets, display.packets)
-        return
-    file.write_bytes(pcap.as_pcap(packets))
-    words = f"Wrote {len(packets)} packets. To read them:\n  wireshark -X lua_script:{pcap.DISSECTOR} {file}"
-    session.say({"file": file, "packets": len(packets), "dissector": pcap.DISSECTOR}, words)
 
 
 def matching(known: "list[api.Switch]", patterns: list[str]) -> "list[api.Switch]":

@@ -198,14 +198,14 @@ def trace(
 @app.command(rich_help_panel=PANEL)
 @remote
 def counters(session: "Session", name: Name, array: ArrayName = None) -> None:
-    """Read the program's counters, summed over all copies and versions.
+    """Read the program's counters, summed over all copies and versions. A direct one is listed by row.
 
     Example:
       tasuki counters firewall blocked
     """
     from tasuki.cli import display
 
-    found = session.client.counters(name)
+    found = session.client.counters(name, with_rows=True)
     chosen = {each: found.arrays[each] for each in _chosen(found.arrays, array, "counter that has counted")}
     session.show(found.model_copy(update={"arrays": chosen}), display.counters)
 

@@ -283,9 +283,11 @@ class Fleet:
         answer = await self._ask(node, externs.PacketCountsQuery(deployment))
         return msgspec.json.decode(answer, type=dict[str, int])
 
-    async def sample(self, switch: str, deployment: str, *, goes_on: bool) -> bytes:
+    async def sample(
+        self, switch: str, deployment: str, *, goes_on: bool, with_outputs: bool = False
+    ) -> bytes:
         """Return the encoded `SegmentRun`s that a switch has gathered, and have it start afresh or stop."""
-        return await self._ask(switch, externs.SampleOrder(deployment, goes_on))
+        return await self._ask(switch, externs.SampleOrder(deployment, goes_on, with_outputs))
 
     async def read_queue(
         self,

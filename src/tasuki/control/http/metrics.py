@@ -14,6 +14,7 @@ from prometheus_client.registry import Collector
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from tasuki import api
+from tasuki.control.inspection.counted_rows import Cell
 from tasuki.forwarding.node import LOST_DIGESTS, NodeReport
 
 _SECONDS_BUCKETS = (0.001, 0.005, 0.025, 0.1, 0.5, 1, 2.5, 5, 10, 30)
@@ -185,6 +186,29 @@ def _from_zero(
     zeros = {(d.name, d.tenant or "", reason): 0 for d in deployments for reason in alarming}
     zeros["", "", "unknown_tag"] = 0
     return zeros | {(row.deployment or "", row.tenant or "", row.reason): row.packets for row in drops}
+
+
+def of_program(
+    deployment: str, cells: Sequence[Cell], tables: Sequence[api.TableSummary]
+) -> Iterator[Metric]:
+    labels = "deployment", "counter", "index", "row"
+    packets = CounterMetricFamily("tasuki_program_packets", "Packets in a counter's cell.", labels=labels)
+    sizes = CounterMetricFamily("tasuki_program_bytes", "Bytes in a counter's cell.", labels=labels)
+    for cell in cells:
+        values = deployment, cell.counter, str(cell.number), cell.row
+        packets.add_metric(values, cell.packets)
+        sizes.add_metric(values, cell.size_bytes)
+    rows = GaugeMetricFamily(
+        "tasuki_table_rows", "The rows that a table has.", labels=("deployment", "table")
+    )
+    room = GaugeMetricFamily(
+        "tasuki_table_most_rows", "The rows that it may have.", labels=("deployment", "table")
+    )
+    for table in tables:
+        if table.keys:
+            rows.add_metric((deployment, table.name), table.entries)
+            room.add_metric((deployment, table.name), table.max_size)
+    yield from (packets, sizes, rows, room)
 
 
 def of_fabric(

@@ -18,8 +18,9 @@ _PREFIX = "named-"
 OPERATORS_PREFIX = f"{_PREFIX}{OPERATOR}/"
 _READS_WITH_A_BODY = re.compile(
     r"/v1/(plans|captures|fabric/plan|caller/sign-in-code|maintenance/[^/]+/plan"
-    r"|deployments/[^/]+/(plan|plan/explanation|plan/trace|trace|drop-samples))"
+    r"|deployments/[^/]+/(plan|plan/explanation|plan/trace|trace|drop-samples|captures))"
 )
+_FOR_METRICS = re.compile(r"/v1/caller|(/v1/deployments/[^/]+)?/metrics")
 
 
 def prefix_of(name: str) -> str:
@@ -49,8 +50,8 @@ def caller_with(text: str, state: State, keys: Keys) -> Caller | None:
 
 def require_role(caller: Caller, method: str, path: str) -> None:
     """A request is refused unless it is known to change nothing, so a new route is closed to a reader."""
-    if caller.role == "metrics" and (method != "GET" or path not in ("/metrics", "/v1/caller")):
-        raise ForbiddenError(f"The token {caller.name} may only read /metrics.")
+    if caller.role == "metrics" and (method != "GET" or not _FOR_METRICS.fullmatch(path)):
+        raise ForbiddenError(f"The token {caller.name} may only read metrics.")
     if (
         caller.role == "read"
         and method != "GET"

@@ -3,6 +3,7 @@
 from tasuki.control.inspection.arrays import read_counters
 from tasuki.control.inspection.captures import capture
 from tasuki.control.inspection.drops import sample_drops, send_packet
+from tasuki.control.inspection.own_packets import capture_own
 from tasuki.control.inspection.registers import read_registers
 from tasuki.control.inspection.splits import explain, explain_proposal, graph, grown_values
 from tasuki.control.inspection.traces import trace
@@ -18,6 +19,7 @@ from tasuki.control.inspection.trials import (
 __all__ = [
     "Sampling",
     "capture",
+    "capture_own",
     "explain",
     "explain_proposal",
     "graph",

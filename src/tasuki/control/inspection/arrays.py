@@ -14,6 +14,7 @@ import time
 from collections import defaultdict
 from collections.abc import (
     AsyncIterator,
+    Awaitable,
     Callable,
     Iterable,
     Iterator,
@@ -96,17 +97,24 @@ class Counts:
             raise UnavailableError(f"The counters are not known while {switches} cannot be reached.")
 
 
-async def read_counters(leader: Leader, deployment: Deployment) -> AsyncIterator[bytes]:
+async def read_counters(
+    leader: Leader, deployment: Deployment, rows_of: Callable[[Arrays], Awaitable[object]] | None = None
+) -> AsyncIterator[bytes]:
     """Read now, and return the JSON of an `api.Counters` in chunks, since it may have millions of cells."""
+    counts = await serving_counts(leader, deployment)
+    rows = await rows_of(counts.arrays) if rows_of else {}
+    return _as_json(counts, leader.state.totals.get(deployment.id, Totals()).counter_losses, rows)
+
+
+async def serving_counts(leader: Leader, deployment: Deployment) -> Counts:
     while True:
         epoch = leader.state.deployments.get(deployment.id, deployment).counter_epoch
         counts = await read_counts(leader, deployment, epoch=epoch)
         if epoch == leader.state.deployments.get(deployment.id, deployment).counter_epoch:
-            break
-    return _as_json(counts, leader.state.totals.get(deployment.id, Totals()).counter_losses)
+            return counts
 
 
-async def _as_json(counts: Counts, losses: int) -> AsyncIterator[bytes]:
+async def _as_json(counts: Counts, losses: int, rows: object) -> AsyncIterator[bytes]:
     yield b'{"arrays":{'
     before_array, pace = b"", Pace()
     for name, cells in sorted(counts.arrays.items()):
@@ -120,7 +128,7 @@ async def _as_json(counts: Counts, losses: int) -> AsyncIterator[bytes]:
         if before_chunk != opening:
             yield b"]"
             before_array = b","
-    yield b'},"unreachable":%s,"losses":%d}' % (msgspec.json.encode(counts.unreachable), losses)
+    yield b"}," + msgspec.json.encode({"unreachable": counts.unreachable, "losses": losses, "rows": rows})[1:]
 
 
 def _in_chunks(indexes: Iterable[int]) -> Iterator[list[int]]:

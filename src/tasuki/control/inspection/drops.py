@@ -63,14 +63,16 @@ async def send_packet(
 
 
 async def sample_at(
-    leader: Leader, hosts: Iterable[str], deployment: Deployment, *, goes_on: bool
+    leader: Leader, hosts: Iterable[str], deployment: Deployment, *, goes_on: bool, with_outputs: bool = False
 ) -> dict[str, bytes]:
     """Return what each switch has gathered, still encoded. A switch that does not answer is left out."""
     gathered = {}
 
     async def ask(switch: str) -> None:
         with contextlib.suppress(NotFoundError, UnavailableError):
-            gathered[switch] = await leader.fleet.sample(switch, deployment.id, goes_on=goes_on)
+            gathered[switch] = await leader.fleet.sample(
+                switch, deployment.id, goes_on=goes_on, with_outputs=with_outputs
+            )
 
     await asyncio.gather(*map(ask, hosts))
     return gathered

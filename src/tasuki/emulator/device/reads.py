@@ -17,6 +17,7 @@ from tasuki.emulator.engine import Cells
 from tasuki.entries.banks import load_bank
 from tasuki.errors import ConflictError, InputError, NotFoundError
 from tasuki.forwarding.pages import Span
+from tasuki.forwarding.sampling import SegmentRun
 from tasuki.program_clock import PROGRAM_CLOCK
 from tasuki.wire.p4runtime import externs
 from tasuki.wire.p4runtime.externs import CapturedPacket, Counters, Extern, Query
@@ -78,8 +79,8 @@ async def answer(device: Device, query: Query) -> bytes:
             return msgspec.json.encode(await device.prepare_banks(pipeline, banks))
         case externs.PacketCountsQuery(deployment):
             return msgspec.json.encode(device.node.counts_of(deployment))
-        case externs.SampleOrder(deployment, goes_on):
-            return msgspec.json.encode(device.node.sample(deployment, goes_on=goes_on))
+        case externs.SampleOrder():
+            return msgspec.json.encode(_sample(device, query))
         case externs.QueueOrder() | externs.HandOverOrder():
             return await _queues(device, query)
 
@@ -155,6 +156,13 @@ def _fill(fills: Iterable[externs.Fill], cells: Cells) -> None:
         is_clearing = not value and stop - start > 1
         indexes = cells.nonzero(start, stop) if is_clearing else range(start, stop)
         cells.apply(cells.records_for(indexes, value))
+
+
+def _sample(device: Device, order: externs.SampleOrder) -> list[SegmentRun]:
+    runs = device.node.sample(order.deployment, goes_on=order.goes_on)
+    for run in () if order.with_outputs else runs:
+        run.left.clear()
+    return runs
 
 
 async def _capture(device: Device, query: externs.CaptureQuery) -> list[CapturedPacket]:

@@ -6,7 +6,7 @@ or to the leader's own moves. A tenant whose quota was lowered may keep what it 
 Reprogramming has no quota, but a queue: a tenant that edits without pause waits for tenants that edit less.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
@@ -101,6 +101,29 @@ class Quota:
                 f"other routes were found. {self._tenant} may reserve {self._rights.link_share:.0%} of a "
                 f"link, which leaves {self._allowed_mbps([link])[link]:,.1f} there. {_ASK} `link_share`."
             )
+
+    def uses(self) -> list[tuple[str, str, float, float]]:
+        """List each limit's name, the right that sets it, what the other deployments use, and the most."""
+        rights, others, capacity_mbps = self._rights, self._others, self._fabric.capacity_mbps
+        held, reserved = (
+            sum(map(_room_taken, others), Counter[str]()),
+            defaultdict[tuple[str, str], float](float),
+        )
+        for releases in others:
+            for link in {link for each in releases for link in each.placement.load} & capacity_mbps.keys():
+                reserved[link] += _load_taken(releases, link) / capacity_mbps[link]
+        room = _room_of(self._fabric).items()
+        return [
+            ("deployments", "most_deployments", len(others), rights.most_deployments),
+            ("pairs of ports", "most_port_pairs", sum(map(_pairs_taken, others)), rights.most_port_pairs),
+            *((name, "room_share", held[name], int(rights.room_share * total)) for name, total in room),
+            (
+                "share of its fullest link",
+                "link_share",
+                max(reserved.values(), default=0.0),
+                rights.link_share,
+            ),
+        ]
 
     def overdrawn_link(self, placement: Placement) -> tuple[str, str] | None:
         for link, allowed_mbps in self._allowed_mbps(placement.load).items():

@@ -270,6 +270,7 @@ class SampleOrder(_Query, frozen=True):
 
     deployment: str
     goes_on: bool
+    with_outputs: bool = False
 
 
 class QueueOrder(_Query, frozen=True):

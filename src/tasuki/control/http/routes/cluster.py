@@ -22,12 +22,14 @@ from tasuki.control.http.routes.fabric import list_switches
 from tasuki.control.http.routes.machines import list_machines
 from tasuki.control.http.routes.maintenance import list_maintenance
 from tasuki.control.leading.cells_for_backups import store_all_registers
+from tasuki.control.pacing import Pace
 from tasuki.errors import ConflictError, UnavailableError
 from tasuki.rollout import DEFAULT_POLICY, KEPT_EVENTS, Situation, reconciler, waiting_for
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import KEPT_WRITE_EVENTS
 from tasuki.rollout.operations import stopping
 from tasuki.rollout.wishes import repeats, tenancy
+from tasuki.rollout.wishes.fairness import Quota
 
 _STOP_WITHOUT_CONTROLLERS_S = 10.0
 _STOP_ANSWERS_WITHIN_S = DEFAULT_POLICY.answer_within_s
@@ -128,6 +130,17 @@ async def get_caller(context: Context) -> api.Caller:
     """The token's owner and rights."""
     tenant = views.tenant(context.state, context.tenant) if context.tenant else None
     return api.Caller(name=context.caller.name, tenant=tenant, role=context.caller.role)
+
+
+@router.get("/quotas")
+async def list_quotas(context: Context) -> list[api.Quota]:
+    """What a tenant has of each of its limits. The operator gets every tenant's."""
+    found, situation, pace = [], context.situation, Pace()
+    for tenant in [context.tenant] if context.tenant else sorted(situation.state.tenants):
+        for name, right, used, limit in Quota(situation, tenant, deployment="").uses():
+            found.append(api.Quota(tenant=tenant, name=name, right=right, used=used, limit=limit))
+        await pace.step()
+    return found
 
 
 @router.get("/events")

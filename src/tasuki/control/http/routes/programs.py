@@ -1,13 +1,19 @@
 """Looking inside a deployment."""
 
+import asyncio
+from functools import partial
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Response
-from fastapi.responses import StreamingResponse
+from fastapi.responses import PlainTextResponse, StreamingResponse
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from tasuki import api
 from tasuki.control import inspection
+from tasuki.control.http import metrics
 from tasuki.control.http.access import Context, GuardedRoute, RequestContext
+from tasuki.control.http.routes.entries import list_tables
+from tasuki.control.inspection import counted_rows
 from tasuki.errors import NotFoundError
 from tasuki.rollout import Deployment, Release
 
@@ -44,9 +50,15 @@ async def get_graph(name: str, context: Context) -> Response:
 
 
 @router.get("/counters", response_model=api.Counters)
-async def read_counters(name: str, context: Context) -> Response:
+async def read_counters(
+    name: str,
+    context: Context,
+    with_rows: Annotated[bool, Query(description="Also word the rows of direct counters.")] = False,
+) -> Response:
     """The program's own counters, read from the switches now."""
-    chunks = await inspection.read_counters(context.leader, context.find(name))
+    leader, deployment = context.leader, context.find(name)
+    wording = partial(counted_rows.rows_of, leader, deployment, context.tenant) if with_rows else None
+    chunks = await inspection.read_counters(leader, deployment, wording)
     return StreamingResponse(chunks, media_type="application/json")
 
 
@@ -92,6 +104,23 @@ async def sample_drops(name: str, wanted: api.DropSampleRequest, context: Contex
     """Watch the live traffic for a while, and show packets that the program dropped, and why."""
     encoded = await inspection.sample_drops(context.leader, context.find(name), wanted, context.tenant)
     return Response(encoded, media_type="application/json")
+
+
+@router.post("/captures", response_model=api.OwnCapture)
+async def capture_packets(name: str, wanted: api.OwnCaptureRequest, context: Context) -> Response:
+    """Its packets that enter from now on, each with the frames that leave, or why it is dropped."""
+    encoded = await inspection.capture_own(context.leader, context.find(name), wanted, context.tenant)
+    return Response(encoded, media_type="application/json")
+
+
+@router.get("/metrics", response_class=PlainTextResponse)
+async def get_program_metrics(name: str, context: Context) -> Response:
+    """The program's busiest counters, read from the switches now, and its tables' use, as Prometheus text."""
+    leader, deployment = context.leader, context.find(name)
+    counted = await counted_rows.busiest_cells(leader, deployment, context.tenant)
+    tables = await list_tables(name, context)
+    found = metrics.of_program(deployment.name, counted, tables)
+    return Response(await asyncio.to_thread(metrics.render, found), media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
 
 @router.get("/verdicts")
