@@ -48,6 +48,8 @@ One that is *superseded in part* says at its top by what.
 - [No program is blamed for a failure](decisions/no-program-is-blamed-for-a-failure.md)
 - [Carving segments for the scraps of a full fabric](decisions/carving-to-the-scraps.md)
 - [Draining and editing a fabric that is 80% full](decisions/draining-a-full-fabric.md)
+- [Edits in place, and residents laid out again](decisions/edits-in-place.md)
+- [A drain of a full fabric goes ahead of its spares](decisions/drains-ahead-of-spares.md)
 - [Drains and edits while leaders keep changing](decisions/drains-and-edits-across-leaders.md)
 - [Every wait has a deadline](decisions/every-wait-has-a-deadline.md)
 - [A stalled rollout gives way](decisions/a-stalled-rollout-gives-way.md)
@@ -111,7 +113,7 @@ One that is *superseded in part* says at its top by what.
 ### Failures
 
 - [Parking packets at a dead end](decisions/parking-at-a-dead-end.md), *superseded in part*
-- [A lease at the ingress](decisions/a-lease-at-the-ingress.md), *in the simulator only, as a patch*
+- [A lease at the ingress](decisions/a-lease-at-the-ingress.md)
 - [Taking back a switch that was only paused](decisions/taking-back-a-paused-switch.md), *superseded in part*
 - [An endpoint that comes back](decisions/a-returning-endpoint.md)
 - [Counting a crash's losses within 5 s](decisions/repairing-in-time.md)

@@ -1,14 +1,18 @@
-"""Turns chosen copies into a whole placement, and finds what is wrong with it."""
+"""Turns chosen copies into a whole placement, and finds what is wrong with it.
+
+A proposal has passed the gate itself. So the gate refuses it later only if the room has changed meanwhile.
+"""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.place import blockers
-from tasuki.place.gate import routing_faults, transition_faults
+from tasuki.place.gate import gate, routing_faults
 from tasuki.place.hosts import Site, fewest_hops
 from tasuki.place.model import GENERATIONS, Copies, Occupancy, Placement, Routing, most_route_entries
 from tasuki.place.network import FAR, View
+from tasuki.place.relayout import Layouts, Relaid
 from tasuki.place.routes import EcmpPath, lay_primary
 from tasuki.place.search.effort import Effort
 
@@ -29,9 +33,21 @@ class Faults:
 
 
 def propose(
-    site: Site, view: View, copies: Copies, effort: Effort, given: Sequence[EcmpPath] = ()
+    site: Site,
+    view: View,
+    copies: Copies,
+    effort: Effort,
+    given: Sequence[EcmpPath] = (),
+    *,
+    layouts: Layouts | None = None,
 ) -> Placement | Faults:
-    """Routes between the copies, along the ECMP paths that are `given` and others of its own choice."""
+    """Routes between the copies, along the ECMP paths that are `given` and others of its own choice.
+
+    The copies may rely on other `layouts` for what their switches hold.
+    """
+    if layouts:
+        found = propose(site.with_layouts(layouts), view, copies, effort, given)
+        return Relaid.after(layouts, found) if isinstance(found, Placement) else found
     chain = site.chain
     hosts = tuple(tuple(copy.switch for copy in row) for row in copies)
     hops = max(fewest_hops(view, chain, hosts).values(), default=0)
@@ -85,8 +101,7 @@ def _route(
         return Faults(routing.stranded)
     placement = Placement.of(fabric, copies, routing)
     reasons = [
-        *transition_faults(chain, placement, site.serving),
-        *routing_faults(fabric, chain, placement, site.others, site.serving),
+        *gate(fabric, chain, placement, site.others, serving=site.serving),
         *_relay_faults(fabric, routing),
     ]
     if site.claim and not reasons:
