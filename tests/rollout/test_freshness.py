@@ -10,7 +10,7 @@ LONGEST_CATCH_UP_S = DEFAULT_POLICY.longest_catch_up_s
 
 def damage(uncounted=False, repair_ages_s=(), *, is_repairing=False):
     return SimpleNamespace(
-        has_uncounted_losses=lambda: uncounted,
+        has_uncounted_losses=lambda deployment=None: uncounted and deployment in (None, "hit"),
         is_worth_waiting_for=lambda: uncounted or is_repairing,
         repair_ages_s=lambda: dict(repair_ages_s),
     )
@@ -136,6 +136,13 @@ def test_a_repair_that_starts_again_is_as_old_as_before():
     term = settled()
     withheld = [term.step(uncounted=True, repair_ages_s={1: age_s})[0] for age_s in (0, 1, 0, 1, 0, 1)]
     assert withheld == [False] * 4 + [True] * 2
+
+
+def test_a_slow_repair_withholds_no_counts_of_a_deployment_that_was_not_hit():
+    term = settled()
+    assert term.step(uncounted=True, repair_ages_s={1: 4}) == [True]
+    assert term.freshness.is_behind(term.now_s, deployment="hit")
+    assert not term.freshness.is_behind(term.now_s, deployment="another")
 
 
 def test_only_a_new_leader_waits_for_a_repair_whose_losses_are_known():

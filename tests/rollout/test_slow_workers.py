@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -18,9 +19,11 @@ from tasuki.rollout import (
     reconciler,
 )
 from tasuki.rollout.admitting import candidates, place_jobs
+from tasuki.rollout.admitting.retries import Races
 from tasuki.rollout.draining.rehearsal import rehearse_drain
 from tasuki.rollout.routing.router import route_job
 from tasuki.rollout.step_timing import StepTiming
+from tasuki.rollout.view.jobs import ForSlice
 from tasuki.rollout.view.route_orders import RouteOrders
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_full_links import fabric, with_a_thin_detour
@@ -154,6 +157,75 @@ def test_a_slow_placement_does_not_lose_every_race_for_room_to_quicker_ones():
         slow.is_slow = is_slow
     slow.finish()
     assert isinstance(cluster.answer(ticket), Receipt)
+
+
+def test_nobody_stands_back_for_a_favoured_placement_that_has_proved_slow():
+    now = SimpleNamespace(now_s=100.0, policy=DEFAULT_POLICY)
+    races = Races(lambda: now)
+    favoured = races.favour(object(), iter([ForSlice()]))
+    next(favoured)
+    assert list(races.stand_back())
+    now.now_s += DEFAULT_POLICY.give_way_s
+    assert not list(races.stand_back())
+
+
+def rehearse_edits_of_unfinished_rollouts(names: str) -> tuple[Scenario, SlowJobs, list[int]]:
+    cluster = Scenario(small_clos(pods=4))
+    for name in names:
+        cluster.deploy(name, "x")
+    routes = SlowJobs(cluster, lambda job: isinstance(job, RouteBatch) and job.is_ordered)
+    for name in names:
+        assert cluster.submit(name, "x", entries="second") is None
+    cluster.until(lambda: routes.held)
+    slow, tickets = SlowJobs(cluster, is_a_rehearsal), []
+    for name in names:
+        tickets.append(cluster.send_version(name, cluster.build(name, "x", entries="third")))
+        cluster.until(lambda: len(slow.held) == len(tickets))
+    assert all(solve.job.work.args[0].hides_a_rollout for solve in slow.held)
+    return cluster, slow, tickets
+
+
+def test_edits_that_were_rehearsed_beside_each_other_are_stored_in_one_write():
+    cluster, slow, tickets = rehearse_edits_of_unfinished_rollouts("abc")
+    versions_by_write, carry_out = [], cluster.leader.carry_out
+
+    def note(output: reconciler.Output) -> None:
+        if isinstance(output, reconciler.Save):
+            versions_by_write.append(sum(each.version == 3 for each in output.after.deployments.values()))
+        carry_out(output)
+
+    cluster.leader.carry_out, first = note, slow.held.pop(0)
+    slow.finish()
+    cluster.wait(0.3)
+    assert cluster.leader.answers.keys().isdisjoint(tickets)
+    note(first)
+    assert all(isinstance(cluster.answer(ticket), Receipt) for ticket in tickets)
+    assert set(versions_by_write) <= {0, 3}
+
+
+def test_an_edit_is_rehearsed_again_if_one_that_hid_a_rollout_from_it_is_withdrawn():
+    cluster, slow, (first, second) = rehearse_edits_of_unfinished_rollouts("ab")
+    slow._carry_out(slow.held.pop())
+    cluster.leader._handle(reconciler.Withdrawn(first))
+    cluster.until(lambda: len(slow.held) == 2)
+    assert slow.held[1].job.outline.state.deployments["a"].version == 2
+    slow.finish()
+    assert isinstance(cluster.answer(second), Receipt)
+
+
+def test_routes_that_lack_only_a_rack_which_is_lost_with_its_switches_are_found_between_steps():
+    cluster = Scenario(small_clos(pods=3))
+    cluster.deploy("a", "x", racks=(0, 1, -1))
+    lost = list(cluster.fabric.endpoints.values())[-1]
+    for node in (lost.name, *lost.switches):
+        cluster.wiring.kill(node)
+    cluster.wait(DEFAULT_POLICY.rebuild_after_s + 5)
+    assert cluster.leader.state.current("a").routing.stranded
+    batches = []
+    SlowJobs(cluster, lambda job: isinstance(job, RouteBatch) and batches.append(job))
+    cluster.submit("a", "x", racks=(0, 1, -1), entries="new")
+    cluster.until(lambda: cluster.deployment("a").reachable_version == 2)
+    assert batches and all(batch.is_ordered for batch in batches)
 
 
 def test_a_version_is_rehearsed_again_if_a_drain_has_taken_its_detour_meanwhile():

@@ -231,7 +231,7 @@ class Client:
             READ_TIMEOUT_S,
             query={"allow_stale": "true", "until_live": version},
         )
-        answers = chain([self.deployment(name)], self._watch(api.Deployment, request))
+        answers = self._watch(api.Deployment, request)
         while not is_live(deployment := next(answers)):
             if time.monotonic() > deadline_s:
                 obstacles = "".join(

@@ -122,8 +122,10 @@ class RequestContext:
     def tenant(self) -> str | None:
         return self.caller.tenant
 
-    async def with_fresh_counts(self, *, allow_stale: bool = False) -> "RequestContext":
-        await self.leader.catch_up(allow_stale=allow_stale)
+    async def with_fresh_counts(
+        self, *, allow_stale: bool = False, deployment: str | None = None
+    ) -> "RequestContext":
+        await self.leader.catch_up(allow_stale=allow_stale, deployment=deployment)
         self.snapshot.situation = self.leader.situation()
         return self
 

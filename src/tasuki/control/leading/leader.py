@@ -208,10 +208,12 @@ class Leader:
     def _observe(self) -> None:
         self._observed, self._observed_s = self._observer.observed(), time.monotonic()
 
-    async def catch_up(self, *, allow_stale: bool = False) -> None:
+    async def catch_up(self, *, allow_stale: bool = False, deployment: str | None = None) -> None:
         """Wait until the counts may be shown, which is at once unless `Freshness` knows them to be old."""
         deadline_s = time.monotonic() + LONGEST_READ_WAIT_S
-        while self._freshness.is_behind(now_s := time.monotonic(), allow_stale=allow_stale):
+        while self._freshness.is_behind(
+            now_s := time.monotonic(), allow_stale=allow_stale, deployment=deployment
+        ):
             if now_s > deadline_s:
                 raise UnavailableError("The leader's counts are not yet up to date.")
             await asyncio.sleep(POLL_S)

@@ -398,8 +398,10 @@ class Damage:
         """Say whether a repair will yet close some, though their losses may be known."""
         return any(self._awaited())
 
-    def has_uncounted_losses(self) -> bool:
-        return any(lost_packets(self._situation, hit) is None for hit in self._awaited())
+    def has_uncounted_losses(self, deployment: str | None = None) -> bool:
+        """Ask about one deployment, or else about all."""
+        hits = (hit for hit in self._awaited() if deployment in (None, hit.deployment))
+        return any(lost_packets(self._situation, hit) is None for hit in hits)
 
     def under_repair(self) -> Iterator[tuple[Generation, Generation]]:
         """Pair each damaged generation with the one that replaces it."""

@@ -131,7 +131,8 @@ class Freshness:
         """Say for how long some nodes' reports have been stuck in a controller, or have had no controller."""
         return now_s - max(self._heard_until_s(), self._began_s)
 
-    def is_behind(self, now_s: float, *, allow_stale: bool = False) -> bool:
+    def is_behind(self, now_s: float, *, allow_stale: bool = False, deployment: str | None = None) -> bool:
+        """Say whether to withhold counts. One `deployment`'s do not wait for the repairs of others."""
         self._look(now_s, self._damage)
         if not allow_stale and self.deaf_s(now_s) >= self._policy.stall_s:
             return True
@@ -140,7 +141,7 @@ class Freshness:
             return True
         is_overdue = any(self._is_waiting(due_s, now_s) for due_s in self._repairs_due_s.values())
         return self._is_waiting(self._behind_from_s, now_s) or (
-            is_overdue and self._damage().has_uncounted_losses()
+            is_overdue and self._damage().has_uncounted_losses(deployment)
         )
 
     def _look(self, now_s: float, damage: Callable[[], Damage]) -> None:

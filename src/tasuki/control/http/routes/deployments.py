@@ -40,7 +40,8 @@ async def get_deployment(
         await hold_until(request, context, has_ended)
     elif polls.can_wait(context.situation, found):
         await hold_until(request, context, has_ended, at_most_s=LONGEST_POLL_S)
-    context = await context.with_fresh_counts(allow_stale=allow_stale)
+    if not (until_live and allow_stale):  # That caller wants the version, and counts say how old they are.
+        context = await context.with_fresh_counts(allow_stale=allow_stale, deployment=found.id)
     polls.note_answer(found := context.find(name))
     return _view(context, found)
 
