@@ -79,6 +79,7 @@ One that is *superseded in part* says at its top by what.
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
+- [Repairs beside edits](decisions/repairs-beside-edits.md)
 - [Who rides out an outage, and when the switch returns](decisions/who-rides-out-an-outage.md)
 - [Riding out an outage on the backups](decisions/riding-out-an-outage.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
@@ -254,6 +255,7 @@ One that is *superseded in part* says at its top by what.
 - [The documents, held against the product](runs/the-documents-against-the-product.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
+- [`kestrel` on many machines, with native backlogs](runs/kestrel-on-many-machines-with-native-backlogs.md)
 - [Breaking the register log](runs/breaking-the-register-log.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
 - [A tenant tries edits of types](runs/a-tenant-tries-edits-of-types.md)

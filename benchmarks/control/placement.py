@@ -88,15 +88,19 @@ def summary(bookings: Bookings) -> str:
 
 
 def between_machines(fabric: Fabric, bookings: Bookings) -> str:
-    sent_pps, pps = Counter[str](), 0.0
+    sent_pps, visits_pps, pps = Counter[str](), Counter[str](), 0.0
     for chain, placement in bookings.placed.values():
         rates = {(d.from_port, d.to_port): d.pps for d in chain.service.demand}
         pps += sum(rates.values())
         for way in placement.routes:
             for sender, receiver in pairwise(map(fabric.machines.get, way.path)):
                 sent_pps[sender] += way.share * rates[way.from_port, way.to_port] * (sender != receiver)
+                visits_pps[sender] += way.share * rates[way.from_port, way.to_port]
     changes, busiest = sent_pps.total() / pps, max(sent_pps.values()) / pps
-    return f"  a packet changes machines {changes:.2f} times, and leaves the busiest {busiest:.2f} times"
+    return (
+        f"  a packet changes machines {changes:.2f} times, and leaves the busiest {busiest:.2f} times;"
+        f" it takes {max(visits_pps.values()) / pps:.2f} hops on the busiest"
+    )
 
 
 def submit(network: Network, bookings: Bookings, chain: Chain, figures: Figures) -> None:

@@ -54,6 +54,7 @@ class Network:
         machines = fabric.machines
         self.changes_machine = np.array([machines.get(a) != machines.get(b) for a, b in self.links], np.bool_)
         self.spans_machines = bool(self.changes_machine.any())
+        _, self.machine = np.unique([machines.get(name, "") for name in self.switches], return_inverse=True)
         self.models = tuple(dict.fromkeys(switch.model for switch in fabric.switches.values()))
         numbers = {model: number for number, model in enumerate(self.models)}
         self.longest_outage_s = max((model.reprogram_ms for model in self.models), default=0) / 1000

@@ -7,7 +7,7 @@ import numpy as np
 
 from tasuki.place.hosts import pool
 from tasuki.place.hosts.room import Room, Site, largest_share, totals, totals_in_use
-from tasuki.place.model import ChainSegment
+from tasuki.place.model import TOLERANCE_MBPS, ChainSegment
 from tasuki.place.network import Mask, Network, Vector
 from tasuki.place.routes import Traffic, entries_are_scarce
 
@@ -25,6 +25,7 @@ _BUSY = 8.0
 _SECOND_WAVE = 1.5
 _ONLY_UPLINK = 8.0
 _CONGESTED = 3.0
+_BUSY_MACHINE = 2.0
 _HEADROOM = 2.0
 _ENTRIES_PER_PORT = 4
 _SCARCE_MODEL = 6.0
@@ -101,7 +102,7 @@ class Prices:
             # Every hop of a path or a bypass takes an entry, so short ones matter more than anything above.
             self.base *= _COURTESY_FOR_FEW_ENTRIES
             self.spare_hop = _SPARE_HOP_FOR_FEW_ENTRIES
-        self.base += _congestion(site) + _scarcity(site)
+        self.base += _congestion(site) + _busy_machines(site) + _scarcity(site)
         self.base += _ONLY_UPLINK * _racks_with_no_other_uplink(network, site.avoid)
         self._displacing = {segment.id: _displacing(site, segment) for segment in site.chain.segments}
 
@@ -186,6 +187,17 @@ def _congestion(site: Site) -> Vector:
         crowded_switches(site),
     )
     return np.asarray(_CONGESTED * np.sum(shortages, axis=0))
+
+
+def _busy_machines(site: Site) -> Vector | float:
+    """Prices the switches of machines that forward more than their share, which takes their cores."""
+    network = site.network
+    if not (network.spans_machines and site.occupancy.load):
+        return 0.0
+    mbps = np.bincount(network.machine, network.sent_mbps(site.occupancy.load))
+    return np.asarray(
+        _BUSY_MACHINE * np.clip(mbps / max(mbps.mean(), TOLERANCE_MBPS) - 1, 0, 1)[network.machine]
+    )
 
 
 def crowded_switches(site: Site) -> Mask:

@@ -48,7 +48,7 @@ class Policy:
 
     pace_above_pps: float = 300_000
     """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
-    paced_generations: int = 14
+    paced_generations: int = 6
     """No paced generation is laid while this many generations are under way."""
     paced_returns: int = 2
     """The lower limit for a return from a detour, which nobody waits for."""
