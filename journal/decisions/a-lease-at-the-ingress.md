@@ -112,7 +112,7 @@ With all three messages out, 100 seeds of those five worlds passed. So did 100 w
 ## What is open
 
 - A probe divides at each set of steered shards, so three sets of four make 64 parts. Join the parts at the switches if that occurs.
-- One silent shard stops its whole lane.
+- One silent shard stops its whole lane until it is fenced. At first the lane stopped for as long as any shard had no hop, which with no leader cost packets that had a path.
 
 ## On real nodes
 

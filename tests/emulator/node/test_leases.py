@@ -64,6 +64,14 @@ async def test_a_lane_needs_every_steered_shard(start_rig):
     assert len(await rig.all_delivered()) == 1
 
 
+async def test_a_steered_shard_that_is_known_to_be_lost_stops_no_other(start_rig):
+    rig = await start_rig()
+    await rig.flip(steered(1, deliver_to=rig.deliver_to))
+    rig.kill("d")
+    await rig.traffic(4)
+    assert len(await rig.all_delivered()) == 4
+
+
 async def test_a_leaf_that_runs_the_last_segment_needs_any_one_other_switch(start_rig):
     rig = await start_rig()
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))

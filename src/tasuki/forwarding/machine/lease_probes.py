@@ -4,9 +4,11 @@ A switch keeps nothing of a probe, which carries its own way back. It passes eve
 core, since a queue is no failure and must not end a lease. It ends at the last segment, since only that knows
 a packet's port, and one lost rack must not stop the flows to the others.
 
-Where packets may take several ways, the probe is divided into *parts*, and the rack needs them all. An entry
-that could only buffer a packet *denies* the lease. That is faster than silence, and tells the rack that the
-way is not merely slow. No safety depends on it.
+Where packets may take several ways, the probe is divided into *parts*, and the rack needs them all. A way that
+is known to be lost gets no part, since the packets for the others still have a path.
+
+An entry that could only buffer a packet *denies* the lease. That is faster than silence, and tells the rack
+that the way is not merely slow. No safety depends on it.
 """
 
 from collections.abc import Callable, Sequence
@@ -58,11 +60,11 @@ class LeaseProbes:
 
 
 def pass_on(probe: LeaseProbe, vertex: Vertex, groups: Sequence[int], traffic: Traffic) -> bool:
-    """Sends a part of a probe to each hop that these groups need. Sends none if one of them has no hop."""
-    needed = [_hop_of(vertex, group) for group in groups]
-    if not all(needed):
+    """Sends a part of a probe to each hop that these groups take. Says whether there is any."""
+    generation = vertex.generation
+    hops = list(dict.fromkeys(filter(None, (_hop_of(vertex, group) for group in groups))))
+    if not hops:
         return False
-    hops, generation = list(dict.fromkeys(filter(None, needed))), vertex.generation
     weight, left_over = divmod(probe.weight, len(hops))
     for index, hop in enumerate(hops):
         part = replace(probe, tag=generation.tag_of(hop), weight=weight + (index < left_over))
