@@ -160,16 +160,19 @@ def _partition(wanted: Mapping[int, int]) -> dict[_Readers, int]:
     """From each reader's set, of bits or of samples, to the part that exactly each set of readers wants."""
     if len(distinct := set(wanted.values())) == 1:
         return {tuple(wanted): common} if (common := distinct.pop()) else {}
-    parts: list[tuple[_Readers, int]] = [((), -1)]
+    alike: dict[int, list[int]] = defaultdict(list)
     for reader, own in wanted.items():
+        alike[own].append(reader)
+    parts: list[tuple[list[int], int]] = [([], -1)]
+    for own, some in alike.items():
         divided, left = [], []
         for entry in parts:
             readers, part = entry
             if not (shared := part & own):
                 left.append(entry)
                 continue
-            divided.append(((*readers, reader), shared))
+            divided.append((readers + some, shared))
             if shared != part:
                 left.append((readers, part ^ shared))
         parts = divided + left
-    return {readers: part for readers, part in parts if readers}
+    return {tuple(sorted(readers)): part for readers, part in parts if readers}

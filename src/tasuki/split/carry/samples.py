@@ -39,10 +39,11 @@ _SAMPLES_OF_A_PACKET = 8
 _VARIATION = 0.05
 _LEAST_WIDE_BITS = 64
 _LOW_BITS = 0xFFFFFFFF
+_NARROW_BITS = 0x7F
 _OPEN = -1
 
 _Column = NDArray[np.int64]
-"""A term's value in each sample. A fact's values are single bytes, which is many times faster."""
+"""A term's value in each sample. A narrow term's values are single bytes, which is many times faster."""
 
 
 class Samples:
@@ -161,8 +162,8 @@ class Samples:
                     mutates = is_child & (self._random.random(self._size) < _MUTATION)
                     drawn = np.where(mutates, drawn, self._draws[term][parents])
                 self._draws[term], self._columns[term] = drawn, drawn * self._possible(term)
-            if term.ones in (0, 1) and self._columns[term].itemsize > 1:
-                self._columns[term] = self._columns[term].astype(np.int8, copy=False)
+            if 0 <= term.ones <= _NARROW_BITS and self._columns[term].itemsize > 1:
+                self._columns[term] = self._columns[term].astype(np.int8)
 
     def _computed(self, term: Term) -> _Column:
         operands = [*map(self._columns.__getitem__, term.operands)]

@@ -13,13 +13,17 @@ from tasuki.split.carry import Layout, Part, gates_of
 from tasuki.split.dataflow import Dataflow, Term, in_order, needed_operands
 from tasuki.split.naming import unnumbered
 
+_EMITTER_REVISION = 1
+"""Raise this when the same part comes to be written otherwise, or the next edit's draft will be wrong."""
+
 
 def outlines_of(flow: Dataflow, parts: Sequence[Part], tables: Mapping[str, int]) -> list[int]:
     """Hash most of what each part's segment depends on. `tables` has a fingerprint of each table's code."""
     program = flow.program
     framed = [header for header in flow.wire.headers.values() if not header.metadata]
     common = xxhash.xxh3_64_intdigest(
-        msgspec.json.encode((framed, flow.wire.parser, program.deparser, program.checksums, program.errors))
+        msgspec.json.encode((framed, flow.wire.parser, program.deparser, program.checksums, program.errors)),
+        _EMITTER_REVISION,
     )
     return [
         xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(_outline(flow, part, tables)), common)

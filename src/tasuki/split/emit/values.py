@@ -186,8 +186,8 @@ class Values:
     def _users(self, part: Part) -> dict[Term, int]:
         """How often each term is wanted, apart from within the actions whose results it is made of."""
         users: dict[Term, int] = {}
-        wanted = (part.outgoing or self._flow.departure).uses()
-        pending = [(use.term, 0, 1) for use in wanted]
+        wanted = part.outgoing.values if part.outgoing else self._flow.departure.uses()
+        pending = [(each.term, 0, 1) for each in wanted]
         pending += [(term, waiting_for(u), 1) for u in part.units for term in {use.term for use in u.uses}]
         while pending:
             term, inside, times = pending.pop()

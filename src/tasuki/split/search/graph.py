@@ -96,15 +96,19 @@ class Graph:
         found: list[set[int]] = [set() for _ in self.units]
         for value in self.problem.values:
             for writer in value.writers:
-                found[writer].update(reader for reader in value.readers if reader > writer)
-        return [sorted(readers) for readers in found]
+                found[writer].update(value.readers)
+        return [
+            [reader for reader in sorted(readers) if reader > writer] for writer, readers in enumerate(found)
+        ]
 
     @cached_property
     def repeatable(self) -> list[bool]:
         """Select the units that the problem marks as repeatable and that really can be repeated."""
         barred = {block_unit for block in self.blocks if len(block) > 1 for block_unit in block}
+        waiting: list[list[int]] = [[] for _ in self.units]
         for index, earlier in enumerate(self.predecessors):
-            barred.update(unit for unit in earlier if index not in self.consumers[unit])
+            for unit in earlier:
+                waiting[unit].append(index)
         for value in self.problem.values:
             if len(value.writers) > 1:
                 barred.update(value.writers)
@@ -113,7 +117,7 @@ class Graph:
             and not unit.arrays
             and index not in barred
             and bool(self.consumers[index])
-            and all(index in self.predecessors[reader] for reader in self.consumers[index])
+            and waiting[index] == self.consumers[index]
             for index, unit in enumerate(self.units)
         ]
 
