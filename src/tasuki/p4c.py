@@ -8,6 +8,7 @@ import subprocess
 import tempfile
 from collections.abc import Mapping
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -18,11 +19,14 @@ from tasuki.json_text import compact
 from tasuki.p4.bmv2.annotations import annotated, with_register_signs
 from tasuki.p4.bmv2.architectures import refuse_other_source
 from tasuki.p4.types.source import LAST_TYPED_PASS, with_declared_types
+from tasuki.p4c_cache import run_or_restore
 
 P4C = "p4c-bm2-ss"
 _DEFINE = re.compile(r"[A-Za-z_]\w*(\([\w,. ]*\))?(=[^\n\0]*)?", re.ASCII)
 _WRITABLE_ENTRIES = re.compile(rb"(?<!const )\bentries = \{$", re.MULTILINE)
 """As p4c prints a program that it has parsed: with no comments or macros, and one property on a line."""
+_LARGE_HEAP = {"GC_INITIAL_HEAP_SIZE": "128M"}
+"""p4c then spends a tenth less of its time collecting garbage."""
 _LAST_PASS = "MidEndLast"
 _REGISTER = re.compile(r'^(?:.*@name\("\.?([^"]+)"\))?.*\bregister<(int|bit)<.* (\w+);$', re.MULTILINE)
 """As p4c prints a program after its last pass: with whole names, and no `typedef` in use."""
@@ -65,7 +69,9 @@ def has_p4c() -> bool:
     return shutil.which(P4C) is not None
 
 
-def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) -> Mapping[str, Any]:
+def compile_p4(
+    source: Path, preprocessing: Preprocessing = NO_PREPROCESSING, *, uses_cache: bool = False
+) -> Mapping[str, Any]:
     """The BMv2 JSON of a v1model program. It quotes the source by its bare name, wherever that lies."""
     text, compiler = source.read_text(errors="replace") if source.is_file() else "", shutil.which(P4C)
     if compiler is None:
@@ -84,12 +90,21 @@ def compile_p4(source: Path, preprocessing: Preprocessing = NO_PREPROCESSING) ->
         command += [*preprocessing.arguments(source), "--dump", folder, "--top4", LAST_TYPED_PASS]
 
         def errors_of(*options: str) -> str | None:
-            run = subprocess.run(
-                [*command, *options], cwd=source.parent, capture_output=True, text=True, errors="replace"
+            ran = subprocess.run(
+                [*command, *options],
+                cwd=source.parent,
+                env=_LARGE_HEAP | os.environ,
+                capture_output=True,
+                text=True,
+                errors="replace",
             )
-            return run.stderr.strip() if run.returncode or not compiled.exists() else None
+            return ran.stderr.strip() if ran.returncode or not compiled.exists() else None
 
-        no_p4info = errors_of("--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries))
+        for_p4info = "--p4runtime-files", str(p4info), "--p4runtime-entries-files", str(entries)
+        run = partial(errors_of, *for_p4info)
+        no_p4info = (
+            run_or_restore([*command, *for_p4info], source.parent, Path(folder), run) if uses_cache else run()
+        )
         if no_p4info is None:
             program = annotated(compact(_written(compiled)), _written(p4info), _written(entries))
         elif (errors := errors_of("--pp", str(parsed), "--top4", _LAST_PASS)) is not None:

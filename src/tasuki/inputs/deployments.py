@@ -55,7 +55,7 @@ def name_of(keys: Mapping[str, Any], file: Path) -> str:
 def read_program(path: Path, preprocessing: Preprocessing = NO_PREPROCESSING) -> bytes:
     """Return a program's JSON. P4 source is compiled."""
     if path.suffix.lower() == ".p4":
-        return _encode(compile_p4(path, preprocessing), path)
+        return _encode(compile_p4(path, preprocessing, uses_cache=True), path)
     _refuse_preprocessing(preprocessing, str(path))
     text = as_utf8(read_file(path))
     if text.lstrip().startswith(b"{"):

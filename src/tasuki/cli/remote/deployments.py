@@ -134,9 +134,9 @@ def test(
 
 
 @app.command(rich_help_panel=PANEL)
-@remote
+@with_shared_options
 def apply(
-    session: "Session",
+    options: SharedOptions,
     files: Files,
     name: Rename = None,
     wait: Wait = False,
@@ -180,27 +180,45 @@ def apply(
       tasuki apply firewall.yaml --undo-if-drops 5
       tasuki apply deployments/*.json
     """
+    from concurrent.futures import ThreadPoolExecutor
     from functools import partial
 
     from tasuki.cli.remote import several
-    from tasuki.cli.remote.guarding import GuardedEdit
-    from tasuki.client.files import read_deployment
+    from tasuki.inputs.deployment_files import read_deployment
 
     if len(files) > 1 and (name or base_version is not None):
         raise typer.BadParameter("--name and --base-version are for one file")
     if watch_s is not None and undo_if_drops is None:
         raise typer.BadParameter("--watch needs --undo-if-drops")
-    with session.progress("Reading"):
-        given = preprocessing(defines, include_dirs)
-        read = partial(
-            read_deployment,
-            name=name,
-            preprocessing=given,
-            parses_large_entries=False,
-            accept_loss=accept_loss,
-        )
-        wanted = several.map_side_by_side(read, files)
+    given = preprocessing(defines, include_dirs)
+    read = partial(
+        read_deployment, name=name, preprocessing=given, parses_large_entries=False, accept_loss=accept_loss
+    )
     wait_s = timeout_s if wait or undo_if_drops is not None else None
+    guard = None if undo_if_drops is None else (undo_if_drops, watch_s or _USUAL_WATCH_S, timeout_s)
+    with ThreadPoolExecutor(1) as beside:
+        reading = beside.submit(several.map_side_by_side, read, files)
+        with options.session() as session:  # Its imports take half a second, in which p4c runs.
+            with session.progress("Reading"):
+                wanted = reading.result()
+            _apply(session, wanted, base_version, message, wait_s, guard, force=force)
+
+
+def _apply(
+    session: "Session",
+    wanted: "Sequence[tuple[str, bytes]]",
+    base_version: int | None,
+    message: str | None,
+    wait_s: float | None,
+    guard: tuple[float, float, float] | None,
+    *,
+    force: bool,
+) -> None:
+    """`guard` has the points by which drops may rise, how long to watch, and the time limit."""
+    from functools import partial
+
+    from tasuki.cli.remote import several
+    from tasuki.cli.remote.guarding import GuardedEdit
 
     def version_like(file: tuple[str, bytes]) -> "api.Version | None":
         same = None if force else session.client.version_that_is(*file)
@@ -210,14 +228,14 @@ def apply(
         if same := version_like((each, body)):
             return _test_unchanged(session, each, body, same, wait_s=wait_s)
         send = partial(_upload, session, each, body, base_version, message)
-        if undo_if_drops is None:
+        if guard is None:
             return submit(session, each, send, wait_s=wait_s)
-        guarded = GuardedEdit(session, each, undo_if_drops, watch_s or _USUAL_WATCH_S, timeout_s)
+        guarded = GuardedEdit(session, each, *guard)
         is_accepted = submit(session, each, send, wait_s=wait_s, afterwards=guarded.watch)
         guarded.raise_if_failed()
         return is_accepted
 
-    if len(dict(wanted)) == len(wanted) > 1 and undo_if_drops is None:
+    if len(dict(wanted)) == len(wanted) > 1 and guard is None:
         sames = several.map_side_by_side(version_like, wanted)
         accepted = _apply_side_by_side(session, wanted, sames, message, wait_s)
     else:

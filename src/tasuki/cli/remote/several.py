@@ -11,7 +11,6 @@ from itertools import chain
 from multiprocessing.pool import ThreadPool
 from typing import TypeVar
 
-from tasuki import api
 from tasuki.errors import InputError, QuotaError
 
 Given = TypeVar("Given")
@@ -35,6 +34,8 @@ def sent_side_by_side(sends: Sequence[Callable[[], Outcome]]) -> Iterator[Iterat
 
 
 def _with_a_second_chance(sent: Callable[[], Outcome], send: Callable[[], Outcome]) -> Callable[[], Outcome]:
+    from tasuki import api  # `apply` imports this module before it starts p4c, and the API meanwhile.
+
     def outcome() -> Outcome:
         try:
             return sent()
