@@ -134,6 +134,8 @@ class Counters(Document):
     """Switches that could not be asked. What they counted since they were last read is missing."""
     losses: int = 0
     """How often a switch has failed, and may have taken its latest counts with it."""
+    rows: dict[str, dict[int, str]] = Field(default_factory=dict)
+    """If asked for: by direct counter and index, the row of each of the 10,000 busiest cells that has one."""
 
 
 class Register(Document):
@@ -149,15 +151,16 @@ class Register(Document):
 
 
 class TraceRequest(Input):
-    """A packet that enters at a port: a whole `frame`, or else UDP or a TCP SYN to an IPv4 `destination`."""
+    """A packet that enters at a port: a whole `frame`, or else UDP or a TCP SYN to a `destination`."""
 
     port: int = Field(ge=0, le=510)
     frame: str | None = Field(
         default=None, pattern=HEX_PATTERN, min_length=28, max_length=2 * frames.LONGEST_BYTES
     )
     """An Ethernet frame, in hex."""
-    source: str = frames.USUAL_SOURCE
+    source: str | None = None
     destination: str | None = None
+    """As IPV4:PORT or [IPV6]:PORT."""
     tcp: bool = False
 
     def frame_bytes(self) -> bytes:

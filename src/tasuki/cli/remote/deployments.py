@@ -24,6 +24,7 @@ from tasuki.errors import ConflictError, TasukiError
 
 if TYPE_CHECKING:
     from collections.abc import Callable, Sequence
+    from typing import Any
 
     from tasuki import api
     from tasuki.cli.remote.session import Session
@@ -154,6 +155,16 @@ def apply(
             help="Wait, and undo it if the share of packets that its program drops rises by more points.",
         ),
     ] = None,
+    undo_if_traffic_falls: Annotated[
+        float | None,
+        typer.Option(
+            min=1,
+            max=100,
+            metavar="PERCENT",
+            show_default="90",
+            help="With --undo-if-drops, also undo it if its deliveries fall by more. 100 is never.",
+        ),
+    ] = None,
     watch_s: Annotated[
         float | None,
         typer.Option(
@@ -180,7 +191,6 @@ def apply(
       tasuki apply firewall.yaml --undo-if-drops 5
       tasuki apply deployments/*.json
     """
-    from concurrent.futures import ThreadPoolExecutor
     from functools import partial
 
     from tasuki.cli.remote import several
@@ -188,58 +198,43 @@ def apply(
 
     if len(files) > 1 and (name or base_version is not None):
         raise typer.BadParameter("--name and --base-version are for one file")
-    if watch_s is not None and undo_if_drops is None:
-        raise typer.BadParameter("--watch needs --undo-if-drops")
+    if (watch_s or undo_if_traffic_falls) and undo_if_drops is None:
+        raise typer.BadParameter("--watch and --undo-if-traffic-falls need --undo-if-drops")
     given = preprocessing(defines, include_dirs)
     read = partial(
         read_deployment, name=name, preprocessing=given, parses_large_entries=False, accept_loss=accept_loss
     )
     wait_s = timeout_s if wait or undo_if_drops is not None else None
-    guard = None if undo_if_drops is None else (undo_if_drops, watch_s or _USUAL_WATCH_S, timeout_s)
-    with ThreadPoolExecutor(1) as beside:
-        reading = beside.submit(several.map_side_by_side, read, files)
-        with options.session() as session:  # Its imports take half a second, in which p4c runs.
-            with session.progress("Reading"):
-                wanted = reading.result()
-            _apply(session, wanted, base_version, message, wait_s, guard, force=force)
-
-
-def _apply(
-    session: "Session",
-    wanted: "Sequence[tuple[str, bytes]]",
-    base_version: int | None,
-    message: str | None,
-    wait_s: float | None,
-    guard: tuple[float, float, float] | None,
-    *,
-    force: bool,
-) -> None:
-    """`guard` has the points by which drops may rise, how long to watch, and the time limit."""
-    from functools import partial
-
-    from tasuki.cli.remote import several
-    from tasuki.cli.remote.guarding import GuardedEdit
 
     def version_like(file: tuple[str, bytes]) -> "api.Version | None":
         same = None if force else session.client.version_that_is(*file)
         return same if same and base_version in (None, same.number) else None
 
     def apply_in_turn(each: str, body: bytes) -> bool:
+        from tasuki.cli.remote.guarding import GuardedEdit
+
         if same := version_like((each, body)):
             return _test_unchanged(session, each, body, same, wait_s=wait_s)
         send = partial(_upload, session, each, body, base_version, message)
-        if guard is None:
+        if undo_if_drops is None:
             return submit(session, each, send, wait_s=wait_s)
-        guarded = GuardedEdit(session, each, *guard)
+        guarded = GuardedEdit(session, each, watch_s or _USUAL_WATCH_S, timeout_s)
+        send = partial(
+            send, undo_if_drops=undo_if_drops, undo_if_traffic_falls=undo_if_traffic_falls, watch_s=watch_s
+        )
         is_accepted = submit(session, each, send, wait_s=wait_s, afterwards=guarded.watch)
         guarded.raise_if_failed()
         return is_accepted
 
-    if len(dict(wanted)) == len(wanted) > 1 and guard is None:
-        sames = several.map_side_by_side(version_like, wanted)
-        accepted = _apply_side_by_side(session, wanted, sames, message, wait_s)
-    else:
-        accepted = [apply_in_turn(*each) for each in wanted]
+    # Opening the session takes half a second of imports, in which p4c runs.
+    with several.begun_side_by_side(read, files) as all_read, options.session() as session:
+        with session.progress("Reading"):
+            wanted = all_read()
+        if len(dict(wanted)) == len(wanted) > 1 and undo_if_drops is None:
+            sames = several.map_side_by_side(version_like, wanted)
+            accepted = _apply_side_by_side(session, wanted, sames, message, wait_s)
+        else:
+            accepted = [apply_in_turn(*each) for each in wanted]
     if not all(accepted):
         raise typer.Exit(ExitCode.REFUSED)
 
@@ -282,11 +277,11 @@ def _test_unchanged(
 
 
 def _upload(
-    session: "Session", name: str, body: bytes, base_version: int | None, message: str | None
+    session: "Session", name: str, body: bytes, base_version: int | None, message: str | None, **guard: "Any"
 ) -> "api.Acknowledgement":
     with session.progress_bar("Uploading") as report:
         return session.client.apply(
-            name, body, base_version=base_version, message=message, on_progress=report
+            name, body, base_version=base_version, message=message, on_progress=report, **guard
         )
 
 

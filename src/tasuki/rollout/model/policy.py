@@ -2,9 +2,23 @@
 
 None of them bears on safety. A wrong value makes the leader slow, restless or wasteful, and never lets it
 mix versions, exceed a limit or lose what it has acknowledged.
+
+The times are for switches whose outage takes a second at most. `for_outage` gives those for slower ones.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import Any
+
+_USUAL_OUTAGE_S = 1.0
+_OUTAGES_IN_A_ROLLOUT = 3
+"""The outage that is under way on a host, that of the early copies, and that of the late ones."""
+_WAITS_FOR_A_ROLLOUT = (
+    "install_timeout_s",
+    "stalled_after_s",
+    "wait_for_a_move_s",
+    "wait_for_a_spare_s",
+    "wait_for_room_s",
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -154,8 +168,10 @@ class Policy:
     Slow attempts would otherwise leave no time for anything else.
     """
     wait_for_rest_s: float = 10.0
-    """A drain or an edit that lacks room has the right of way until all is at rest, or for this long."""
-    place_again_when_crowded_s: float = 0.75
+    """A switch whose detours lack room has the right of way until all is at rest, or for this long."""
+    wait_for_room_s: float = 10.0
+    """A release that would fit at rest waits this long for its room, and a spare for a drain's grant."""
+    place_again_when_crowded_s: float = 0.25
     """On a crowded fabric, a release that waits for rest is placed again this often."""
     give_way_s: float = 2.0
     """A later edit waits at most this long, about one rollout, for an edit that has the right of way."""
@@ -165,8 +181,6 @@ class Policy:
     """A move that found no room is tried again once the facts have changed, and no sooner than this."""
     most_moves: int = 4
     """How often a deployment may move with no new request or failure, before it is reported as stuck."""
-    crowded_move_s: float = 6.0
-    """On a crowded fabric a drain waits this long for a move that has found no room. The search goes on."""
     most_compactions_for_a_move: int = 6
     most_versions_behind: int = 3
     """Once edits have overtaken each other this often, no drain or rebuild waits for their flip."""
@@ -321,6 +335,12 @@ class Policy:
 
     After that, a status with stale counts is better than none.
     """
+
+    def for_outage(self, outage_s: float) -> "Policy":
+        """Lengthen each wait for a rollout, so that it still covers all that rollout's outages."""
+        more_s = _OUTAGES_IN_A_ROLLOUT * max(0.0, outage_s - _USUAL_OUTAGE_S)
+        longer: dict[str, Any] = {name: getattr(self, name) + more_s for name in _WAITS_FOR_A_ROLLOUT}
+        return replace(self, **longer)
 
     def patience_s(self, crowd: int) -> float:
         """Say how long work may wait for a crowd of this size, and 0 if it is too small to be a crowd."""
