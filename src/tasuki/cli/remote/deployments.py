@@ -135,9 +135,9 @@ def test(
 
 
 @app.command(rich_help_panel=PANEL)
-@remote
+@with_shared_options
 def apply(
-    session: "Session",
+    options: SharedOptions,
     files: Files,
     name: Rename = None,
     wait: Wait = False,
@@ -194,23 +194,16 @@ def apply(
     from functools import partial
 
     from tasuki.cli.remote import several
-    from tasuki.cli.remote.guarding import GuardedEdit
-    from tasuki.client.files import read_deployment
+    from tasuki.inputs.deployment_files import read_deployment
 
     if len(files) > 1 and (name or base_version is not None):
         raise typer.BadParameter("--name and --base-version are for one file")
     if (watch_s or undo_if_traffic_falls) and undo_if_drops is None:
         raise typer.BadParameter("--watch and --undo-if-traffic-falls need --undo-if-drops")
-    with session.progress("Reading"):
-        given = preprocessing(defines, include_dirs)
-        read = partial(
-            read_deployment,
-            name=name,
-            preprocessing=given,
-            parses_large_entries=False,
-            accept_loss=accept_loss,
-        )
-        wanted = several.map_side_by_side(read, files)
+    given = preprocessing(defines, include_dirs)
+    read = partial(
+        read_deployment, name=name, preprocessing=given, parses_large_entries=False, accept_loss=accept_loss
+    )
     wait_s = timeout_s if wait or undo_if_drops is not None else None
 
     def version_like(file: tuple[str, bytes]) -> "api.Version | None":
@@ -218,6 +211,8 @@ def apply(
         return same if same and base_version in (None, same.number) else None
 
     def apply_in_turn(each: str, body: bytes) -> bool:
+        from tasuki.cli.remote.guarding import GuardedEdit
+
         if same := version_like((each, body)):
             return _test_unchanged(session, each, body, same, wait_s=wait_s)
         send = partial(_upload, session, each, body, base_version, message)
@@ -231,11 +226,15 @@ def apply(
         guarded.raise_if_failed()
         return is_accepted
 
-    if len(dict(wanted)) == len(wanted) > 1 and undo_if_drops is None:
-        sames = several.map_side_by_side(version_like, wanted)
-        accepted = _apply_side_by_side(session, wanted, sames, message, wait_s)
-    else:
-        accepted = [apply_in_turn(*each) for each in wanted]
+    # Opening the session takes half a second of imports, in which p4c runs.
+    with several.begun_side_by_side(read, files) as all_read, options.session() as session:
+        with session.progress("Reading"):
+            wanted = all_read()
+        if len(dict(wanted)) == len(wanted) > 1 and undo_if_drops is None:
+            sames = several.map_side_by_side(version_like, wanted)
+            accepted = _apply_side_by_side(session, wanted, sames, message, wait_s)
+        else:
+            accepted = [apply_in_turn(*each) for each in wanted]
     if not all(accepted):
         raise typer.Exit(ExitCode.REFUSED)
 

@@ -11,7 +11,6 @@ from itertools import chain
 from multiprocessing.pool import ThreadPool
 from typing import TypeVar
 
-from tasuki import api
 from tasuki.errors import InputError, QuotaError
 
 Given = TypeVar("Given")
@@ -27,6 +26,15 @@ def map_side_by_side(work: Callable[[Given], Outcome], given: Sequence[Given]) -
 
 
 @contextmanager
+def begun_side_by_side(
+    work: Callable[[Given], Outcome], given: Sequence[Given]
+) -> Iterator[Callable[[], list[Outcome]]]:
+    """Begin a `map_side_by_side`, and give a function that waits for it."""
+    with ThreadPool(1) as pool:
+        yield pool.apply_async(map_side_by_side, (work, given)).get
+
+
+@contextmanager
 def sent_side_by_side(sends: Sequence[Callable[[], Outcome]]) -> Iterator[Iterator[Callable[[], Outcome]]]:
     """Begin every send, and give for each a function that waits for its outcome. Call those in order."""
     with ThreadPool(MOST_AT_ONCE) as pool:  # Unlike an executor's, its threads do not outlast a Ctrl-C.
@@ -35,6 +43,8 @@ def sent_side_by_side(sends: Sequence[Callable[[], Outcome]]) -> Iterator[Iterat
 
 
 def _with_a_second_chance(sent: Callable[[], Outcome], send: Callable[[], Outcome]) -> Callable[[], Outcome]:
+    from tasuki import api  # `apply` imports this module before it starts p4c, and the API meanwhile.
+
     def outcome() -> Outcome:
         try:
             return sent()
