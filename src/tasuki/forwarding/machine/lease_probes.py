@@ -4,8 +4,8 @@ A switch keeps nothing of a probe, which carries its own way back. It passes eve
 core, since a queue is no failure and must not end a lease. It ends at the last segment, since only that knows
 a packet's port, and one lost rack must not stop the flows to the others.
 
-Where packets may take several ways, the probe is divided into *parts*, and the rack needs them all. A way that
-is known to be lost gets no part, since the packets for the others still have a path.
+Where packets may take several ways, the probe is divided into *parts*, and the rack needs them all. A way
+that is known to be lost gets no part, since the packets for the others still have a path.
 
 An entry that could only buffer a packet *denies* the lease. That is faster than silence, and tells the rack
 that the way is not merely slow. No safety depends on it.
