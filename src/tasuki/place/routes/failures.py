@@ -3,19 +3,21 @@
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from itertools import product
 
 from tasuki.fabric import RiskGroup
 from tasuki.forwarding import Deliver, Run
 from tasuki.place.model import TOLERANCE_MBPS, Outage, Route
 from tasuki.place.network import View
-from tasuki.place.routes.graph import Graph, NextHops
+from tasuki.place.routes.graph import Graph, NextHops, Vertex
 from tasuki.place.routes.paths import Link, Loads, Path, add_load
+from tasuki.place.routes.registers import Replication
 from tasuki.place.routes.traffic import EcmpPath, Traffic
 
 
 @dataclass(frozen=True, slots=True)
 class Failures:
-    """`spare_load` is the most that any one failure adds to a link, and `causes` names that switch.
+    """`spare_load` is the most that any one failure adds to a link, and `causes` names that failure.
 
     `backups` are enough of the routes taken to show, for each pair, one without each switch that
     is not `indispensable`. The `fatal` failures stop some flow whose two racks outlast them.
@@ -34,10 +36,12 @@ def try_failures(
     traffic: Traffic,
     ecmp_paths: Iterable[tuple[EcmpPath, NextHops]],
     stopping_registers: Collection[RiskGroup],
+    writes: Iterable[tuple[Replication, float]],
 ) -> Failures:
-    """Kills each switch of each route in turn, and each domain and machine. Only switches count for loads.
+    """Kills each switch of each route in turn, and each domain and machine.
 
-    Each ECMP path comes with the next hops that enter it. All its packets may take any one way.
+    Each ECMP path comes with the next hops that enter it. All its packets may take any one way. Each
+    register's `writes` come with their rate.
     """
     fatal: set[RiskGroup] = set()
     shifted: dict[tuple[str, int], Loads] = defaultdict(dict)
@@ -48,11 +52,13 @@ def try_failures(
             mbps = ecmp_path.share * traffic.mbps[route.from_port][route.to_port]
             needed = on_all_routes.setdefault((route.from_port, route.to_port, route.way), set(route.path))
             needed.intersection_update(route.path)
-            usual = _with_all_passes(graph, next_hops, route, ()) if traffic.passes > 1 else route.path
+            usual = _on_switches(_visits(graph, next_hops, route, ())) if traffic.passes > 1 else route.path
             for dead in dict.fromkeys(usual):
                 backup, arrives = _walk(graph, next_hops, route, (dead,))
                 taken = (
-                    _with_all_passes(graph, next_hops, route, (dead,)) if traffic.passes > 1 else backup.path
+                    _on_switches(_visits(graph, next_hops, route, (dead,)))
+                    if traffic.passes > 1
+                    else backup.path
                 )
                 add_load(shifted[dead, route.way], usual, -mbps)
                 add_load(shifted[dead, route.way], taken, mbps)
@@ -62,9 +68,19 @@ def try_failures(
             racks = traffic.endpoints[route.from_port], traffic.endpoints[route.to_port]
             suspects = {*view.network.fabric.risk_groups_of(usual), *stopping_registers}
             for group in _outlasted_by(racks, view, suspects - fatal):
-                if group in stopping_registers or not _arrives(graph, next_hops, route, group.nodes):
+                visits = [] if group in stopping_registers else _visits(graph, next_hops, route, group.nodes)
+                if not any(isinstance(vertex.action, Deliver) for vertex in visits):
                     fatal.add(group)
-    spare_load, causes = _worst(shifted)
+                elif group.kind != "switch":
+                    add_load(shifted[group.label, route.way], usual, -mbps)
+                    add_load(shifted[group.label, route.way], _on_switches(visits), mbps)
+    ways = {way for _, way in shifted}
+    for replication, mbps in writes:
+        for group, way in product(view.network.fabric.risk_groups_of(replication.writes), ways):
+            shift = shifted[group.name if group.kind == "switch" else group.label, way]
+            add_load(shift, replication.writes, -mbps)
+            add_load(shift, replication.way_without(group.nodes), mbps)
+    spare_load, causes = _worst(shifted, view.network.fabric.capacity_mbps)
     indispensable = frozenset[str]().union(*on_all_routes.values())
     return Failures(spare_load, causes, tuple(backups), indispensable, frozenset(fatal))
 
@@ -80,10 +96,15 @@ def _outlasted_by(racks: Collection[str], view: View, groups: Iterable[RiskGroup
             yield group
 
 
-def _arrives(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> bool:
-    """Says whether a packet that takes every pass gets to its port."""
-    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True, way=route.way)
-    return any(isinstance(vertex.action, Deliver) for vertex in visits)
+def _visits(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> list[Vertex]:
+    """Follows a packet that takes every pass."""
+    return list(
+        graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True, way=route.way)
+    )
+
+
+def _on_switches(visits: Iterable[Vertex]) -> Path:
+    return tuple(vertex.node for vertex in visits if not isinstance(vertex.action, Deliver))
 
 
 def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> tuple[Route, bool]:
@@ -98,18 +119,12 @@ def _walk(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str])
     return Route(route.from_port, route.to_port, 0.0, path, runs, route.way), arrives
 
 
-def _with_all_passes(graph: Graph, next_hops: NextHops, route: Route, dead: Container[str]) -> Path:
-    """Returns the switches that a packet visits if it takes every pass."""
-    visits = graph.walk(next_hops, route.to_port, len(route.runs) - 1, dead, all_passes=True, way=route.way)
-    return tuple(vertex.node for vertex in visits if not isinstance(vertex.action, Deliver))
-
-
-def _worst(shifts: Mapping[tuple[str, int], Loads]) -> tuple[Loads, dict[Link, str]]:
-    """Finds the most that any one dead switch shifts onto each link, and which switch that is."""
+def _worst(shifts: Mapping[tuple[str, int], Loads], links: Container[Link]) -> tuple[Loads, dict[Link, str]]:
+    """Finds the most that any one failure shifts onto each link between switches, and which that is."""
     worst: Loads = {}
     causes = {}
     for (dead, _), shift in shifts.items():
         for link, mbps in shift.items():
-            if mbps > worst.get(link, TOLERANCE_MBPS):
+            if mbps > worst.get(link, TOLERANCE_MBPS) and link in links:
                 worst[link], causes[link] = mbps, dead
     return worst, causes

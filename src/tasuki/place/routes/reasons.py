@@ -88,7 +88,7 @@ def weak_backups(
         _, needed, free, link = max(short)
         yield Reason(
             "backup_capacity",
-            f"A switch failure could overload {len(short)} link(s). At worst,"
+            f"A failure could overload {len(short)} link(s). At worst,"
             f" if {failures.causes.get(link, 'a switch')}"
             f" fails, {needed:.1f} Mbit/s more go from {link[0]} to {link[1]}, where {free:.1f} are free.",
             needed=needed,

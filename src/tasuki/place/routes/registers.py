@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from itertools import product
 from typing import NamedTuple
@@ -132,7 +132,7 @@ def writes_mbps(segment: ChainSegment, traffic: Traffic) -> float:
 
 @dataclass(frozen=True, slots=True)
 class Replication:
-    """The two routes from a segment's owner to its standby. Only the `writes` have capacity reserved."""
+    """The two routes from a segment's owner to its standby."""
 
     writes: Path
     witness: Witness | None = None
@@ -141,6 +141,13 @@ class Replication:
 
     def exposure(self, fabric: Fabric) -> Exposure:
         return exposure(fabric, self.writes, self.witness, has_an_arbiter=self.has_an_arbiter)
+
+    def way_without(self, dead: Set[str]) -> Path:
+        """Returns the path that the writes take while these nodes are dead, or an empty one if they stop."""
+        ways = [self.writes]
+        if self.witness:
+            ways += [self.witness.path, *(self.witness.halves if self.has_an_arbiter else ())]
+        return next(filter(dead.isdisjoint, ways), ())
 
     def arbiter_of(self, segment: ChainSegment) -> str | None:
         """Meters' buckets and stashes go on without a vote, so they have no arbiter."""

@@ -431,7 +431,12 @@ class _Draft:
             entrances += zip(own, protector.add_port(port, own, ways_back), strict=True)
         fabric = self._view.network.fabric
         stopping = {group for found in self._replications if found for group in found.exposure(fabric).stop}
-        failures = try_failures(self._view, graph, self._traffic, entrances, stopping)
+        writes = (
+            (found, registers.writes_mbps(segment, self._traffic))
+            for segment, found in zip(self._chain.segments, self._replications, strict=True)
+            if found
+        )
+        failures = try_failures(self._view, graph, self._traffic, entrances, stopping, writes)
         return replace(
             failures, fatal=failures.fatal.union(self._with_all_holders(), self._racks_that_stand_by())
         )
