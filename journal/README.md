@@ -152,6 +152,7 @@ One that is *superseded in part* says at its top by what.
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
 - [Reading trains, and still counting every datagram](decisions/trains.md)
 - [A packet costs no more when the machine is behind](decisions/backlogs-stay-native.md)
+- [The backlog of a slow way waits at its rack](decisions/a-window-for-each-lane.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
 - [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)

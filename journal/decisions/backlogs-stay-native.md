@@ -68,7 +68,7 @@ policer only its severest notices. They now give it all, as a node does, and the
 
 ## What is not achieved
 
-**Twice the capacity still collapses the fabric.** On four cores that carried about 800,000 packets a second, 1.6 million were offered within demand for 30 s. It delivered 40,000 to 370,000 a second meanwhile, and needed 9 to 14 s to work off its
+**Twice the capacity still collapsed the fabric,** until each lane got [a window](a-window-for-each-lane.md). On four cores that carried about 800,000 packets a second, 1.6 million were offered within demand for 30 s. It delivered 40,000 to 370,000 a second meanwhile, and needed 9 to 14 s to work off its
 queues afterwards. The goal was 90%, and 2 s. There are three causes.
 
 - Traffic within demand is let in for 4 s, since a stall looks the same until then. Each queue is judged alone, so a route of fifteen hops gathers many seconds. The cores go to the first hops, and little comes out.

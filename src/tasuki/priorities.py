@@ -17,7 +17,7 @@ from pathlib import Path
 
 _CONTROL_AHEAD_BY = 15
 _NODES_BEHIND_BY = 5
-# A busy node goes up to 8 ahead of an idle one: see emulator/engine/native/weight.c.
+# A busy node goes up to 10 ahead of an idle one: see emulator/engine/native/weight.c.
 _HOSTS_AHEAD_BY = 11
 _SOLVERS_BEHIND_BY, _LEAST_SOLVER_NICENESS = 10, 5
 # One core in this many is kept from the nodes, up to the most that a control plane can use.

@@ -138,7 +138,7 @@ async def _serve_for_ever(
     disk: Path | None = None,
     new_device: Callable[..., Device] = Device,
 ) -> None:
-    weigh_by_cpu_use()
+    weigh_by_cpu_use(name in fabric.endpoints)
     gc.set_threshold(*_COLLECTION_THRESHOLDS)
     async with serving(
         name,

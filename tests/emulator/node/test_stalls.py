@@ -7,6 +7,7 @@ import pytest
 from tasuki.emulator.node.capacity import Backlog, LinkState, capacity_of
 from tasuki.emulator.node.overload import Overload
 from tasuki.emulator.node.policing import LONG_OVERLOAD_S
+from tasuki.emulator.node.trend import LaneBacklogs
 from tasuki.forwarding import Outbox
 from tasuki.wire.overload import Severity, notice_socket, take_notices
 from tests.emulator.node.rig import Packet, directory_of
@@ -74,7 +75,12 @@ def shed_from_s_while_deferred(queue):
     return None
 
 
-BY_LINKS = shed_from_s_by_its_reader, shed_from_s_by_its_sender
+def shed_from_s_at_its_rack(queue):
+    backlogs = LaneBacklogs()
+    return next((now for now, *sizes in queue if backlogs.overloaded([(VNI, 0, *sizes)], now)), None)
+
+
+BY_LINKS = shed_from_s_by_its_reader, shed_from_s_by_its_sender, shed_from_s_at_its_rack
 ANYWHERE = (*BY_LINKS, shed_from_s_while_deferred)
 
 

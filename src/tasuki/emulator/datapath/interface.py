@@ -167,6 +167,15 @@ class Datapath(SwitchDatapath, Protocol):
     def take_policed(self) -> list[tuple[int, tuple[int, int], tuple[int, int]]]:
         """Returns the admitted and shed counts by class, for each VNI with packets since the last call."""
 
+    def lane_backlogs(self) -> list[tuple[int, int, int, int]]:
+        """Returns the VNI, the group, the packets held and all that were sent, of each lane with a backlog.
+
+        Those are the lanes whose window keeps more packets back than it needs: see windows.h.
+        """
+
+    def shed_lane(self, vni: int, group: int, /) -> None:
+        """Keeps a lane's backlog as short as its window allows, by shedding, until it has caught up."""
+
     def clear_deliveries(self) -> None: ...
 
     def add_delivery(self, outlet: int, sockets: tuple[int, ...], vni: int, /) -> None:

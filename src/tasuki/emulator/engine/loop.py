@@ -26,6 +26,7 @@ class NativeLoop:
     def __init__(self, budget_bytes: int) -> None:
         self._loop = _native.Loop(budget_bytes - TAG_BYTES, PROGRAM_CLOCK.lead_us)
         self._earlier_counts: list[tuple[int, int, int]] = []
+        self._windows: dict[int, bytearray] = {}
         self.kept = KeptCounts()
 
     def keep_counts_in(self, kept: KeptCounts, /) -> None:
@@ -82,7 +83,17 @@ class NativeLoop:
                 self._loop.set_lease_ends(_VNI_KEY | vni, rule.lease_ends)
             if rule.renewals:
                 self._loop.set_renewals(_VNI_KEY | vni, rule.renewals)
+                self._loop.set_windows(_VNI_KEY | vni, self._windows_of(vni, len(rule.lease_ends or ())))
+        else:
+            self._windows.pop(vni, None)
         self._loop.give_up_held(_VNI_KEY | vni, False)
+
+    def _windows_of(self, vni: int, lanes: int) -> bytearray:
+        """A port keeps its lanes' windows from one rule to the next. See native/windows.h."""
+        windows = self._windows[vni] = self._windows.get(vni, bytearray()).ljust(
+            lanes * _native.WINDOW_BYTES, b"\0"
+        )
+        return windows
 
     def held(self, vni: int, /) -> dict[int, int]:
         return dict(self._loop.held(_VNI_KEY | vni))

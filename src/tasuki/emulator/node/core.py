@@ -200,6 +200,7 @@ class Node:
         if self._hosts:
             with self.exclusive():
                 self._hosts.leave()
+                self._machine.send_backlogs()
         deadline_s = time.monotonic() + _LONGEST_FLUSH_S
         while not self.has_left:
             with self.exclusive():

@@ -26,6 +26,7 @@ from tasuki.emulator.node.icmp import answer_too_big
 from tasuki.emulator.node.intake import Intake
 from tasuki.emulator.node.load import MachineLoad
 from tasuki.emulator.node.policing import DROP_REASONS, STEP_S, Heard, Policer, policer_of
+from tasuki.emulator.node.trend import LaneBacklogs
 from tasuki.errors import NotFoundError
 from tasuki.fabric import Port
 from tasuki.forwarding import NO_DEPLOYMENT, Delivery, MayGrow, NodeMachine, SenderRule, TooBig
@@ -34,7 +35,14 @@ from tasuki.forwarding.packets import record, split_records, vxlan_header
 from tasuki.priorities import available_cores
 from tasuki.wire.directory import DefaultSenders, Directory
 from tasuki.wire.keyring import edition_of
-from tasuki.wire.overload import EVERY_DEPLOYMENT, GrownPacket, Severity, notice_socket, take_notices
+from tasuki.wire.overload import (
+    EVERY_DEPLOYMENT,
+    GrownPacket,
+    Severity,
+    notice_socket,
+    take_notices,
+    tell_relay,
+)
 from tasuki.wire.socket_keeper import leave_sockets, take_sockets
 
 # Until the first look a port takes no trains, and its datagrams cost ten times as much.
@@ -73,7 +81,8 @@ class Hosts:
         addresses = directory.nodes[name]
         if addresses.vxlan is None:
             raise NotFoundError(f"{name} has no address for hosts.")
-        self._directory, self._load = directory, load
+        self._name, self._directory, self._load = name, directory, load
+        self._backlogs = LaneBacklogs()
         self._device_id, self._cores = addresses.device_id, available_cores()
         self._machine, self._datapath, self._turn = machine, datapath, turn
         self._intake = Intake(addresses.vxlan, addresses.process_probe, name, directory.default_senders)
@@ -266,10 +275,18 @@ class Hosts:
         left = self._intake.follow_rates({vni: packets / window_s for vni, packets in self._offered.items()})
         MACHINE_RATES.post(self._device_id, [sum(each) / window_s for each in self._admitted.values()], now)
         self._measured_at, self._admitted, self._offered = now, {}, Counter()
+        self._judge_backlogs(now)
         self._watch_intake()
         for sock in left:
             self._datapath.empty_intake(sock.fileno())
         self._look_while_guarded()
+
+    def _judge_backlogs(self, now: float) -> None:
+        """Sheds the lanes that are overloaded. Any backlog on a full machine limits everyone's excess."""
+        for vni, group in self._backlogs.overloaded(self._datapath.lane_backlogs(), now):
+            self._datapath.shed_lane(vni, group)
+        if (stood_s := self._backlogs.longest_stood_s(now)) and self._load and self._load.is_full(now):
+            tell_relay(self._directory, self._name, stood_s)
 
     def _step(self) -> None:
         """Moves the ports' limits. Steps go on while notices come, or any port has a limit."""

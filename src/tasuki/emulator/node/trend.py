@@ -5,6 +5,7 @@ So a queue is measured about once a second, and is judged by how many measuremen
 causes one bad measurement however long it lasts, since a process measures nothing while it is not running.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 WINDOW_S = 1.0
@@ -45,3 +46,21 @@ class Trend:
         needed = 1 if self._windows >= _PATIENT_WINDOWS else _BAD_WINDOWS
         self.is_overload = is_deep and self._bad_windows >= needed
         self.measured_at, self.size_bytes, self.served_bytes = now, size_bytes, served_bytes
+
+
+class LaneBacklogs:
+    """The trends of the backlogs that a rack's windows keep, by VNI and group. See native/windows.h."""
+
+    def __init__(self) -> None:
+        self._trends: dict[tuple[int, int], tuple[float, Trend]] = {}  # With the time at which each began.
+
+    def overloaded(self, backlogs: Iterable[tuple[int, int, int, int]], now: float) -> list[tuple[int, int]]:
+        """Takes each lane's held and sent packets. A lane that is left out has caught up."""
+        earlier, self._trends = self._trends, {}
+        for vni, group, held, sent in backlogs:
+            _, trend = self._trends[vni, group] = earlier.get((vni, group)) or (now, Trend(now, held, sent))
+            trend.measure(now, held, sent)
+        return [lane for lane, (_, trend) in self._trends.items() if trend.is_overload]
+
+    def longest_stood_s(self, now: float) -> float:
+        return now - min((since for since, _ in self._trends.values()), default=now)

@@ -187,6 +187,10 @@ class NodeMachine(Reception):
         if any(vertex.gate and vertex.digests for vertex in self._traffic.vertices.values()):
             self._closing.account()
 
+    def send_backlogs(self) -> None:
+        """Sends on what windows keep at an endpoint that is about to end, however slow its ways are."""
+        self._traffic.ports.buffer_unleased(lambda _: True)
+
     def deliver_all(self) -> bool:
         """Delivers all that an endpoint holds, after its last packet.
 

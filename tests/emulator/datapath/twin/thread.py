@@ -266,6 +266,13 @@ class PythonDatapath:
                 policer.admitted, policer.shed = [0, 0], [0, 0]
         return taken
 
+    def lane_backlogs(self) -> list[tuple[int, int, int, int]]:
+        """The twin has no windows, as it has no probes of its own."""
+        return []
+
+    def shed_lane(self, vni: int, group: int, /) -> None:
+        raise KeyError((vni, group))
+
     def clear_deliveries(self) -> None:
         self._deliveries.clear()
 

@@ -130,12 +130,12 @@ static void serve_round(Datapath *self, struct epoll_event *events, int count) {
 }
 
 static void set_timer(Datapath *self) {
-    double at = self->stopping || loop_may_release_held(self->loop) ? self->now : Py_MIN(self->watch_at, self->silence_at);
+    double at = self->stopping ? self->now : Py_MIN(self->watch_at, self->silence_at);
     FOR_EACH(Intake, intake, self->intakes)
         if (intake->due_at)
             at = Py_MIN(at, intake->due_at);
     at = fmin(fmin(at, fmin(self->shrink_at, self->trim_at)), fmin(holders_due_at(self), outboxes_due_at(self)));
-    at = fmin(at, leases_due_at(self));
+    at = fmin(at, fmin(leases_due_at(self), loop_release_due_at(self->loop)));
     if (at == self->timer_at)
         return;
     self->timer_at = at;
@@ -571,6 +571,8 @@ PyTypeObject DatapathType = {
         METHOD("empty_intake", empty_intake, METH_VARARGS),
         METHOD("set_policer", set_policer, METH_VARARGS),
         METHOD("take_policed", take_policed, METH_VARARGS),
+        METHOD("lane_backlogs", lane_backlogs, METH_VARARGS),
+        METHOD("shed_lane", shed_lane, METH_VARARGS),
         METHOD("remove_policer", remove_policer, METH_VARARGS),
         METHOD("clear_deliveries", clear_deliveries, METH_VARARGS),
         METHOD("add_delivery", add_delivery, METH_VARARGS),

@@ -7,6 +7,7 @@
  *   outboxes.h   what waits for a link
  *   shared_rings.h  memory that carries a link's packets within a machine
  *   weight.c     the node's share of a machine that is short of cores
+ *   windows.h    how much a rack sends into a slow way
  *   hosts.c      datagrams from and to hosts: batching and policing
  *   leases.c     probes that renew the leases of racks, and their answers
  *   streams.h    register writes, receipts and gates, while they are steady
@@ -220,4 +221,6 @@ size_t read_hosts(Datapath *, int socket, size_t enough);
 void serve_intake(Datapath *, Intake *);
 Policer *find_policer(Datapath *, u32 vni);
 bool deliver(Datapath *, Outlet *);
-PyObject *set_batch_budget(Datapath *, PyObject *arguments); /* This needs the GIL. */
+PyObject *set_batch_budget(Datapath *, PyObject *arguments); /* This and the next two need the GIL. */
+PyObject *lane_backlogs(Datapath *, PyObject *arguments);
+PyObject *shed_lane(Datapath *, PyObject *arguments);

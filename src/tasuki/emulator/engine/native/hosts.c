@@ -40,19 +40,38 @@ static void police(void *datapath, Frame datagram, double stamp_s) {
     Datapath *self = datapath;
     Policer *policer = datagram.length > VXLAN_HEADER_BYTES ? find_policer(self, vni_of(datagram)) : NULL;
     if (!policer) {
-        loop_enter(self->loop, datagram, EXCESS);
+        loop_enter(self->loop, datagram, EXCESS, false);
         return;
     }
     double came_at = arrival(self, stamp_s);
     int class = classify(policer, came_at, datagram.length - VXLAN_HEADER_BYTES);
     Bucket *limit = &policer->buckets[LIMITS + class];
-    if (!has(limit, came_at, 1)) {
+    if (!has(limit, came_at, 1) || !loop_enter(self->loop, datagram, class == BEYOND_DEMAND ? EXCESS : 0, true)) {
         policer->shed[class]++;
         return;
     }
     limit->level -= 1;
     policer->admitted[class]++;
-    loop_enter(self->loop, datagram, class == BEYOND_DEMAND ? EXCESS : 0);
+}
+
+PyObject *lane_backlogs(Datapath *self, PyObject *arguments) {
+    PARSE("");
+    PyObject *backlogs = PyList_New(0);
+    FOR_EACH(LaneHold, hold, self->loop->holds) {
+        Window *window = window_of(*find_rule(self->loop, hold->key), hold->group);
+        if (window && is_ample_backlog(window, self->now, held_packets(hold)))
+            add_to(&backlogs, Py_BuildValue("LLKK", hold->key & ~VNI_KEY, hold->group, held_packets(hold), window->sent));
+    }
+    return backlogs;
+}
+
+PyObject *shed_lane(Datapath *self, PyObject *arguments) {
+    u32 vni, group;
+    PARSE("II", &vni, &group);
+    Window *window = window_of(*find_rule(self->loop, VNI_KEY | vni), group);
+    if (window)
+        window->is_overloaded = true;
+    Py_RETURN_NONE;
 }
 
 size_t read_hosts(Datapath *self, int socket, size_t enough) {

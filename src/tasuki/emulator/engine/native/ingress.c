@@ -1,5 +1,7 @@
-/* Takes packets from hosts, and holds those whose lane has no lease. tasuki.forwarding.lane_holds is the twin. */
+/* Takes packets from hosts, and holds those whose lane has no lease or a full window.
+ * tasuki.forwarding.lane_holds is the twin, but for the windows, which only the datapath has. */
 #include "outlets.h"
+#include <math.h>
 
 enum { ETHERNET_HEADER_BYTES = 14, STRAYS_OUTLET = SAMPLES_OUTLET + 4, STRAY_OVERHEAD_BYTES = 256 };
 /* As in tasuki.forwarding.room. */
@@ -26,8 +28,16 @@ static inline bool has_a_lease(Loop *self, Rule *rule, Exit *exit) {
     return ((double *)rule->lease_ends.buf)[exit->group] > self->now_s;
 }
 
-static inline bool must_hold(Loop *self, Rule *rule, Exit *exit) {
-    return needs_a_lease(rule, exit) && (!has_a_lease(self, rule, exit) || find_hold(self, rule->key, exit->group));
+static inline LaneProbes *probes_of(Rule *rule, size_t group) {
+    return &((Renewals *)rule->renewals.buf)->lanes[group];
+}
+
+/* Returns the lane's window, up to date, or NULL if it has none. */
+static inline Window *reviewed_window(Loop *self, Rule *rule, size_t group, LaneHold *hold) {
+    Window *window = window_of(rule, group);
+    if (window)
+        review_window(window, probes_of(rule, group), self->now_s, hold);
+    return window;
 }
 
 static bool has_room(Loop *self, i64 key, i64 size_bytes) {
@@ -37,6 +47,15 @@ static bool has_room(Loop *self, i64 key, i64 size_bytes) {
         size_bytes += hold->key == key ? held_records(hold).length : 0;
     }
     return size_bytes <= TAKEN_FOR_EACH_FREE_BYTE * free_bytes;
+}
+
+/* While a lane has a lease, it is its way that is too slow. Without one, a packet is lost only for lack of a path. */
+static bool must_shed(Loop *self, Rule *rule, Exit *exit, LaneHold *hold, Frame frame, u16 excess) {
+    Window *window = window_of(rule, exit->group);
+    if (!window || !is_ample_backlog(window, self->now_s, held_packets(hold)))
+        return false;
+    return window->is_overloaded ||
+           (has_a_lease(self, rule, exit) && (excess || !has_room(self, rule->key, RECORD_HEADER_BYTES + frame.length)));
 }
 
 static void hold_packet(Loop *self, Rule *rule, Exit *exit, Frame frame, Label label) {
@@ -63,13 +82,20 @@ static void forget_empty_holds(Loop *self) {
 
 static void release_one_turn(Loop *self, LaneHold *hold, Rule *rule) {
     Exit *exit = find_exit(rule, hold->group);
+    Window *window = reviewed_window(self, rule, hold->group, hold);
+    const u64 most_packets = window ? room_for_release(window, self->now_s) : UINT64_MAX;
+    if (!most_packets || !has_a_lease(self, rule, exit))
+        return;
     Reader reader = reader_of(held_records(hold));
     const u8 *start = reader.at;
-    const Origin *origin = (const Origin *)held_origins(hold).bytes;
+    const Origin *first = (const Origin *)held_origins(hold).bytes, *origin = first;
     Frame packet;
     mark_counted(self, rule);
-    for (u32 tag; reader.at - start < TURN_BYTES && peek(&reader, &tag, &packet); pass(&reader, packet))
+    for (u32 tag; reader.at - start < TURN_BYTES && (u64)(origin - first) < most_packets && peek(&reader, &tag, &packet);
+         pass(&reader, packet))
         leave(self, rule, exit, packet, (Label){tag & EXCESS, 0, origin++->mark});
+    if (window)
+        note_released(window, probes_of(rule, hold->group), self->now_s, origin - first);
     hold->released_bytes = reader.at - hold->packets.records.bytes;
     hold->released_origin_bytes = (const u8 *)origin - hold->packets.origins.bytes;
     if (hold->released_bytes < held_records(hold).length)
@@ -85,21 +111,20 @@ static Rule *keeper_of(Loop *self, LaneHold *hold) {
     return rule && rule->tag == hold->tag && needs_a_lease(rule, find_exit(rule, hold->group)) ? rule : NULL;
 }
 
-static bool may_release(Loop *self, LaneHold *hold) {
-    Rule *rule = keeper_of(self, hold);
-    return rule && has_a_lease(self, rule, find_exit(rule, hold->group));
-}
-
-bool loop_may_release_held(Loop *self) {
-    FOR_EACH(LaneHold, hold, self->holds)
-        if (may_release(self, hold))
-            return true;
-    return false;
+double loop_release_due_at(Loop *self) {
+    double at = INFINITY;
+    FOR_EACH(LaneHold, hold, self->holds) {
+        Rule *rule = keeper_of(self, hold);
+        Window *window = rule ? reviewed_window(self, rule, hold->group, hold) : NULL;
+        if (rule && has_a_lease(self, rule, find_exit(rule, hold->group)))
+            at = fmin(at, window ? release_due_at(window, self->now_s) : self->now_s);
+    }
+    return at;
 }
 
 void loop_release_held(Loop *self) {
     FOR_EACH(LaneHold, hold, self->holds)
-        if (may_release(self, hold))
+        if (keeper_of(self, hold))
             release_one_turn(self, hold, keeper_of(self, hold));
     forget_empty_holds(self);
 }
@@ -121,43 +146,66 @@ void loop_free_holds(Loop *self) {
 
 /* Entering */
 
-void loop_enter(Loop *self, Frame datagram, u16 excess) {
-    Frame frame = from(datagram, VXLAN_HEADER_BYTES);
-    bool is_vxlan = frame.length >= ETHERNET_HEADER_BYTES && datagram.bytes[0] & VXLAN_HAS_VNI;
-    Rule *rule = is_vxlan ? *find_rule(self, VNI_KEY | vni_of(datagram)) : NULL;
-    if (!rule && is_vxlan && self->stray_room_bytes > 0) {
-        self->stray_room_bytes -= datagram.length + STRAY_OVERHEAD_BYTES;
-        add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), excess, datagram, (Origin){0});
-        return;
-    }
-    if (!rule) {
-        count(self, &self->untagged, is_vxlan ? UNKNOWN_VNI : MALFORMED);
-        return;
-    }
+static inline size_t group_of(Rule *rule, Frame frame) {
+    size_t group = 0;
+    const u32 hash = rule->number_count ? flow_hash(frame) : 0;
+    for (size_t i = 0; i < rule->number_count; i++)
+        group += rule->numbers[i] <= hash;
+    return group;
+}
+
+static inline void count_entry(Loop *self, Rule *rule) {
     count(self, rule, ENTERED);
     if (rule->renewals.buf) {
         ((Renewals *)rule->renewals.buf)->entered_s = self->now_s;
         self->is_renewal_due |= self->now_s >= rule->renew_at;
     }
-    if ((i64)frame.length > rule->too_big.most_bytes) {
-        put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
-        return;
-    }
+}
+
+static inline Mark next_mark(Rule *rule, size_t group) {
+    if (group >= rule->lane_numbers.len / sizeof(u64))
+        return (Mark){0};
+    u64 *next = (u64 *)rule->lane_numbers.buf + group;
+    Mark mark = {rule->first_lane | group << GROUP_SHIFT, *next};
+    *next = following(mark).number;
+    return mark;
+}
+
+static inline bool enter_lane(Loop *self, Rule *rule, Frame frame, u16 excess, bool may_shed) {
+    const size_t group = group_of(rule, frame);
+    Exit *exit = find_exit(rule, group);
+    const bool is_leased = needs_a_lease(rule, exit);
+    LaneHold *hold = is_leased ? find_hold(self, rule->key, group) : NULL;
+    Window *window = is_leased ? reviewed_window(self, rule, group, hold) : NULL;
+    if (may_shed && hold && must_shed(self, rule, exit, hold, frame, excess))
+        return false;
+    count_entry(self, rule);
     if ((i64)frame.length > rule->large_bytes)
         put_out(self, rule, &(Exit){.outlet = MAY_GROW_OUTLET, .tag = rule->tag}, frame, (Label){0});
-    size_t group = 0;
-    for (u32 hash = rule->number_count ? flow_hash(frame) : 0; group < rule->number_count; group++)
-        if (rule->numbers[group] > hash)
-            break;
-    Label label = {.excess = excess};
-    if (group < rule->lane_numbers.len / sizeof(u64)) {
-        u64 *next = (u64 *)rule->lane_numbers.buf + group;
-        label.mark = (Mark){rule->first_lane | group << GROUP_SHIFT, *next};
-        *next = following(label.mark).number;
-    }
-    Exit *exit = find_exit(rule, group);
-    if (must_hold(self, rule, exit))
+    const Label label = {.excess = excess, .mark = next_mark(rule, group)};
+    if (hold || (is_leased && !has_a_lease(self, rule, exit)) || (window && !room_in_window(window, self->now_s))) {
         hold_packet(self, rule, exit, frame, label);
-    else
-        leave(self, rule, exit, frame, label);
+        return true;
+    }
+    leave(self, rule, exit, frame, label);
+    if (window)
+        note_sent(window, probes_of(rule, group), self->now_s, 1);
+    return true;
+}
+
+bool loop_enter(Loop *self, Frame datagram, u16 excess, bool may_shed) {
+    Frame frame = from(datagram, VXLAN_HEADER_BYTES);
+    bool is_vxlan = frame.length >= ETHERNET_HEADER_BYTES && datagram.bytes[0] & VXLAN_HAS_VNI;
+    Rule *rule = is_vxlan ? *find_rule(self, VNI_KEY | vni_of(datagram)) : NULL;
+    if (rule && (i64)frame.length <= rule->too_big.most_bytes)
+        return enter_lane(self, rule, frame, excess, may_shed);
+    if (rule) {
+        count_entry(self, rule);
+        put_out(self, rule, &rule->too_big, frame, (Label){.excess = excess});
+    } else if (is_vxlan && self->stray_room_bytes > 0) {
+        self->stray_room_bytes -= datagram.length + STRAY_OVERHEAD_BYTES;
+        add_packet(open_outlet(self, &(Exit){.outlet = STRAYS_OUTLET}), excess, datagram, (Origin){0});
+    } else
+        count(self, &self->untagged, is_vxlan ? UNKNOWN_VNI : MALFORMED);
+    return true;
 }

@@ -1,6 +1,7 @@
 /* The packet loop, as the datapath's thread sees it. None of these functions needs the GIL. */
 #pragma once
 #include "marks.h"
+#include "windows.h"
 
 enum {
     ENTERED, RAN, PROGRAM, NO_SUCH_PORT, NO_PATH, TOO_BIG, OVER_BUDGET, UNKNOWN_TAG, UNKNOWN_VNI, MALFORMED,
@@ -19,11 +20,6 @@ enum { BUCKET_COUNT = 256, VXLAN_HEADER_BYTES = 8, VXLAN_HAS_VNI = 0x08, PASS_PO
 typedef struct {
     i64 group, outlet, tag, most_bytes, place, departures;
 } Exit;
-
-/* As `PortLeases.renewals` in tasuki.forwarding.leases. */
-typedef struct {
-    double probed_s, answered_s, round_trip_s;
-} LaneProbes;
 
 typedef struct {
     double entered_s;
@@ -49,7 +45,7 @@ typedef struct Rule {
     Py_buffer lane_numbers;
     Py_buffer lease_ends; /* for a VNI with leases, a double for each group */
     /* See leases.c. A VNI with leases has its `Renewals`, and a last segment has an `Exit` for each way out. */
-    Py_buffer renewals;
+    Py_buffer renewals, windows; /* With renewals, it has a `Window` for each lane. */
     double renew_at;
     bool is_last;
     Buffer ways_out;
@@ -113,13 +109,15 @@ typedef struct {
 
 void loop_process(Loop *, i64 link, Frame records);
 void loop_begin_turn(Loop *);
-void loop_enter(Loop *, Frame datagram, u16 excess);
+/* If it `may_shed`, it returns false and counts nothing when the packet's lane has too long a backlog for it. */
+bool loop_enter(Loop *, Frame datagram, u16 excess, bool may_shed);
 
 /* Whether packets of a VNI's group wait for its lease. */
 bool loop_has_held(Loop *, Rule *, size_t group);
 /* Sends on a turn's worth from each hold whose lane has a lease. */
 void loop_release_held(Loop *);
-bool loop_may_release_held(Loop *);
+/* Returns when that can next send anything, unless an answer comes sooner. */
+double loop_release_due_at(Loop *);
 /* Moves a VNI's held packets to NO_ROUTE_OUTLET: all, or those that its present rule would not have held. */
 void loop_give_up_held(Loop *, i64 key, bool is_all);
 void loop_free_holds(Loop *);
@@ -190,6 +188,15 @@ static inline u64 *arrivals_from(Rule *rule, i64 link) {
 /* Returns how many of a rule's groups have leases that the datapath can renew. */
 static inline size_t lane_count(Rule *rule) {
     return rule->renewals.buf ? rule->lease_ends.len / sizeof(double) : 0;
+}
+
+static inline Window *window_of(Rule *rule, size_t group) {
+    bool has_one = rule && group < Py_MIN(lane_count(rule), rule->windows.len / sizeof(Window));
+    return has_one ? (Window *)rule->windows.buf + group : NULL;
+}
+
+static inline u64 held_packets(LaneHold *hold) {
+    return held_origins(hold).length / sizeof(Origin);
 }
 
 static inline void mark_counted(Loop *self, Rule *rule) {

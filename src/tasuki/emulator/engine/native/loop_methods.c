@@ -25,7 +25,7 @@ static PyObject *enter(Loop *self, PyObject *source) {
     Frame rest = {records.buf, records.len}, datagram;
     self->now_s = monotonic_s();
     for (u16 tag; next_record(&rest, &tag, &datagram);)
-        loop_enter(self, datagram, tag & EXCESS);
+        loop_enter(self, datagram, tag & EXCESS, false);
     if (rest.length)
         count(self, &self->untagged, MALFORMED);
     PyBuffer_Release(&records);
@@ -42,7 +42,7 @@ static PyObject *enter_frames(Loop *self, PyObject *arguments) {
     for (u16 tag; next_record(&rest, &tag, &frame); datagram.used = 0) {
         append(&datagram, header.bytes, header.length);
         append(&datagram, frame.bytes, frame.length);
-        loop_enter(self, contents(datagram), tag & EXCESS);
+        loop_enter(self, contents(datagram), tag & EXCESS, false);
     }
     release(&datagram);
     Py_RETURN_NONE;
@@ -140,6 +140,7 @@ static void drop_rule(Rule **place) {
     PyBuffer_Release(&rule->lease_ends);
     PyBuffer_Release(&rule->renewals);
     release(&rule->ways_out);
+    PyBuffer_Release(&rule->windows);
     PyMem_Free(rule->tables);
     PyMem_Free(rule);
 }
@@ -273,6 +274,17 @@ static PyObject *set_ways_out(Loop *self, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+static PyObject *set_windows(Loop *self, PyObject *arguments) {
+    i64 key;
+    PyObject *windows;
+    Rule *rule;
+    if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "LO", &key, &windows) || !(rule = rule_to_change(self, key)))
+        return NULL;
+    PyBuffer_Release(&rule->windows);
+    rule->windows = (Py_buffer){0};
+    return PyObject_GetBuffer(windows, &rule->windows, PyBUF_WRITABLE) < 0 ? NULL : Py_NewRef(Py_None);
+}
+
 static PyObject *held(Loop *self, PyObject *arguments) {
     i64 key;
     if (!loop_is_ours(self) || !PyArg_ParseTuple(arguments, "L", &key))
@@ -280,7 +292,7 @@ static PyObject *held(Loop *self, PyObject *arguments) {
     PyObject *groups = PyList_New(0);
     FOR_EACH(LaneHold, hold, self->holds)
         if (hold->key == key)
-            add_to(&groups, Py_BuildValue("Lk", hold->group, held_origins(hold).length / sizeof(Origin)));
+            add_to(&groups, Py_BuildValue("Lk", hold->group, held_packets(hold)));
     return groups;
 }
 
@@ -289,7 +301,7 @@ static PyObject *release_held(Loop *self, PyObject *Py_UNUSED(nothing)) {
         return NULL;
     self->now_s = monotonic_s();
     loop_release_held(self);
-    return PyBool_FromLong(loop_may_release_held(self));
+    return PyBool_FromLong(loop_release_due_at(self) <= self->now_s);
 }
 
 static PyObject *give_up_held(Loop *self, PyObject *arguments) {
@@ -405,6 +417,7 @@ PyTypeObject LoopType = {
         {"set_lease_ends", (PyCFunction)set_lease_ends, METH_VARARGS, NULL},
         {"set_renewals", (PyCFunction)set_renewals, METH_VARARGS, NULL},
         {"set_ways_out", (PyCFunction)set_ways_out, METH_VARARGS, NULL},
+        {"set_windows", (PyCFunction)set_windows, METH_VARARGS, NULL},
         {"held", (PyCFunction)held, METH_VARARGS, NULL},
         {"release_held", (PyCFunction)release_held, METH_NOARGS, NULL},
         {"give_up_held", (PyCFunction)give_up_held, METH_VARARGS, NULL},

@@ -2,7 +2,7 @@
 #include "cells.h"
 #include "hangs.h"
 #include "indexes/building.h"
-#include "records.h"
+#include "windows.h"
 #include <sys/mman.h>
 
 /* The pages are never writable and executable at once. */
@@ -285,7 +285,7 @@ static PyModuleDef definition = {
         {"build_index", build_index, METH_VARARGS, NULL},
         {"vector_bits", vector_bits, METH_NOARGS, NULL},
         {"limit_vectors", limit_vectors, METH_VARARGS, NULL},
-        {"weigh_by_cpu_use", weigh_by_cpu_use, METH_NOARGS, NULL},
+        {"weigh_by_cpu_use", weigh_by_cpu_use, METH_VARARGS, NULL},
         {"count_ticks", count_ticks, METH_VARARGS, NULL},
         {"fingerprint", fingerprint_of, METH_VARARGS, NULL},
         {"make_packets", make_packets, METH_VARARGS, NULL},
@@ -310,6 +310,7 @@ PyMODINIT_FUNC PyInit__native(void) {
                    PyModule_AddType(module, &MachineCodeType) < 0 ||
                    PyModule_AddIntConstant(module, "LANES", LANES) < 0 ||
                    PyModule_AddIntConstant(module, "MAX_OUTPUT_BYTES", MAX_OUTPUT_BYTES) < 0 ||
+                   PyModule_AddIntConstant(module, "WINDOW_BYTES", sizeof(Window)) < 0 ||
                    PyModule_AddIntConstant(module, "WORKSPACE_BYTES", sizeof(Workspace)) < 0))
         Py_CLEAR(module);
     return module;

@@ -211,7 +211,7 @@ PyObject *shed_excess_of_batch(PyObject *module, PyObject *arguments);
 PyObject *sort_batch_by_marks(PyObject *module, PyObject *arguments);
 
 /* weight.c */
-PyObject *weigh_by_cpu_use(PyObject *module, PyObject *nothing);
+PyObject *weigh_by_cpu_use(PyObject *module, PyObject *arguments);
 void follow_cpu_use(double now); /* for a datapath's thread */
 
 /* traffic.c */

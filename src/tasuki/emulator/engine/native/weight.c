@@ -15,13 +15,21 @@
  * heaviest nodes stay behind the control plane and the traffic generator. */
 static const double WINDOW_S = 0.25, USUAL_CORES = 0.03, STEP_WEIGHT = 1.25;
 enum { MOST_STEPS = 8 };
+/* A rack goes ahead of a switch that takes as much. Windows slow down what switches must do, but a rack must read all that
+ * its hosts send, and no probe sees what waits for it to deliver. */
+static const double RACKS_WEIGHT = 4;
+enum { MOST_STEPS_OF_A_RACK = 10 };
 
 /* Only a process that is one node is weighed, so one thread uses these. It is `steps` ahead of its usual niceness. */
-static bool is_weighed;
+static bool is_weighed, is_a_rack;
 static int usual_niceness, steps;
 static double measured_at, measured_cpu_s;
 
-PyObject *weigh_by_cpu_use(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(nothing)) {
+PyObject *weigh_by_cpu_use(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    int is_endpoint = false;
+    if (!PyArg_ParseTuple(arguments, "|p", &is_endpoint))
+        return NULL;
+    is_a_rack = is_endpoint;
     usual_niceness = getpriority(PRIO_PROCESS, 0);
     is_weighed = true;
     Py_RETURN_NONE;
@@ -33,7 +41,8 @@ void follow_cpu_use(double now) {
     struct timespec used;
     clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
     const double cpu_s = used.tv_sec + used.tv_nsec * 1e-9, cores = (cpu_s - measured_cpu_s) / (now - measured_at);
-    const int due_steps = fmin(log(fmax(cores / USUAL_CORES, 1)) / log(STEP_WEIGHT), MOST_STEPS);
+    const double weight = fmax(cores / USUAL_CORES * (is_a_rack ? RACKS_WEIGHT : 1), 1);
+    const int due_steps = fmin(log(weight) / log(STEP_WEIGHT), is_a_rack ? MOST_STEPS_OF_A_RACK : MOST_STEPS);
     measured_at = now, measured_cpu_s = cpu_s;
     if (due_steps == steps)
         return;

@@ -104,9 +104,9 @@ class PacketBuffer:
         for lot in self._lots.get(end, ()):
             lot.is_late = True
 
-    def take_one_turn(self, end: NoRoute) -> list[Taken]:
+    def take_one_turn(self, end: NoRoute, enough_bytes: float = TURN_BYTES) -> list[Taken]:
         taken, turn_bytes = [], 0
-        while end in self._lots and turn_bytes < TURN_BYTES:
+        while end in self._lots and turn_bytes < enough_bytes:
             lot = self._lots[end][0]
             taken.append(Taken(self.take(end), self._clock_s - lot.since_s, lot.is_late))
             turn_bytes += lot.batch.frame_bytes

@@ -7,6 +7,7 @@ backlog enter. No segment has run on them, so any version may take them, and no 
 may be numbered anew.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
@@ -23,6 +24,7 @@ from tasuki.forwarding.machine.vertex import Vertex
 from tasuki.forwarding.marks import NO_MARK
 from tasuki.forwarding.node import NodeRoutes
 from tasuki.forwarding.packets import EXCESS, Loop, origin, record, split_records, vxlan_header
+from tasuki.forwarding.room import TURN_BYTES
 
 
 class Ports:
@@ -94,7 +96,10 @@ class Ports:
                 self._books.count_out(entrance.tag, "no_path", piece.packets)
 
     def take_backlog(self, entrance: Vertex) -> bool:
-        """Lets one turn's worth enter, if it may. Says whether another turn would let more."""
+        """Lets one turn's worth enter, if it may. Says whether another turn would let more.
+
+        A port with leases takes all, since the loop itself holds what is too much for its lanes.
+        """
         self._sort_output()
         older, backlog = self._of_port(entrance)[:-1], NoRoute(entrance, UNRUN)
         if any(map(self._links.has_packets_of, older)):
@@ -104,7 +109,8 @@ class Ports:
         if backlog in self._buffer and entrance.has_input and entrance.buffers_all:
             return False
         self._rules.open_to_its_backlog(entrance)
-        for batch, *_ in self._buffer.take_one_turn(backlog):
+        enough_bytes = math.inf if entrance.leases and entrance.has_input else TURN_BYTES
+        for batch, *_ in self._buffer.take_one_turn(backlog, enough_bytes):
             self._books.count_in(entrance, "entered", -batch.packets)
             self._enter(entrance, batch.records)
         self._sort_output()
