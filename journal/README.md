@@ -74,6 +74,7 @@ One that is *superseded in part* says at its top by what.
 - [A backbone, and a pool of uncrossed switches](decisions/a-backbone-and-a-pool.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
+- [One planner among 600 tenants](decisions/one-planner-among-600-tenants.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
 - [Owners of deployments](decisions/owners-of-deployments.md), *designed, and not built*
 - [A busy leader on tight links](decisions/busy-and-tight.md)

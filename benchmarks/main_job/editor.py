@@ -138,7 +138,9 @@ class Editor:
         if number is None:
             return Edit(file, name, kind, answered_s, math.inf)
         wait_s = self._exercise.wait_until_live(self._traffic, name, number) - due_s
-        stored = next(each for each in self._exercise.client.versions(name) if each.number == number)
+        stored = next((each for each in self._exercise.client.versions(name) if each.number == number), None)
+        if stored is None:  # A busy tenant has made ten more versions since.
+            return Edit(file, name, kind, answered_s, wait_s)
         costs = stored.metadata_bytes, stored.others_detoured, stored.phases_s
         return Edit(file, name, kind, answered_s, wait_s, *costs)
 

@@ -62,3 +62,22 @@ def test_keys_are_picked_from_any_versions_of_several_tables():
     unequal = keys_where(lambda first, second: first != second)
     for table, other in versions(rng, lambda: [rng.randrange(2)], 1000):
         assert unequal(table, other) == {key for key in {*table, *other} if table.get(key) != other.get(key)}
+
+
+def test_a_snapshot_is_made_once_and_never_changes():
+    table = IndexedTable(a=1)
+    snapshot = table.snapshot
+    assert (
+        snapshot.snapshot is table.snapshot is table.copy().snapshot is snapshot.copy().snapshot is snapshot
+    )
+    with pytest.raises(TypeError):
+        snapshot["a"] = 2
+    table["a"] = 2
+    assert (snapshot, table.snapshot) == ({"a": 1}, {"a": 2})
+
+
+def test_a_derived_table_stays_the_same_object_while_its_results_do():
+    odd, table = mapped(lambda number: number % 2 or None), IndexedTable(a=1, b=2)
+    before = odd(table)
+    table["a"], table["c"] = 3, 4
+    assert odd(table) is before

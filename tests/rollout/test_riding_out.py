@@ -9,6 +9,7 @@ from msgspec import structs
 from tasuki.fabric import Fabric
 from tasuki.rollout import DEFAULT_POLICY, AdminState, Build, Generation, Totals, packet_counts
 from tasuki.rollout.operations.health import health_of
+from tasuki.rollout.view.occupancies import occupancy
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
 from tests.rollout.test_drain_plan import generations_until
@@ -80,6 +81,20 @@ def test_a_bystander_keeps_its_generation_and_loses_nothing(kind):
 def test_without_rides_it_needs_one_generation_to_leave_and_one_to_return():
     cluster = with_a_bystander(policy=replace(DEFAULT_POLICY, rides_out_reprogramming=False))
     assert reprogram(cluster, role(cluster, "relay")) == {"a": 2, "b": 1}
+
+
+def test_placers_are_told_to_spare_the_switches_of_a_rider_until_it_is_back():
+    cluster = with_a_bystander()
+
+    def disturbed() -> frozenset[str]:
+        return occupancy(cluster.situation, besides="c").disturbed
+
+    assert not disturbed()
+    put(cluster, "b", switch := role(cluster, "relay"), pps=1)
+    cluster.until(lambda: cluster.situation.admin_state(switch) is AdminState.REPROGRAMMING)
+    assert disturbed() == routes(cluster).routing.lasting & cluster.fabric.switches.keys()
+    cluster.until(lambda: cluster.deployment("b").live_version)
+    assert not disturbed()
 
 
 def test_it_is_degraded_only_meanwhile():

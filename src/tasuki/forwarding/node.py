@@ -51,7 +51,7 @@ NOT_DROPS = (
 """All other counts in a report are of drops."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class LoadedSegment:
     """`program` is the digest of a BMv2 program."""
 

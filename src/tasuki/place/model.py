@@ -333,6 +333,8 @@ class Occupancy:
     stale: frozenset[str] = frozenset()
     routed: Mapping[str, int] = field(default_factory=dict)
     busy: frozenset[str] = frozenset()
+    disturbed: frozenset[str] = frozenset()
+    """The switches that some deployment crosses which would now need a detour, and at rest would not."""
     twins: Mapping[str, set[str]] = field(default_factory=dict)
     """On a crowded fabric, the switches that hold the only other copy of some segment on each switch."""
     loaded: Mapping[str, list[str]] = field(default_factory=dict)

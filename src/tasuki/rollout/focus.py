@@ -56,6 +56,14 @@ def _woken(before: Situation, plans_before: Mapping[str, Plan], now: Situation) 
     return woken
 
 
+def _may_await_the_settled(situation: Situation) -> bool:
+    """Say whether anything may be waiting for a settled deployment to change its routes."""
+    state, memory = situation.state, situation.memory
+    lacks_room = memory.awaiting_rest or memory.routes or memory.moves or state.resting or state.nodes.blocked
+    is_fabric_changing = state.move or (state.topology and state.topology.change) or state.maintenance
+    return bool(lacks_room or is_fabric_changing or state.stop or situation.observed.down)
+
+
 class Focus:
     """One leader's record of which deployments its next step must look at."""
 
@@ -83,7 +91,10 @@ class Focus:
                 return changing(situation)
             return changing(situation) & _woken(*last, situation)
         self.ticked_s = now_s
-        deployments, count = situation.state.deployments, policy.settled_in_a_tick
+        deployments = situation.state.deployments
+        count = (
+            policy.settled_while_hindered if _may_await_the_settled(situation) else policy.settled_in_a_tick
+        )
         if now_s < self._mishap_s + policy.calm_after_failure_s or len(deployments) <= count:
             return None
         waiting = self._waiting or list(deployments)

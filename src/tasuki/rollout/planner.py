@@ -13,11 +13,11 @@ from tasuki.rollout.counts import accounts, counters, last_counts, losses, settl
 from tasuki.rollout.draining import boarding, switches
 from tasuki.rollout.draining.claims import Claims, claim, is_a_drain_overdue
 from tasuki.rollout.hardware import changes, machines, moves, outages, restarts, stored_queues
-from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Stage
-from tasuki.rollout.model.indexed import differences, mapped
+from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.plans import unsettled_deployments, unused_releases
+from tasuki.rollout.model.room import releases_with_detours
 from tasuki.rollout.model.state import State, link_ends
 from tasuki.rollout.operations import deadlines, restoring, stopping
 from tasuki.rollout.routing import drain_plan, ended_routes, generations, links, pace, routes
@@ -207,7 +207,7 @@ def _needs(situation: Situation, *, only_repairs: bool = False) -> Procedure[dic
             continue
         yield ForSlice()
         need = None
-        with situation.containing_faults(deployment.id):
+        with situation.containing_faults(deployment.id, only_reads=True):
             if only_repairs and not routes.may_need_repair(situation, deployment):
                 continue
             need = routes.need_for_routes(situation, deployment)
@@ -307,11 +307,6 @@ def _is_repairing(situation: Situation) -> bool:
     return any(situation.now_s < repair.created_s + situation.policy.right_of_way_s for repair in repairs)
 
 
-@mapped
-def _with_detours(release: Release) -> Release | None:
-    return release if release.detour_load or release.detour_routes else None
-
-
 def _forget(situation: Situation) -> None:
     """Drop the deleted deployments that have left the fabric, unused releases, past detours and schedules."""
     state = situation.state
@@ -324,7 +319,7 @@ def _forget(situation: Situation) -> None:
         del state.deployments[deployment.id]
         for generation in remaining:
             del state.generations[generation.number]
-        state.totals.pop(deployment.id, None)
+        state.totals.put(deployment.id, None)
         state.strings.pop(deployment.id, None)
         state.string_types.pop(deployment.id, None)
         generations.forget_saved_cells(state, deployment)
@@ -335,7 +330,7 @@ def _forget(situation: Situation) -> None:
         situation.memory.too_early.pop(deployment.id, None)
     for serial in unused_releases(state):
         del state.releases[serial]
-    for release in _with_detours(state.releases).values():
+    for release in releases_with_detours(state.releases).values():
         if state.requested().isdisjoint(release.carrying):
             state.releases[release.serial] = release.with_detour(NO_ROUTES)
     if (state.steps or state.resting) and not any(unfinished(situation)):

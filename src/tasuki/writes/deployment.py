@@ -560,6 +560,12 @@ class DeploymentWrites:
     def has_garbage(self) -> bool:
         return bool(self._to_store)
 
+    @property
+    def is_at_rest(self) -> bool:
+        """Whether time alone can give it nothing to save, to compact or to forget."""
+        has_notes = self._undated or len(self._noted_s) > KEPT_RECEIPTS
+        return not (self.revision or self.has_garbage or has_notes or self.feeding.awaits_ended_routes)
+
     def replace_records(self, lineage: int, floor: int, compacted: list[Record]) -> None:
         for revision, record in self.logs[lineage].replace(floor, compacted).items():
             self._to_store[log.record_key(self.id, lineage, revision)] = encode(record) if record else None

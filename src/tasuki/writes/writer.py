@@ -28,8 +28,10 @@ from tasuki.writes.requests import Repeatable, Written
 from tasuki.writes.sharded import ShardedLog
 
 LONGEST_WAIT_S = 30.0
-_LOOK_AT_ALL_EVERY_S = 0.2
-"""How often all deployments are checked for retries, garbage and compaction."""
+_LOOK_EVERY_S = 0.2
+"""How often the deployments in use are checked for retries, garbage and compaction."""
+_UNUSED_IN_A_LOOK = 8
+"""Each look also takes this many of all deployments in turn, so that an oversight costs only time."""
 _AGE_MARGIN_S = 3.0
 """A repeat's age is rounded, and does not count its way here."""
 HISTORY_S = 30.0
@@ -138,7 +140,11 @@ class Writer:
         self._changing: dict[str, None] = {}
         """The deployments with a pending or a superseded generation, or one that rides out an outage."""
         self._seen = Observed()
-        self._looked_at_all_s = -math.inf
+        self._in_use = dict.fromkeys(self._deployments)
+        """The deployments that have not been found at rest since anything last happened to them."""
+        self._in_turn: list[str] = []
+        self._may_lag: set[str] = set()
+        self._looked_s = -math.inf
         self._compactions: dict[str, Compact] = {}
         """One at most for each deployment, in the order in which they run. The first is under way."""
         self._histories = Histories(most_history_bytes)
@@ -148,17 +154,21 @@ class Writer:
     def deployment(self, deployment: str) -> DeploymentWrites:
         if deployment not in self._deployments:
             raise NotFoundError("The deployment is deleted.")
+        self._in_use[deployment] = None
         return self._deployments[deployment]
 
     @property
     def lagging(self) -> frozenset[int]:
         """The pending generations that must not be committed yet, and those with a host that must stay out.
 
-        A generation can enter this set only when it is created, or when one of its hosts is granted.
+        A generation can enter this set only when it is created, when one of its hosts is granted, or when its
+        log gets its first write.
         """
-        return frozenset(
-            number for name in self._changing for number in self._deployments[name].feeding.lagging
-        )
+        lagging = {
+            name: self._deployments[name].feeding.lagging for name in self._may_lag & self._changing.keys()
+        }
+        self._may_lag = {name for name, numbers in lagging.items() if numbers}
+        return frozenset[int]().union(*lagging.values())
 
     @property
     def failing(self) -> frozenset[str]:
@@ -231,6 +241,7 @@ class Writer:
             writes, generations = self._deployments[name], state.generations.by_deployment.get(name, [])
             if len(generations) > 1 or writes.feeding.awaits_ended_routes:  # Only then do the reports matter.
                 writes.follow(situation, state.deployments[name], generations)
+                self._may_lag.add(name)
             writes.forget_old_notes(situation.now_s)
             if writes.has_garbage:
                 self._to_save[name] = None
@@ -245,14 +256,21 @@ class Writer:
                 self._consider_compacting(writes, unneeded, is_settled=is_settled)
             if not writes.feeding.is_idle or name in self._not_live:
                 self._to_feed[name] = None
+            if name in self._to_feed or len(generations) > 1 or not writes.is_at_rest:
+                self._in_use[name] = None
+            else:
+                self._in_use.pop(name, None)
 
     def _to_look_at(self, situation: Situation, changed: list[str]) -> Iterable[str]:
-        """Name the deployments that a change or a report may concern, and all of them now and then."""
+        """Name the deployments that a change or a report may concern, and now and then all in use."""
         seen, observed = self._seen, situation.observed
         self._seen = observed
-        if not 0 <= situation.now_s - self._looked_at_all_s < _LOOK_AT_ALL_EVERY_S:
-            self._looked_at_all_s = situation.now_s
-            return self._deployments
+        if not 0 <= situation.now_s - self._looked_s < _LOOK_EVERY_S:
+            self._looked_s, waiting_turns = situation.now_s, self._in_turn or list(self._deployments)
+            in_turn, self._in_turn = waiting_turns[:_UNUSED_IN_A_LOOK], waiting_turns[_UNUSED_IN_A_LOOK:]
+            return filter(
+                self._deployments.__contains__, (*changed, *self._in_use, *self._not_live, *in_turn)
+            )
         if seen.news == observed.news:
             return changed
         waiting = filter(self._deployments.__contains__, self._not_live)
@@ -267,6 +285,7 @@ class Writer:
         earlier, self._plans, changed = self._plans, plans_of(situation.state), []
         for name in self._deployments.keys() - self._plans.keys() if earlier is not self._plans else ():
             gone = self._deployments.pop(name)
+            self._in_use.pop(name, None)
             self._histories.forget(name, math.inf)
             self._to_delete.update(dict.fromkeys(set(gone.all_keys()) - gone.receipt_keys()))
             self._deleted.append((situation.now_s, gone.without_entries()))
@@ -283,6 +302,7 @@ class Writer:
             if plan != earlier.get(name):
                 writes.follow(situation, plan.deployment, list(plan.generations))
                 changed.append(name)
+            self._may_lag.add(name)
             self._owners.update((generation.number, writes) for generation in plan.generations)
             if [generation.stage for generation in plan.generations] != [Stage.COMMITTED] or plan.generations[
                 0
@@ -307,6 +327,7 @@ class Writer:
         (waiters, deployments), self._saving = self._saving, None
         for writes in deployments:
             writes.finish_save()
+            self._may_lag.add(writes.id)
             self._to_feed[writes.id] = None
         for waiter in waiters:
             self._not_live[waiter.deployment].append(waiter)
@@ -350,6 +371,7 @@ class Writer:
         to_feed, self._to_feed = self._to_feed, {}
         for name in to_feed:
             if writes := self._deployments.get(name):
+                self._in_use[name] = None
                 self._feed(writes, now_s)
             self._answer(name, writes, now_s)
         if self._saving is None and (self._to_save or self._to_delete):

@@ -1,7 +1,9 @@
 """Short cuts past FastAPI for the two requests that come hundreds or thousands of times a second."""
 
+import re
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from functools import partial
 
 import structlog
 from fastapi import APIRouter, FastAPI, HTTPException, Request, Response
@@ -9,6 +11,7 @@ from starlette.routing import BaseRoute
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from tasuki import api
+from tasuki.control.callers import require_token
 from tasuki.control.http import access, problems
 from tasuki.control.http.routes import deployments, entries
 from tasuki.control.http.routes.submissions import LONGEST_KEY
@@ -20,7 +23,7 @@ _FOLDER = deployments.router.prefix + "/"
 
 log = structlog.get_logger()
 
-_ALLOW_STALE = b"allow_stale=true"
+_POLL_QUERY = re.compile(rb"(?P<stale>allow_stale=true(&until_live=(?P<version>[0-9]{1,9}))?)?")
 _Handler = Callable[[Request, str], Awaitable[api.Document]]
 
 
@@ -44,9 +47,13 @@ class ShortCuts:
         request = Request(scope, receive)
         if scope["path"].startswith(_FOLDER):
             name, slash, rest = scope["path"].removeprefix(_FOLDER).partition("/")
-            is_poll = scope["method"] == "GET" and not slash and scope["query_string"] in (b"", _ALLOW_STALE)
-            if is_poll and access.is_operator(request):
-                scope["route"], answer = _POLL, await _answer(_poll, request, name)
+            is_poll = scope["method"] == "GET" and not slash
+            if (
+                is_poll
+                and (query := _POLL_QUERY.fullmatch(scope["query_string"]))
+                and access.is_operator(request)
+            ):
+                scope["route"], answer = _POLL, await _answer(partial(_poll, query), request, name)
             elif (scope["method"], rest) == ("POST", "entries") and _is_plain(request):
                 scope["route"], answer = _WRITE, await _answer(_write, request, name)
         await answer(scope, receive, send)
@@ -69,11 +76,12 @@ async def _answer(handler: _Handler, request: Request, name: str) -> Response:
         return await problems.answer_error(request, error)
 
 
-async def _poll(request: Request, name: str) -> api.Document:
-    allow_stale = request.scope["query_string"] == _ALLOW_STALE
-    return await deployments.get_deployment(
-        name, request, await access.admit(request), allow_stale=allow_stale
-    )
+async def _poll(query: re.Match[bytes], request: Request, name: str) -> api.Document:
+    context, version = await access.admit(request), int(query["version"] or 0)
+    async with context.lasting():
+        status = await deployments.get_deployment(name, request, context, bool(query["stale"]), version)
+        require_token(context.leader.state)
+        return status
 
 
 async def _write(request: Request, name: str) -> api.Document:

@@ -9,7 +9,8 @@ from collections.abc import Mapping
 import msgspec
 from msgspec import structs
 
-from tasuki.rollout import TABLES, State
+from tasuki.control.pool.mirrors import encoding_of
+from tasuki.rollout import TABLES, Generation, State
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.indexed import differences
 from tasuki.rollout.model.records import Topology
@@ -69,6 +70,8 @@ def changes(before: State, after: State) -> dict[str, bytes | None]:
 def _encode(record: object) -> bytes:
     if isinstance(record, Tally) and record.counters:
         record = structs.replace(record, counters={})
+    elif isinstance(record, Generation):  # It is stored at each stage, with the routes that a worker encoded.
+        record = {**vars(record), "routing": msgspec.Raw(encoding_of(record.routing))}
     return msgspec.msgpack.encode(record)
 
 

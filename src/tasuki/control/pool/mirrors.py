@@ -16,6 +16,8 @@ import msgspec
 from tasuki.place import Chain, Network, Occupancy, Placement, Routing
 from tasuki.rollout import (
     OUTLINED_TABLES,
+    Build,
+    Deployment,
     ExplicitRoutes,
     Generation,
     Memory,
@@ -27,6 +29,7 @@ from tasuki.rollout import (
     Situation,
     State,
 )
+from tasuki.rollout.model.generation_records import Absence, Ride
 from tasuki.rollout.model.indexed import IndexedTable, differences
 
 Table = TypeVar("Table", bound=dict[Any, Any])
@@ -40,6 +43,11 @@ _REPORTS, _CHARGES = "reports", "charges"
 # encoded once, and decoded once by any process that still has it when it comes again.
 
 _LARGE_RECORDS = (Chain, ExplicitRoutes, Node, Occupancy, Placement, RouteJob, Routing)
+_FREQUENT_RECORDS: Mapping[type, list[str]] = {
+    kind: [each.name for each in fields(kind)]
+    for kind in (Absence, Build, Deployment, Generation, Release, Ride)
+}
+"""The names of their fields."""
 
 _encodings: dict[int, bytes] = {}
 _decoded: weakref.WeakValueDictionary[tuple[type, bytes], Any] = weakref.WeakValueDictionary()
@@ -70,14 +78,15 @@ def _pickle_encoded(record: object) -> tuple[Any, ...]:
     return _decode, (type(record), encoding_of(record))
 
 
-def _pickle_fields(release: Release) -> tuple[Any, ...]:
-    """Pickle a release without its cached properties, which another thread may be adding to."""
-    return Release, tuple(getattr(release, each.name) for each in fields(Release))
+def _pickle_fields(record: object) -> tuple[Any, ...]:
+    """Pickle a record quickly, and without its cached properties, which another thread may be adding to."""
+    return type(record), tuple(map(record.__getattribute__, _FREQUENT_RECORDS[type(record)]))
 
 
 for _kind in _LARGE_RECORDS:
     ForkingPickler.register(_kind, _pickle_encoded)
-ForkingPickler.register(Release, _pickle_fields)
+for _frequent_kind in _FREQUENT_RECORDS:
+    ForkingPickler.register(_frequent_kind, _pickle_fields)
 
 
 # Situations
@@ -90,8 +99,10 @@ class _Fields(dict[str, object]):
 def _briefly(old: object, new: object) -> object:
     if not (isinstance(old, Generation | Release) and isinstance(new, type(old))):
         return new
-    values = ((each.name, getattr(new, each.name)) for each in fields(old))
-    return _Fields((name, value) for name, value in values if value is not getattr(old, name))
+    before, after = vars(old), vars(new)
+    return _Fields(
+        {name: after[name] for name in _FREQUENT_RECORDS[type(old)] if after[name] is not before[name]}
+    )
 
 
 class Changes(NamedTuple):

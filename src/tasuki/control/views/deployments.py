@@ -24,12 +24,11 @@ from tasuki.rollout import (
     counts_age_s,
     hosts_of,
     lost_copies,
-    packet_counts,
     phases_of,
     version_key,
     waiting_for,
 )
-from tasuki.rollout.counts.accounts import queued_messages
+from tasuki.rollout.counts.accounts import packets_of, queued_messages
 from tasuki.rollout.hardware.changes import safe_mtu_bytes
 from tasuki.rollout.operations.deadlines import blocks_of_a_rollout
 from tasuki.rollout.operations.health import health_of
@@ -80,8 +79,31 @@ class Counts:
         return _Ages(counts_age_s=age_s, stale_counts_s=age_s if age_s > within_s else None)
 
 
+@dataclass(frozen=True, slots=True)
+class _Sums(Mapping[str, Counter[str]]):
+    """Adds a deployment's packets up when they are asked for."""
+
+    stored: State
+    losses: Mapping[int, int]
+    packet_outs: Mapping[str, int]
+
+    def __getitem__(self, deployment: str) -> Counter[str]:
+        if deployment != NO_DEPLOYMENT and deployment not in self.stored.deployments:
+            raise KeyError(deployment)
+        packets = packets_of(self.stored, deployment, self.losses)
+        if deployment in self.packet_outs:
+            packets["waiting"] += self.packet_outs[deployment]
+        return packets
+
+    def __iter__(self) -> Iterator[str]:
+        return iter((*self.stored.deployments, NO_DEPLOYMENT))
+
+    def __len__(self) -> int:
+        return len(self.stored.deployments) + 1
+
+
 class PacketCounts:
-    """Adding up every node's tally costs more than the rest of an answer, so many answers share one sum."""
+    """Many answers share one look at the failures' losses, which may cost more than the rest of an answer."""
 
     def __init__(self) -> None:
         self._counts = Counts({}, Counted())
@@ -97,9 +119,7 @@ class PacketCounts:
     ) -> Counts:
         """Sum the `stored` counts only, since other counts are lost if a node and the leader die together."""
         if not 0 <= situation.now_s - self._summed_s < COUNTS_LAST_S:
-            packets = packet_counts(stored, Damage(situation).known_losses())
-            for name in packets.keys() & (packet_outs := packet_outs or {}):
-                packets[name]["waiting"] += packet_outs[name]
+            packets = _Sums(stored, Damage(situation).known_losses(), packet_outs or {})
             self._counts, self._summed_s = Counts(packets, situation.counted, stored), situation.now_s
         return replace(self._counts, deaf_s=deaf_s)
 

@@ -96,6 +96,7 @@ class Prices:
             self.base += _NOT_IN_PLACE * (vacated.any() & ~vacated)
         else:
             self.base += busy * network.mask(site.occupancy.busy)
+        self.base += busy * network.mask(site.occupancy.disturbed)
         self.base += np.clip(hops_per_s * (outage_s - shortest_s), 0, _LONGEST_WAIT)
         self.shared_risk, self.spare_hop = _SHARED_RISK, _SPARE_HOP
         if entries_are_scarce(network, site.chain, site.occupancy):

@@ -4,26 +4,41 @@ Copies end up together if they were placed while a machine was away or full, or 
 Each move leaves fewer such failures than there were, so the moves come to an end.
 """
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 
 from tasuki.place import Outage, Placement, single_failures
 from tasuki.rollout.admitting.place_jobs import Move, place_move
 from tasuki.rollout.model.deployment_records import Deployment, Release
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import mapped
 from tasuki.rollout.model.room import charges_of
 from tasuki.rollout.view.route_jobs import RouteJob
 from tasuki.rollout.view.situation import Situation
 
 
-def exposed_release(situation: Situation, deployment: Deployment) -> Release | None:
-    """Return the release that serves, if it is at rest and its copies may fail together."""
-    current = situation.state.current(deployment.id)
-    if current is None or deployment.paused or current.release != deployment.target:
-        return None
-    labels = single_failures(current.routing.warnings)
-    if all(label.startswith("switch ") for label in labels) and not current.routing.cells_only:
-        return None
-    is_at_rest = not situation.reprogramming() and current.missing <= situation.switches_to_avoid()
-    return situation.state.release(current.release) if is_at_rest else None
+def exposed_releases(situation: Situation) -> Iterator[tuple[Deployment, Release]]:
+    """Yield the releases that serve, are at rest, and whose copies may fail together."""
+    state = situation.state
+    exposed = _exposed(state.generations)
+    for number in () if situation.reprogramming() else sorted(exposed):
+        routes = state.generations[number]
+        deployment, release = state.deployments[routes.deployment], state.release(routes.release)
+        is_serving = routes is state.current(deployment.id) and routes.release == deployment.target
+        if (
+            release
+            and is_serving
+            and not deployment.paused
+            and routes.missing <= situation.switches_to_avoid()
+        ):
+            yield deployment, release
+
+
+@mapped
+def _exposed(generation: Generation) -> bool | None:
+    labels = single_failures(generation.routing.warnings)
+    return (
+        bool(generation.routing.cells_only or any(not each.startswith("switch ") for each in labels)) or None
+    )
 
 
 def prospects(situation: Situation, release: Release) -> Hashable:

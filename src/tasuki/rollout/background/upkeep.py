@@ -34,6 +34,7 @@ from tasuki.rollout.background.wanted_moves import (
 )
 from tasuki.rollout.model.deployment_records import Build, Deployment, Release
 from tasuki.rollout.model.indexed import mapped
+from tasuki.rollout.model.plans import awaiting_flips
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing import pace, rest, spares
 from tasuki.rollout.view.budget import Budget, generations_to_reprogram
@@ -452,7 +453,7 @@ class Upkeep:
         situation = self._now()
         if 0 <= situation.now_s - situation.memory.traffic.shed_s < _CALM_AFTER_SHEDDING_S:
             return True
-        acknowledged = sum(map(situation.state.awaits_flip, situation.state.deployments.values()))
+        acknowledged = len(awaiting_flips(situation.state))
         return self._admission.admitting + acknowledged >= situation.policy.edits_before_upkeep_yields
 
     # Copies that fail together
@@ -462,10 +463,9 @@ class Upkeep:
         deployments = situation.state.deployments
         for name in self._tried_to_spread.keys() - deployments.keys():
             del self._tried_to_spread[name]
-        for name, deployment in deployments.items() if not self._moving else ():
-            release = spreading.exposed_release(situation, deployment)
-            if release and self._tried_to_spread.get(name) != spreading.prospects(situation, release):
-                self._tried_to_spread[name] = spreading.prospects(situation, release)
+        for deployment, release in () if self._moving else spreading.exposed_releases(situation):
+            if self._tried_to_spread.get(deployment.id) != spreading.prospects(situation, release):
+                self._tried_to_spread[deployment.id] = spreading.prospects(situation, release)
                 return deployment, release
         return None
 

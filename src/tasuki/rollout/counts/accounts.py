@@ -24,7 +24,7 @@ from tasuki.rollout.counts import last_counts
 from tasuki.rollout.counts.counters import retire_pipeline, take_last_counters
 from tasuki.rollout.model.count_records import Tally
 from tasuki.rollout.model.generation_records import Generation, Stage
-from tasuki.rollout.model.indexed import differences, inverted, mapped
+from tasuki.rollout.model.indexed import Derived, IndexedTable, derived_by, differences, inverted
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import Event, State
 from tasuki.rollout.model.totals import add_to_totals, is_kept
@@ -356,35 +356,35 @@ def retire_node(state: State, node: str, now_s: float) -> None:
         add_to_totals(state, deployment, counts=counts)
 
 
-@inverted
-def _counts_by_deployment(tally: Tally) -> Mapping[str, Mapping[str, int]]:
-    return tally.counts
+def _update_counting_nodes(
+    index: IndexedTable[str, frozenset[str]], node: str, old: Tally | None, new: Tally | None
+) -> None:
+    before, after = (tally.counts.keys() if tally else {}.keys() for tally in (old, new))
+    for deployment in () if before == after else before ^ after:
+        index.put(deployment, index.get(deployment, frozenset()) ^ {node} or None)
 
 
-@mapped
-def _added_up(by_node: Mapping[str, Mapping[str, int]]) -> Mapping[str, int]:
-    total: dict[str, int] = {}
-    for by_reason in by_node.values():
-        for reason, packets in by_reason.items():
-            total[reason] = total.get(reason, 0) + packets
-    return total
+_counting_nodes: Derived[str, Tally, str, frozenset[str]] = derived_by(_update_counting_nodes)
+"""By deployment, the nodes that have counts of it. That seldom changes, however fast the counts do."""
 
 
 def packet_counts(state: State, losses: Mapping[int, int] | None = None) -> dict[str, Counter[str]]:
-    """Add up each deployment's packets since its first version: entered, delivered, and dropped by reason.
+    """Return the `packets_of` each deployment, and of NO_DEPLOYMENT."""
+    return {name: packets_of(state, name, losses) for name in (*state.deployments, NO_DEPLOYMENT)}
+
+
+def packets_of(state: State, deployment: str, losses: Mapping[int, int] | None = None) -> Counter[str]:
+    """Add up a deployment's packets since its first version: entered, delivered, and dropped by reason.
 
     Packets that no deployment claimed, such as those of a VNI unknown to their endpoint, are under
     NO_DEPLOYMENT. The generations' `losses` count too, whether or not the planner has stored them yet.
     """
-    losses = losses or {}
-    tallied = _added_up(_counts_by_deployment(state.tallies))
-    counts = {name: _with_totals(state, name, tallied) for name in (*state.deployments, NO_DEPLOYMENT)}
-    for generation in state.generations.values():
-        if lost := max(generation.lost, losses.get(generation.number, 0)):
-            counts[generation.deployment].update({"switch_failure": lost, UNKNOWN_FATE: lost})
-    for name, by_node in _waiting_by_deployment(state.tallies).items():
-        if name in counts:
-            counts[name][WAITING] = sum(by_node.values())
+    counts = _tallied_and_totals(state, deployment)
+    for generation in state.generations_of(deployment):
+        if lost := max(generation.lost, losses.get(generation.number, 0) if losses else 0):
+            counts.update({"switch_failure": lost, UNKNOWN_FATE: lost})
+    if by_node := _waiting_by_deployment(state.tallies).get(deployment):
+        counts[WAITING] = sum(by_node.values())
     return counts
 
 
@@ -394,11 +394,15 @@ def _waiting_by_deployment(tally: Tally) -> Mapping[str, int]:
     return tally.waiting if tally.silent_since_s is None else {}
 
 
-def _with_totals(state: State, deployment: str, tallied: Mapping[str, Mapping[str, int]]) -> Counter[str]:
-    counts = Counter(tallied.get(deployment))
-    if totals := state.totals.get(deployment):
-        counts.update(totals.counts)
-    return counts
+def _tallied_and_totals(state: State, deployment: str) -> Counter[str]:
+    parts = [
+        state.tallies[node].counts[deployment] for node in _counting_nodes(state.tallies).get(deployment, ())
+    ]
+    total: dict[str, int] = {}
+    for by_reason in (*parts, totals.counts if (totals := state.totals.get(deployment)) else {}):
+        for reason, packets in by_reason.items():
+            total[reason] = total.get(reason, 0) + packets
+    return Counter(total)
 
 
 def inside(counts: Counter[str]) -> int:
@@ -416,7 +420,7 @@ def balance_of(state: State, generation: Generation) -> int:
 
 def unexplained_packets(state: State, deployment: str) -> int:
     """Return how many packets have gone in and not come out, and are in no present generation's books."""
-    counts = _with_totals(state, deployment, _added_up(_counts_by_deployment(state.tallies)))
+    counts = _tallied_and_totals(state, deployment)
     in_generations = sum(balance_of(state, each) + each.lost for each in state.generations_of(deployment))
     return inside(counts) - in_generations
 

@@ -262,7 +262,7 @@ def retire_pipeline(state: State, switch: str, now_s: float) -> None:
     tally = state.tallies.get(switch) or Tally()
     for segment in _segments(state, switch, tally):
         add_to_totals(state, owner_of(segment), counters=_stored(state, switch, segment))
-    state.checkpoints.pop(switch, None)
+    state.checkpoints.put(switch, None)
     if not tally.is_loss_booked:
         _book_lost_copies(state, switch, tally, now_s)
 

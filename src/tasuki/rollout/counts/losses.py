@@ -21,10 +21,19 @@ from itertools import pairwise
 from msgspec import structs
 
 from tasuki.forwarding import Phase
+from tasuki.place import Routing
 from tasuki.rollout.counts.accounts import balance_of
 from tasuki.rollout.model.count_records import Elsewhere, Tally
 from tasuki.rollout.model.generation_records import Generation, Stage
-from tasuki.rollout.model.indexed import cached_while_alive, difference, differences, inverted
+from tasuki.rollout.model.indexed import (
+    Derived,
+    IndexedTable,
+    cached_while_alive,
+    derived_by,
+    difference,
+    differences,
+    inverted,
+)
 from tasuki.rollout.model.lifecycle import AdminState
 from tasuki.rollout.model.state import State
 from tasuki.rollout.model.totals import add_to_totals, add_unknown_fates
@@ -117,15 +126,19 @@ def _read_dead_links(situation: Situation, generation: Generation) -> int | None
     return max(0, sent + sum(_last_balance(situation, node, generation) for node in silent))
 
 
-@cached_while_alive
 def neighbours_in(generation: Generation) -> Mapping[str, Set[str]]:
     """Return the nodes with which each node shares an edge of a generation."""
+    return _neighbours_on(generation.routing)
+
+
+@cached_while_alive
+def _neighbours_on(routing: Routing) -> Mapping[str, Set[str]]:
     neighbours = defaultdict(set)
-    for node, entries in generation.routing.entries.items():
-        for entry in entries:
-            for source in generation.routing.entries.keys() & entry.sources:  # A source may be retired.
-                neighbours[node].add(source)
-                neighbours[source].add(node)
+    for node, entries in routing.entries.items():
+        sources = set[str]().union(*[entry.sources for entry in entries])
+        for source in routing.entries.keys() & sources:  # A source may be retired.
+            neighbours[node].add(source)
+            neighbours[source].add(node)
     return neighbours
 
 
@@ -332,16 +345,38 @@ def date_reports(situation: Situation, before: State, reporters: Iterable[str]) 
         dates = dict(tally.elsewhere)
         for number in reports[source].generations.keys() & state.generations.keys():
             dates[number] = _elsewhere(before, state.generations[number], source)
-        state.tallies[source] = structs.replace(tally, elsewhere=dates)
+        if dates != tally.elsewhere:
+            state.tallies[source] = structs.replace(tally, elsewhere=dates)
 
 
 def _elsewhere(state: State, generation: Generation, source: str) -> Elsewhere:
+    """Look only at the few nodes where packets have left, and at the source's neighbours."""
+    number, routing, tallies = generation.number, generation.routing, state.tallies
     exits = received = 0
-    for node in generation.routing.entries:
-        if node != source and (tally := state.tallies.get(node)):
+    for node in routing.copiers.union(_nodes_with_exits(tallies).get(number, ())):
+        if node != source and node in routing.entries and (tally := tallies.get(node)):
             exits += _exits_at(tally, generation, node)
-            received += tally.admitted.get(generation.number, {}).get(source, 0)
+    for node in _neighbours_on(routing).get(source, ()):
+        if node != source and (tally := tallies.get(node)) and number in tally.admitted:
+            received += tally.admitted[number].get(source, 0)
     return Elsewhere(exits, received)
+
+
+def _update_exits(
+    index: IndexedTable[int, frozenset[str]], node: str, old: Tally | None, new: Tally | None
+) -> None:
+    for number in _generations_with_exits(old, node) ^ _generations_with_exits(new, node):
+        index.put(number, index.get(number, frozenset()) ^ {node} or None)
+
+
+_nodes_with_exits: Derived[str, Tally, int, frozenset[str]] = derived_by(_update_exits)
+"""By generation, the nodes whose tallies may show that packets have left it there."""
+
+
+def _generations_with_exits(tally: Tally | None, node: str) -> set[int]:
+    if tally is None:
+        return set()
+    return {number for number, by_source in tally.admitted.items() if node in by_source}.union(tally.balances)
 
 
 def _exits_at(tally: Tally, generation: Generation, node: str) -> int:

@@ -42,7 +42,7 @@ def riders(situation: Situation, switches: Collection[str]) -> Procedure[Riders]
     found, taken = {}, Counter[tuple[str, str]]()
     for generation in situation.state.generations.on(*switches):
         yield ForSlice()
-        with situation.containing_faults(generation.deployment):
+        with situation.containing_faults(generation.deployment, only_reads=True):
             if (ways := _ways_without(situation, generation, switches)) is None:
                 continue
             growth = _growth(situation, generation, ways)

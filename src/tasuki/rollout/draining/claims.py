@@ -28,7 +28,7 @@ from tasuki.rollout.draining.switches import (
 from tasuki.rollout.hardware import restarts
 from tasuki.rollout.model.indexed import keys_where
 from tasuki.rollout.model.lifecycle import AdminState, Cause
-from tasuki.rollout.model.plans import unsettled, unsettled_deployments
+from tasuki.rollout.model.plans import plans_of, unsettled_deployments
 from tasuki.rollout.model.room import wanted_segments, wanting
 from tasuki.rollout.model.state import Node, State
 from tasuki.rollout.routing import pace, rest
@@ -143,6 +143,8 @@ def _first_portion(situation: Situation, switches: list[str]) -> Procedure[list[
     are left to the drain's plan, while that lays them ahead of the claim.
     """
     state, turns = situation.state, pace.free_turns(situation) if switches else 0
+    if len(state.generations.on(*switches)) <= min(turns, MOST_DETOURS_IN_A_CLAIM):
+        return switches  # They fit even if no deployment can ride.
     plan, riders = situation.memory.drain_plan, (yield from boarding.riders(situation, switches))
     portion, detouring = [], set[str]()
     for switch in switches:
@@ -165,13 +167,21 @@ def _is_awaited_by_a_tenant(state: State, switch: str) -> bool:
 
 def _longest_awaited_first(state: State, switches: list[str]) -> list[str]:
     """Order switches by the oldest release whose flip waits for each."""
-    oldest: dict[str, int] = {}
-    for plan in unsettled(state) if len(switches) > 1 else ():
-        if plan.coming and plan.coming is not plan.serving:
-            for segment, copy in plan.coming.copies():
-                if not copy.late and segment.id not in state.node(copy.switch).segments:
-                    oldest[copy.switch] = min(plan.coming.serial, oldest.get(copy.switch, state.serial))
-    return sorted(switches, key=lambda switch: oldest.get(switch, state.serial))
+    plans = plans_of(state)
+
+    def oldest(switch: str) -> int:
+        serials = [state.serial]
+        for plan in map(plans.__getitem__, wanting(state, switch)):
+            if plan.coming and plan.coming is not plan.serving:
+                own = (
+                    segment.id
+                    for segment, copy in plan.coming.copies()
+                    if copy.switch == switch and not copy.late
+                )
+                serials += [] if state.node(switch).segments.issuperset(own) else [plan.coming.serial]
+        return min(serials)
+
+    return sorted(switches, key=oldest) if len(switches) > 1 else switches
 
 
 def _update_right_of_way(situation: Situation, awaited: list[str]) -> None:

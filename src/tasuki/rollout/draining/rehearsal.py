@@ -20,7 +20,7 @@ from tasuki.place import Routing, is_overloaded
 from tasuki.rollout.hardware import changes
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.lifecycle import AdminState
-from tasuki.rollout.model.room import charges_of, largest_charge
+from tasuki.rollout.model.room import charges_of, largest_charge, releases_with_detours
 from tasuki.rollout.routing import rest
 from tasuki.rollout.routing.harms import NO_ROUTES, harm
 from tasuki.rollout.routing.schedule import Schedule, merged
@@ -120,7 +120,9 @@ def _without_cache(given: Situation) -> Situation:
 def grants(situation: Situation) -> frozenset[Hashable]:
     """Name what is granted only if it spoils no rollout: drains, reserved detours and changes of fabric."""
     state = situation.state
-    detours = (serial for serial, release in state.releases.items() if release.detour_load)
+    detours = (
+        serial for serial, release in releases_with_detours(state.releases).items() if release.detour_load
+    )
     wanted = [state.topology.change.wanted] if state.topology and state.topology.change else []
     return frozenset((*granted_switches(situation), *detours, *changes.links_asked_for(state), *wanted))
 

@@ -43,7 +43,7 @@ class Absence:
     """The deployment's segments that were counting on the switch, and will again as soon as it returns."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True, slots=True, weakref_slot=True)
 class Ride:
     """A generation's time on its backups, while some switches are away by plan: see `riding_out.py`.
 

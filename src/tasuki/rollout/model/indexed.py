@@ -7,8 +7,8 @@ since the version that they were last given. That decides the order of their key
 
 import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import cached_property
-from typing import Any, NamedTuple, Self, TypeVar, TypeVarTuple
+from functools import cached_property, partial
+from typing import Any, Self, TypeVar, TypeVarTuple
 
 Key = TypeVar("Key")
 Record = TypeVar("Record")
@@ -25,10 +25,11 @@ def cached_while_alive(function: Callable[[*Subjects], Result]) -> Callable[[*Su
 
     def cached(*subjects: *Subjects) -> Result:
         key = tuple(map(id, subjects))
-        if key not in results:
-            watches = [weakref.ref(s, lambda _: results.pop(key, None)) for s in subjects if s is not None]
-            results[key] = function(*subjects), watches
-        return results[key][0]
+        if (known := results.get(key)) is None:
+            forget = partial(results.pop, key)  # A weak reference passes itself, as the default.
+            watches = [weakref.ref(each, forget) for each in subjects if each is not None]
+            known = results[key] = function(*subjects), watches
+        return known[0]
 
     return cached
 
@@ -49,12 +50,8 @@ def known_while(_first: Stamp, _second: Stamp) -> dict[object, Any]:
     return {}
 
 
-class _Write(NamedTuple):
-    """A key that was set or deleted. A table and its copies share the writes from before they parted."""
-
-    depth: int
-    key: Any
-    earlier: "_Write | None"
+_Write = tuple[int, Any, "_Write | None"]
+"""Its depth, a key that was set or deleted, and the write before. Copies share their earlier writes."""
 
 
 class IndexedTable(dict[Key, Record]):
@@ -64,6 +61,8 @@ class IndexedTable(dict[Key, Record]):
     the table would take time with the square of the fabric's size.
     """
 
+    is_sealed = False
+
     @cached_property
     def stamp(self) -> Stamp:
         """A token that a table and its copies share, until one of them changes."""
@@ -71,7 +70,7 @@ class IndexedTable(dict[Key, Record]):
 
     @cached_property
     def last_write(self) -> _Write:
-        return _Write(0, None, None)
+        return 0, Stamp(), None
 
     def __setitem__(self, key: Key, record: Record) -> None:
         self._note_write(key)
@@ -82,11 +81,13 @@ class IndexedTable(dict[Key, Record]):
         super().__delitem__(key)
 
     def _note_write(self, key: Key) -> None:
-        cached = vars(self)
+        if self.is_sealed:
+            raise TypeError("A sealed table never changes. Change a copy.")
+        cached = self.__dict__
         last: _Write | None = cached.get("last_write")
         cached.clear()
-        if last and last.depth < _KEPT_WRITES:
-            cached["last_write"] = _Write(last.depth + 1, key, last)
+        if last and last[0] < _KEPT_WRITES:
+            cached["last_write"] = last[0] + 1, key, last
 
     def __reduce__(self) -> tuple[type[Self], tuple[dict[Key, Record]]]:
         return type(self), (dict(self),)
@@ -94,13 +95,25 @@ class IndexedTable(dict[Key, Record]):
     def copy(self) -> Self:
         """Copy the records, and share the indexes for as long as they hold."""
         copied = type(self)(self)
-        vars(copied).update(vars(self), stamp=self.stamp, last_write=self.last_write)
+        copied.__dict__.update(self.__dict__, stamp=self.stamp, last_write=self.last_write, is_sealed=False)
+        if self.is_sealed:
+            copied.__dict__["_sealed_copy"] = self
         return copied
 
-    @cached_property
+    def sealed(self) -> Self:
+        """Forbid any further change, so that the table can be its own `snapshot`."""
+        self.is_sealed = True
+        self.__dict__.pop("_sealed_copy", None)
+        return self
+
+    @property
     def snapshot(self) -> Self:
-        """A copy that nobody may change. It is made only once for the same contents."""
-        return self.copy()
+        """The same contents in a table that never changes. It is made only once for them."""
+        return self if self.is_sealed else self._sealed_copy
+
+    @cached_property
+    def _sealed_copy(self) -> Self:
+        return self.copy().sealed()
 
     def put(self, key: Key, record: Record | None) -> None:
         """Set a record, or delete it for None. Setting the same record again is no change."""
@@ -123,6 +136,8 @@ class IndexedTable(dict[Key, Record]):
 def differences(old: Mapping[Key, Record], new: Mapping[Key, Record]) -> dict[Key, Record | None]:
     """Return the records of `new` that are not the same objects in `old`, and None for each deleted key."""
     if isinstance(old, IndexedTable) and isinstance(new, IndexedTable):
+        if old.last_write is new.last_write:
+            return {}
         written = _written_between(old.last_write, new.last_write, most=len(new) + len(old))
         if written is not None:
             return {key: new.get(key) for key in written if old.get(key) is not new.get(key)}
@@ -134,12 +149,13 @@ def _written_between(first: _Write, second: _Write, *, most: int) -> Iterable[An
     """List the keys written since two tables parted, oldest first. None if that is unknown, or long ago."""
     keys: list[Any] = []
     while first is not second:
-        if first.depth > second.depth:
+        if first[0] > second[0]:
             first, second = second, first
-        if second.earlier is None or len(keys) > most:
+        _, key, earlier = second
+        if earlier is None or len(keys) > most:
             return None
-        keys.append(second.key)
-        second = second.earlier
+        keys.append(key)
+        second = earlier
     return keys[::-1]
 
 
@@ -163,10 +179,11 @@ def derived_by(
         nonlocal last
         old, derived = last
         if old.stamp is not table.stamp:
-            derived = derived.copy()
-            for key, record in differences(old, table).items():
+            if changes := differences(old, table):
+                derived = derived.copy()
+            for key, record in changes.items():
                 update(derived, key, old.get(key), record)
-            last = table.snapshot, derived
+            last = table.snapshot, derived.sealed()
         return derived
 
     return derive
@@ -175,12 +192,21 @@ def derived_by(
 def mapped(function: Callable[[Record], Result | None]) -> Derived[Any, Record, Any, Result]:
     """Derive the table of a function's results, by the same keys. Results that are None are left out."""
 
-    def update(results: IndexedTable[Any, Result], key: Any, _: Record | None, new: Record | None) -> None:
-        result = None if new is None else function(new)
-        if result is not (known := results.get(key)) and result != known:
-            results.put(key, result)
+    last = IndexedTable[Any, Record](), IndexedTable[Any, Result]().sealed()
 
-    return derived_by(update)
+    def derive(table: IndexedTable[Any, Record]) -> IndexedTable[Any, Result]:
+        nonlocal last
+        old, results = last
+        if old.stamp is not table.stamp:
+            for key, record in differences(old, table).items():
+                result = None if record is None else function(record)
+                if result is not (known := results.get(key)) and result != known:
+                    results = results.copy() if results.is_sealed else results
+                    results.put(key, result)
+            last = table.snapshot, results.sealed()
+        return results
+
+    return derive
 
 
 def inverted(
@@ -191,12 +217,14 @@ def inverted(
     def update(
         index: IndexedTable[Subject, Mapping[Any, Result]], key: Any, old: Record | None, new: Record | None
     ) -> None:
-        before, after = ({} if record is None else function(record) for record in (old, new))
+        before, after = {} if old is None else function(old), {} if new is None else function(new)
+        if after is before:
+            return
         for subject in before.keys() - after.keys():
             others = dict(index[subject])
             del others[key]
             index.put(subject, others or None)
-        for subject, value in after.items() if after is not before else ():
+        for subject, value in after.items():
             if subject not in before or before[subject] is not value:
                 index[subject] = {**index.get(subject, {}), key: value}
 

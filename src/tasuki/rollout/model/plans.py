@@ -4,12 +4,19 @@ Whatever is summed or indexed over all deployments is derived from this table (s
 grows with the deployments that have changed, and not with all deployments.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from tasuki.rollout.model.deployment_records import Deployment, Release
 from tasuki.rollout.model.generation_records import Generation
-from tasuki.rollout.model.indexed import IndexedTable, differences, inverted, mapped
+from tasuki.rollout.model.indexed import (
+    IndexedTable,
+    cached_while_alive,
+    differences,
+    inverted,
+    keys_where,
+    mapped,
+)
 from tasuki.rollout.model.run_states import RunState
 from tasuki.rollout.model.state import State
 
@@ -72,22 +79,50 @@ def plans_of(state: State) -> IndexedTable[str, Plan]:
         deployment = state.deployments.get(name)
         plans.put(name, _plan_of(state, deployment) if deployment else None)
     deployments, releases = state.deployments.snapshot, state.releases.snapshot
-    _last = State(deployments=deployments, releases=releases, generations=state.generations.snapshot), plans
+    _last = (
+        State(deployments=deployments, releases=releases, generations=state.generations.snapshot),
+        plans.sealed(),
+    )
     return plans
 
 
-def unsettled(state: State) -> list[Plan]:
+def unsettled(state: State) -> Sequence[Plan]:
     """List the plans that are not `is_settled`, by the ids of their deployments."""
-    plans = _unsettled(plans_of(state))
+    return _in_order(_unsettled(plans_of(state)))
+
+
+@cached_while_alive
+def _in_order(plans: IndexedTable[str, Plan]) -> Sequence[Plan]:
     return [plans[name] for name in sorted(plans)]
 
 
-def unsettled_deployments(state: State) -> list[Deployment]:
-    return [plan.deployment for plan in unsettled(state)]
+def unsettled_deployments(state: State) -> Sequence[Deployment]:
+    return _deployments_in_order(_unsettled(plans_of(state)))
 
 
-def unused_releases(state: State) -> set[int]:
-    return state.releases.keys() - users_of_releases(plans_of(state)).keys()
+@cached_while_alive
+def _deployments_in_order(plans: IndexedTable[str, Plan]) -> Sequence[Deployment]:
+    return [plan.deployment for plan in _in_order(plans)]
+
+
+def awaiting_flips(state: State) -> Mapping[str, Plan]:
+    """Return the plans of the deployments for which `State.awaits_flip` holds."""
+    return _awaiting_flips(plans_of(state))
+
+
+@mapped
+def _awaiting_flips(plan: Plan) -> Plan | None:
+    is_behind = plan.coming and (plan.serving is None or plan.serving.version != plan.coming.version)
+    return plan if is_behind else None
+
+
+def unused_releases(state: State) -> frozenset[int]:
+    return _unused(state.releases, users_of_releases(plans_of(state)))
+
+
+@keys_where
+def _unused(release: Release | None, users: Mapping[str, bool] | None) -> bool:
+    return release is not None and users is None
 
 
 def _stamps(state: State) -> tuple[object, ...]:

@@ -27,8 +27,10 @@ class Policy:
 
     tick_s: float = 0.25
     """The planner looks this often even with no news, so that the other timers can expire."""
-    settled_in_a_tick: int = 64
+    settled_in_a_tick: int = 12
     """On each tick the planner looks at this many of the settled deployments, unless something has failed."""
+    settled_while_hindered: int = 64
+    """The higher number that applies while something waits for room, or the fabric is changing."""
     save_counts_every_s: float = 1.0
     """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5

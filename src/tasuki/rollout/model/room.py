@@ -11,7 +11,7 @@ from typing import TypeVar
 from tasuki.forwarding import LoadedSegment
 from tasuki.place import GENERATIONS, Occupancy, Placement, Routing
 from tasuki.rollout.model.deployment_records import Release
-from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.generation_records import Generation, Ride, Stage
 from tasuki.rollout.model.indexed import IndexedTable, cached_while_alive, inverted, keys_where, mapped
 from tasuki.rollout.model.plans import Plan, plans_of, unsettled
 from tasuki.rollout.model.state import Node, State
@@ -88,14 +88,18 @@ def wanted_when_empty(state: State) -> Wanted:
     to drain.
     """
     wanted, with_more = wanted_segments(state), dict[str, Mapping[str, LoadedSegment]]()
-    for plan in unsettled(state):
-        if plan.is_held and plan.deployment.interim in (None, plan.deployment.serving):
-            target = state.target(plan.deployment)
-            in_turns = {copy.switch for _, copy in target.copies() if copy.late or copy.evicts}
-            for switch, segment in wanted_by(None, target):
-                if switch not in in_turns:
-                    with_more[switch] = {segment.id: segment, **with_more.get(switch, wanted.get(switch, {}))}
+    for _, target in sorted(_paused_releases(plans_of(state)).items()):
+        in_turns = {copy.switch for _, copy in target.copies() if copy.late or copy.evicts}
+        for switch, segment in wanted_by(None, target):
+            if switch not in in_turns:
+                with_more[switch] = {segment.id: segment, **with_more.get(switch, wanted.get(switch, {}))}
     return {**wanted, **with_more} if with_more else wanted
+
+
+@mapped
+def _paused_releases(plan: Plan) -> Release | None:
+    is_paused = plan.is_held and plan.deployment.interim in (None, plan.deployment.serving)
+    return plan.releases[-1] if is_paused else None
 
 
 def _programs(release: Release) -> dict[str, str]:
@@ -122,6 +126,11 @@ def releases_by_host(release: Release) -> Mapping[str, Release]:
 # Links and route entries
 
 
+@mapped
+def releases_with_detours(release: Release) -> Release | None:
+    return release if release.detour_load or release.detour_routes else None
+
+
 def charges_of(state: State, lenders: Collection[int] = ()) -> IndexedTable[str, Occupancy]:
     """Charge each deployment, on each link, the largest of its reserved and its running loads.
 
@@ -143,12 +152,24 @@ def _charge_of(plan: Plan, lenders: Collection[int] = ()) -> Occupancy:
 _charges = mapped(_charge_of)
 
 
-@cached_while_alive
 def charge_for(*parts: Release | Generation) -> Occupancy:
+    """A generation's record changes at each stage, and its charge only with a ride."""
+    steady = _charge_for(*[part.routing if isinstance(part, Generation) else part for part in parts])
+    rides = [part.ride for part in parts if isinstance(part, Generation) and part.ride and part.ride.load]
+    return _with_rides(steady, *rides) if rides else steady
+
+
+@cached_while_alive
+def _with_rides(steady: Occupancy, *rides: Ride) -> Occupancy:
+    load = _largest([steady.load, *(ride.load for ride in rides)])
+    return Occupancy(load=load, spare_load=steady.spare_load, route_entries=steady.route_entries)
+
+
+@cached_while_alive
+def _charge_for(*parts: Release | Routing) -> Occupancy:
     placements = [part.placement for part in parts if isinstance(part, Release)]
-    routings = [part.routing for part in parts if isinstance(part, Generation)]
+    routings = [part for part in parts if isinstance(part, Routing)]
     detours = [Occupancy(load=part.detour_load) for part in parts if isinstance(part, Release)]
-    detours += [Occupancy(load=part.load) for part in parts if isinstance(part, Generation) and part.ride]
     entries = [{**each.route_entries, **each.rack_entries} for each in placements]
     for routing in routings:
         entries.append({node: GENERATIONS * count for node, count in lasting_entries(routing).items()})

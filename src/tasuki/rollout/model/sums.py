@@ -89,7 +89,7 @@ def others_of(charges: Charges, deployment: str | None) -> Occupancy:
         load = load.replacing(old.load, new.load)
         spare_load = spare_load.replacing(old.spare_load, new.spare_load)
         route_entries = route_entries.replacing(old.route_entries, new.route_entries)
-    _last_total = others, load, spare_load, route_entries
+    _last_total = others.sealed(), load, spare_load, route_entries
     return Occupancy(load=load, spare_load=spare_load, route_entries=route_entries)
 
 

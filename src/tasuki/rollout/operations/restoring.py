@@ -82,7 +82,8 @@ def restored(
         _raise_packet_counts(state, saved)
     _complete_the_backups_counts(situation, latest, running)
     _keep_queues(state, latest)
-    state.vni_owners.update(running.vni_owners)
+    for rack, owners in running.vni_owners.items():
+        state.vni_owners[rack] = owners
     _keep_routes_that_the_backup_lacks(situation, running)
     for name, tenant in saved.tenants.items():
         if tenant.endpoints:

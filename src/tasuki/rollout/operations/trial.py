@@ -201,7 +201,11 @@ def _foretell(
 def _for_a_worker(situation: Situation) -> State:
     """Return a state that names its fabric, and lacks what no trial reads."""
     state = replace(
-        situation.state, events=IndexedTable(), receipts=IndexedTable(), tallies=Tallies(), totals={}
+        situation.state,
+        events=IndexedTable(),
+        receipts=IndexedTable(),
+        tallies=Tallies(),
+        totals=IndexedTable(),
     )
     state.carried_out, state.turned_down = IndexedTable(), IndexedTable()
     state.set_topology(changes.topology_of(situation))

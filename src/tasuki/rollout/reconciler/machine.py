@@ -239,7 +239,7 @@ class Reconciler:
         self._give_way_to_commits()
         is_step_due = self._may_plan() and self._timing.due_s(self.situation()) <= self._now_s
         if is_step_due and not self.state.stop:
-            with self.situation().containing_faults(None):
+            with self.situation().containing_faults(None, only_reads=True):
                 for procedure in self._upkeep.due():
                     self._procedures.start_own(procedure)
                     yield

@@ -5,7 +5,7 @@ tags are freed only when it has closed on every node in reach. Its endpoints hol
 they send nothing into it before they have got it from a switch. See docs/design/forwarding.md for the rest.
 """
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Set
 from dataclasses import replace
 
 from tasuki.fabric import Port, Reason
@@ -285,7 +285,7 @@ def _racks_with_a_vni_in_other_hands(situation: Situation, current: Generation) 
 
 
 def others_routes_at(
-    situation: Situation, deployment: str, vnis: set[tuple[str, int]]
+    situation: Situation, deployment: str, vnis: Set[tuple[str, int]]
 ) -> Iterator[tuple[Generation, set[str]]]:
     """Yield other deployments' closed generations that packets on these VNIs may enter, and at which racks.
 

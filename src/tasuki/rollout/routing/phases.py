@@ -7,7 +7,8 @@ from collections.abc import Collection
 from dataclasses import replace
 
 from tasuki.rollout.model.deployment_records import Version
-from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.plans import plans_of, users_of_releases
+from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import version_key
 from tasuki.rollout.view.situation import Situation
 
@@ -49,7 +50,9 @@ def note_moments(situation: Situation, deployment: str, number: int, **moments_s
 def note_detour(situation: Situation, detoured: str, switches: Collection[str]) -> None:
     """Charge a deployment's detour to the other deployments' versions that are waiting for these switches."""
     state = situation.state
-    for deployment in unsettled_deployments(state):
+    by_host, users = releases_by_host(state.releases), users_of_releases(plans_of(state))
+    names = {name for switch in switches for each in by_host.get(switch, ()) for name in users.get(each, ())}
+    for deployment in map(state.deployments.__getitem__, sorted(names)):
         coming = state.next_release(deployment)
         if coming is None or deployment.id == detoured or not state.awaits_flip(deployment):
             continue

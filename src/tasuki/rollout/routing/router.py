@@ -113,7 +113,7 @@ class Router:
         jobs = []
         for deployment in deployments:
             yield ForSlice()
-            with situation.containing_faults(deployment.id):
+            with situation.containing_faults(deployment.id, only_reads=True):
                 if release := situation.state.release(release_to_run(situation, deployment)):
                     job = route_job(situation, deployment, release)
                     if leaving := self._leaving(situation, deployment, release):

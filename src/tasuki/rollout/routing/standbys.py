@@ -11,15 +11,16 @@ it did not name when they were laid, whatever has caused that.
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import replace
+from itertools import compress
 
-from tasuki.fabric import Fabric, Reason, stage_use
+from tasuki.fabric import Fabric, Needs, Reason, stage_use
 from tasuki.forwarding import LoadedSegment
 from tasuki.forwarding.entries import blocks_beside_the_pipeline
 from tasuki.place import Network, Routing, SpareSram, SramLedger
 from tasuki.place.network import FAR
 from tasuki.rollout.model.deployment_records import Release
 from tasuki.rollout.model.generation_records import Generation
-from tasuki.rollout.model.indexed import cached_while_alive, inverted, mapped
+from tasuki.rollout.model.indexed import cached_while_alive, inverted, known_while, mapped
 from tasuki.rollout.model.room import releases_by_host
 from tasuki.rollout.model.state import State
 from tasuki.rollout.routing.custody import is_the_tenants
@@ -40,13 +41,14 @@ def spare_sram(situation: Situation, release: Release, loading: Collection[str] 
     wants_standbys = chain.service.copies > 1
     if not any(wants_standbys or len(copies[index]) > 1 for index in chain.stateful_segments):
         return None
-    free = dict(_beside_the_pipelines(situation.network, situation.observed.sram_blocks))
+    needed_blocks, kept = sum(segment.register_blocks for segment in chain.segments), _cells_kept(state)
+    beside = _beside_the_pipelines(situation.network, situation.observed.sram_blocks)
+    tight = compress(beside, map(needed_blocks.__gt__, beside.values()))
+    free = {switch: beside[switch] for switch in (*tight, *filter(beside.__contains__, kept))}
     for switch in loading:
         free[switch] = _beside_a_pipeline(situation, switch, state.node(switch).pipeline.segments, release)
-    kept = _cells_kept(state)
     for switch in kept.keys() & free.keys():
         free[switch] -= sum(kept[switch].values())
-    needed_blocks = sum(segment.register_blocks for segment in chain.segments)
     short = {switch: blocks for switch, blocks in free.items() if blocks < needed_blocks}
     own = {register.id for register in release.build.registers}
     # A switch that is overdrawn has got another pipeline since, and no longer has those cells.
@@ -180,19 +182,36 @@ def _beside_a_pipeline(
 ) -> int:
     """A switch that is loading a segment that no release puts there has no room that can be counted on."""
     releases = (*unstored, *releases_by_host(situation.state.releases).get(switch, {}).values())
-    needs = {segment.id: segment.needs for each in releases for segment in each.chain.segments}
-    if not all(segment.id in needs for segment in segments):
-        return 0
-    stages = stage_use((segment.layout, needs[segment.id]) for segment in segments)
-    return _all_blocks(situation.network)[switch] - sum(stage.sram_blocks for stage in stages)
+    free_blocks = _all_blocks(situation.network)[switch]
+    for segment in segments:
+        owner = next((each for each in releases if segment.id in _needs_by_segment(each)), None)
+        if owner is None:
+            return 0
+        free_blocks -= _sram_blocks(segment, owner)
+    return free_blocks
+
+
+@cached_while_alive
+def _needs_by_segment(release: Release) -> Mapping[str, Needs]:
+    return {segment.id: segment.needs for segment in release.chain.segments}
+
+
+@cached_while_alive
+def _sram_blocks(segment: LoadedSegment, owner: Release) -> int:
+    stages = stage_use([(segment.layout, _needs_by_segment(owner)[segment.id])])
+    return sum(stage.sram_blocks for stage in stages)
 
 
 @inverted
 def _kept_by_routes(generation: Generation) -> Mapping[str, Blocks]:
-    entries = generation.routing.entries
+    return _kept_by(generation.routing)
+
+
+@cached_while_alive
+def _kept_by(routing: Routing) -> Mapping[str, Blocks]:
+    entries = routing.entries
     return {
-        node: blocks_beside_the_pipeline(entries[node])
-        for node in generation.routing.beside_pipelines & entries.keys()
+        node: blocks_beside_the_pipeline(entries[node]) for node in routing.beside_pipelines & entries.keys()
     }
 
 
@@ -206,6 +225,14 @@ _largest_of_each = mapped(_largest)
 
 def _cells_kept(state: State) -> Mapping[str, Blocks]:
     """List, by node, the cells that routes keep beside its pipeline, and those that it has as a keeper."""
+    known = known_while(state.generations.stamp, state.releases.stamp)
+    if _cells_kept not in known:
+        known[_cells_kept] = _find_cells_kept(state)
+    kept: Mapping[str, Blocks] = known[_cells_kept]
+    return kept
+
+
+def _find_cells_kept(state: State) -> Mapping[str, Blocks]:
     by_routes = _largest_of_each(_kept_by_routes(state.generations))
     by_keepers = defaultdict[str, dict[str, int]](dict)
     for generation in state.generations.unusual:

@@ -4,13 +4,15 @@ A rack that is cut off keeps the last user's port open, and cannot know that it 
 closed generation stays in the state until each of its racks has reported on it, so it is the record of that.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 
 from tasuki.errors import UnavailableError
 from tasuki.fabric import Service
 from tasuki.forwarding import Phase
 from tasuki.rollout.model.count_records import Tally
-from tasuki.rollout.model.generation_records import Generation, Stage
+from tasuki.rollout.model.deployment_records import Release
+from tasuki.rollout.model.generation_records import Generation
+from tasuki.rollout.model.indexed import cached_while_alive
 from tasuki.rollout.model.state import State
 from tasuki.rollout.view.situation import Situation
 
@@ -28,15 +30,15 @@ def require_released_vnis(situation: Situation, deployment: str, service: Servic
 
 
 def unreleased_vnis(
-    situation: Situation, deployment: str, places: set[tuple[str, int]]
+    situation: Situation, deployment: str, places: Set[tuple[str, int]]
 ) -> Iterator[tuple[str, int]]:
     """Yield each rack and VNI of `places` that another deployment's closed routes may still have open.
 
     Only the rack can confirm a release, or its supervisor by reporting its death. The operator's word that
     its machine is off does not, since one tenant's packets would enter another's routes if that were wrong.
     """
-    for other in situation.state.generations.unusual:
-        if other.deployment != deployment and other.stage is Stage.CLOSED:
+    for other in situation.state.generations.closed:
+        if other.deployment != deployment:
             for rack, vni in sorted(places & vnis_of(situation.state, other)):
                 if not _has_closed_its_ports(situation, rack, other):
                     yield rack, vni
@@ -52,10 +54,15 @@ def _has_closed_its_ports(situation: Situation, rack: str, closed: Generation) -
     return closed.number in situation.state.tallies.get(rack, Tally()).closed
 
 
-def vnis_of(state: State, generation: Generation) -> set[tuple[str, int]]:
+def vnis_of(state: State, generation: Generation) -> frozenset[tuple[str, int]]:
     """Return each rack and VNI at which hosts' packets enter a generation, or the routes it stands for."""
     release = state.release(generation.release)
-    return (_places_of(release.chain.service) if release else set()) | generation.ended_vnis
+    return generation.ended_vnis | _places_of_release(release) if release else generation.ended_vnis
+
+
+@cached_while_alive
+def _places_of_release(release: Release) -> frozenset[tuple[str, int]]:
+    return frozenset(_places_of(release.chain.service))
 
 
 def _places_of(service: Service) -> set[tuple[str, int]]:

@@ -70,7 +70,7 @@ def _occupancy(
 ) -> Occupancy:
     """Complete an occupancy of links with the stages of all deployments but some."""
     state, switches = situation.state, situation.fabric.switches.keys()
-    plans = _plans_without(state, without)
+    plans, loading = _plans_without(state, without), _loading(situation)
     crossings = _only(switches, _crossing_counts(_by_primary_switch(plans)))
     for switch in situation.switches_in(AdminState.REPROGRAMMING):
         # A copy would have to wait for a switch that is being emptied, so that counts as crossed.
@@ -83,7 +83,8 @@ def _occupancy(
         pinned=frozenset(pinned & switches),
         stale=frozenset(stale_switches(state) & switches),
         routed=_only(switches, _routed_counts(_by_routed_node(plans))),
-        busy=frozenset(_busy(situation) & switches),
+        busy=frozenset(_busy(situation, loading) & switches),
+        disturbed=frozenset(_disturbed(state, loading) & switches),
         needed_open=needed_open(state, besides=besides),
     )
 
@@ -152,16 +153,35 @@ def _primary_switches(release: Release) -> frozenset[str]:
     return release.switches | release.carrying
 
 
-def _busy(situation: Situation) -> set[str]:
-    """Return the switches that are being loaded or soon will be, and their stand-ins."""
-    state, fabric = situation.state, situation.fabric
+def _loading(situation: Situation) -> set[str]:
+    """Return the switches that are being loaded, or soon will be."""
     loading = set(situation.reprogramming())
-    for plan in unsettled(state):
+    for plan in unsettled(situation.state):
         if plan.coming:
             for segment, copy in plan.coming.copies():
                 if segment.id not in situation.loaded(copy.switch):
                     loading.add(copy.switch)
-    busy = set(loading)
+    return loading
+
+
+def _disturbed(state: State, loading: Set[str]) -> set[str]:
+    """Return the nodes of the deployments that are changing their routes, or ride out another outage.
+
+    Such a deployment can seldom ride out one more. It would need a detour, and later a way back.
+    """
+    nodes = set[str]()
+    for plan in unsettled(state):
+        running = [each for each in plan.generations if each.stage is not Stage.CLOSED]
+        is_flipping = any(each.stage is Stage.PENDING or each.keepers for each in running)
+        if plan.serving and plan.coming and (is_flipping or plan.coming is not plan.serving):
+            nodes.update(plan.coming.placement.route_entries, *(each.routing.lasting for each in running))
+    crossing = (each.routing.lasting for each in state.generations.on(*loading))
+    return nodes.union(*(lasting for lasting in crossing if not loading.isdisjoint(lasting)))
+
+
+def _busy(situation: Situation, loading: Set[str]) -> set[str]:
+    """Return the switches that are `loading`, and their stand-ins."""
+    state, fabric, busy = situation.state, situation.fabric, set(loading)
     racks = {node for switch in loading for node in fabric.neighbours[switch] if node in fabric.endpoints}
     by_host, by_rack = releases_by_host(state.releases), _releases_by_rack(state.releases)
     nearby = [*(by_host.get(each, {}) for each in loading), *(by_rack.get(each, {}) for each in racks)]

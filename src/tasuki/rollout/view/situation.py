@@ -3,11 +3,11 @@
 Only the state is stored. A new leader listens to the nodes afresh, and tries everything once more.
 """
 
-import contextlib
 import math
-from collections.abc import Collection, Hashable, Iterator
+from collections.abc import Collection, Hashable
 from dataclasses import dataclass, field, replace
-from typing import Any
+from operator import attrgetter
+from typing import Any, NamedTuple
 
 from tasuki.fabric import Fabric, Reason
 from tasuki.forwarding import Phase, Progress
@@ -23,6 +23,8 @@ from tasuki.rollout.view.memory import Memory, Setback
 from tasuki.rollout.view.observed import (
     Observed,
 )
+
+_tables_of = attrgetter(*TABLES)
 
 
 @dataclass(frozen=True, slots=True)
@@ -297,20 +299,15 @@ class Situation:
             after_s = min(max(back_off_s, earlier.last_s - earlier.first_s), self.policy.longest_back_off_s)
         return not earlier.last_s <= self.now_s < earlier.last_s + max(after_s, earlier.rest_s)
 
-    @contextlib.contextmanager
-    def containing_faults(self, deployment: str | None) -> Iterator[None]:
+    def containing_faults(self, deployment: str | None, *, only_reads: bool = False) -> "_Containment":
         """Catch a bug that one deployment runs into, so that it stops the work for that deployment only.
 
-        What the block has written to the draft is undone, or half a decision would be stored.
+        What the block has written to the draft is undone, or half a decision would be stored. That takes a
+        snapshot of the tables, which a block that `only_reads` is spared.
         """
-        before = {name: _snapshot(getattr(self.state, name)) for name in TABLES}
-        try:
-            yield
-        except Exception as error:
-            for name, table in before.items():
-                if getattr(self.state, name) != table:
-                    setattr(self.state, name, table.copy())
-            self.memory.faults.append((deployment, error))
+        tables = () if only_reads else _tables_of(self.state)
+        before = [table.snapshot if isinstance(table, IndexedTable) else table.copy() for table in tables]
+        return _Containment(self, deployment, before)
 
     # Changing a draft
 
@@ -344,8 +341,23 @@ class Situation:
         self.state.record(Event(self.now_s, kind, message, **details))
 
 
-def _snapshot(table: dict[Any, Any]) -> dict[Any, Any]:
-    return table.snapshot if isinstance(table, IndexedTable) else table.copy()
+class _Containment(NamedTuple):
+    situation: Situation
+    deployment: str | None
+    tables_before: list[dict[Any, Any]]
+
+    def __enter__(self) -> None:
+        return
+
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> bool:
+        if not isinstance(error, Exception):
+            return False
+        state = self.situation.state
+        for name, table in zip(TABLES, self.tables_before, strict=False):
+            if getattr(state, name) != table:
+                setattr(state, name, table.copy())
+        self.situation.memory.faults.append((self.deployment, error))
+        return True
 
 
 def in_words(switches: Collection[str]) -> str:

@@ -16,7 +16,7 @@ from tasuki.fabric import Fabric, Service
 from tasuki.place import TOLERANCE_MBPS, Chain, Load, Occupancy, Placement
 from tasuki.rollout.model.deployment_records import Release, Version
 from tasuki.rollout.model.indexed import inverted
-from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.plans import awaiting_flips
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.room import Wanted
 from tasuki.rollout.model.totals import owner_of
@@ -200,7 +200,7 @@ def deployments_that_wait(situation: Situation) -> set[str]:
     back by an edit that has stalled, and no edit is held back for long.
     """
     state, policy, now_s = situation.state, situation.policy, situation.now_s
-    flipping = [each for each in unsettled_deployments(state) if state.awaits_flip(each)]
+    flipping = [plan.deployment for plan in awaiting_flips(state).values()]
     if len({each.tenant for each in flipping}) < 2:
         return set()
     busy = {tenant for tenant in {each.tenant for each in flipping} if _is_busy(situation, tenant)}
