@@ -7,7 +7,7 @@ import numpy as np
 
 from tasuki.place.hosts import pool
 from tasuki.place.hosts.room import Room, Site, largest_share, totals, totals_in_use
-from tasuki.place.model import ChainSegment
+from tasuki.place.model import TOLERANCE_MBPS, ChainSegment
 from tasuki.place.network import Mask, Network, Vector
 from tasuki.place.routes import Traffic, entries_are_scarce
 
@@ -25,6 +25,7 @@ _BUSY = 8.0
 _SECOND_WAVE = 1.5
 _ONLY_UPLINK = 8.0
 _CONGESTED = 3.0
+_BUSY_MACHINE = 2.0
 _HEADROOM = 2.0
 _ENTRIES_PER_PORT = 4
 _SCARCE_MODEL = 6.0
@@ -95,13 +96,14 @@ class Prices:
             self.base += _NOT_IN_PLACE * (vacated.any() & ~vacated)
         else:
             self.base += busy * network.mask(site.occupancy.busy)
+        self.base += busy * network.mask(site.occupancy.disturbed)
         self.base += np.clip(hops_per_s * (outage_s - shortest_s), 0, _LONGEST_WAIT)
         self.shared_risk, self.spare_hop = _SHARED_RISK, _SPARE_HOP
         if entries_are_scarce(network, site.chain, site.occupancy):
             # Every hop of a path or a bypass takes an entry, so short ones matter more than anything above.
             self.base *= _COURTESY_FOR_FEW_ENTRIES
             self.spare_hop = _SPARE_HOP_FOR_FEW_ENTRIES
-        self.base += _congestion(site) + _scarcity(site)
+        self.base += _congestion(site) + _busy_machines(site) + _scarcity(site)
         self.base += _ONLY_UPLINK * _racks_with_no_other_uplink(network, site.avoid)
         self._displacing = {segment.id: _displacing(site, segment) for segment in site.chain.segments}
 
@@ -186,6 +188,17 @@ def _congestion(site: Site) -> Vector:
         crowded_switches(site),
     )
     return np.asarray(_CONGESTED * np.sum(shortages, axis=0))
+
+
+def _busy_machines(site: Site) -> Vector | float:
+    """Prices the switches of machines that forward more than their share, which takes their cores."""
+    network = site.network
+    if not (network.spans_machines and site.occupancy.load):
+        return 0.0
+    mbps = np.bincount(network.machine, network.sent_mbps(site.occupancy.load))
+    return np.asarray(
+        _BUSY_MACHINE * np.clip(mbps / max(mbps.mean(), TOLERANCE_MBPS) - 1, 0, 1)[network.machine]
+    )
 
 
 def crowded_switches(site: Site) -> Mask:
