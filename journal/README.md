@@ -74,6 +74,7 @@ One that is *superseded in part* says at its top by what.
 - [A backbone, and a pool of uncrossed switches](decisions/a-backbone-and-a-pool.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
+- [One planner among 600 tenants](decisions/one-planner-among-600-tenants.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
 - [Owners of deployments](decisions/owners-of-deployments.md), *designed, and not built*
 - [A busy leader on tight links](decisions/busy-and-tight.md)
@@ -153,6 +154,7 @@ One that is *superseded in part* says at its top by what.
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
 - [Reading trains, and still counting every datagram](decisions/trains.md)
 - [A packet costs no more when the machine is behind](decisions/backlogs-stay-native.md)
+- [The backlog of a slow way waits at its rack](decisions/a-window-for-each-lane.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
 - [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)
