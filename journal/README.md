@@ -31,6 +31,7 @@ One that is *superseded in part* says at its top by what.
 - [Starting an edit from the last split](decisions/edits-from-the-last-split.md)
 - [Compiling an edit](decisions/compiling-an-edit.md)
 - [Trying an edit's segments side by side](decisions/trials-side-by-side.md)
+- [A head start for an edit](decisions/a-head-start-for-an-edit.md)
 - [Drafts](decisions/drafts.md)
 - [Fitting freeRtr](decisions/fitting-freertr.md)
 - [A second generator, as a guard against overfitting](decisions/a-second-generator.md)
