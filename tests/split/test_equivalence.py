@@ -144,3 +144,16 @@ def test_programs_whose_parsers_loop_survive_their_cuts(seed, edits):
 )
 def test_regression_seeds_of_the_long_fuzzer_agree_with_the_interpreter(source, seed):
     assert compare(Run(source, seed), interpreter_only=True) == ("agrees in the interpreter", "")
+
+
+def test_an_edit_searches_afresh_after_its_first_search_has_learnt_a_packet_and_failed():
+    verdict = compare(Run("reshaping", 78021), interpreter_only=True, edits=True)
+    assert verdict == ("agrees in the interpreter", "")
+
+
+@needs_simple_switch
+@pytest.mark.xfail(
+    strict=True, reason="A segment tests a quotient also for packets that never reach the test."
+)
+def test_no_segment_divides_by_zero_on_simple_switch_where_the_program_does_not():
+    assert compare(Run("sparse", 77036), interpreter_only=False)[0].startswith("agrees")

@@ -223,7 +223,8 @@ class Search:
             best = self.best
             self._runner = Runner(self._graph.repriced(problem), self._limits, self._origin, self._random)
             self._runner.recut(best, None)
-            self._runner.recut(self._best_measured().assignment, None)
+            if self._measured:  # The packet may be from an edit's first search, which has failed.
+                self._runner.recut(self._best_measured().assignment, None)
         return problem is not None
 
     # Stopping
