@@ -99,7 +99,8 @@ async def test_new_routes_take_the_packets_that_wait_for_a_lease(start_rig):
     with rig.stopped("d"):
         assert await stays_at_the_rack(rig)
         rig.nodes["west"].commit("tenant", (1, 2))
-        assert [packet.generation for packet in await rig.all_delivered()] == [2]
+        await until(lambda: not at_the_rack(rig))
+    assert [packet.generation for packet in await rig.all_delivered()] == [2]
 
 
 async def test_a_rack_that_leaves_first_sends_what_waits_for_a_lease(start_rig):
