@@ -46,6 +46,13 @@ A first trial also fired after a planned `quiesce`, which passes no packet. The 
 A mark used to stop at a buffer that a flip had emptied, and so missed the packets that had been resumed. It now follows them to their port, which counts their whole turn.
 That may count too many. To count at the port whenever old routes deliver first would need no message, but would call every resumed packet late in nearly every repair.
 
+Seed 7016, at e1c294de, resumed three packets to a later segment, whose way to their rack was in hold-down. The next routes were laid before they had come to that wait. The leader resumes a wait in advance
+only if it is on a way from an `Ingress`, or directly behind a `Resume`. So it resumed the later packets' wait, and not theirs. They count as late. To follow every `Resume` as well would mend it,
+but needs a sign that the packets have all passed, or empty waits would be resumed for as long as they last. Nodes report closing only for a whole generation. That was not built.
+
+A write that moves a row between steered shards could keep order the same way as a planned outage: the first segment would hold its packets, send a barrier, and stamp the new revision on the reply.
+A table that is nearly full moves rows in most batches, and each would stop all the deployment's packets for a round trip. That was neither built nor measured.
+
 Seed 820002 was taken for the owner's case, and is not. Its one packet had been written to the link to its rack in the instant before a cut of 2 s. Nothing else awaited that link, so neither end fenced it,
 and the packet arrived on the healing. It was in flight behind the hop that failed, which the promises leave uncounted. The world's judge allows such a packet only 0.5 s, and was not changed, so that seed failed after this change too.
 

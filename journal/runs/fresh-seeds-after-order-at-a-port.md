@@ -13,7 +13,7 @@ Each world ran once, from seed 7000 on.
 
 No class is worse, but 60 seeds would miss a fault that strikes one seed in a hundred more often than not.
 
-**Seed 7016 of `--order`** is open, and was not traced. Two switches pause for 2 s, and the leader goes just after the repair. Three packets arrive behind later ones, the first of them 12.6 s after it was sent. All three count as `late`, but this half of the world allows none to be passed.
+**Seed 7016 of `--order`** is open, and [has been traced since](../decisions/order-after-a-failure.md#what-it-leaves). Two switches pause for 2 s, and the leader goes just after the repair. Three packets arrive behind later ones, the first of them 12.6 s after it was sent. All three count as `late`, but this half of the world allows none to be passed.
 
 **Seed 62 of `--copies`** lost a packet as `too_late` at 9f1c66dd, with no failed node. The new bound on superseded rows was suspected, and is not the cause: it had offered no floor. The older rule by age had, which keeps rows for 1 s in the simulator and for 30 s in a cluster.
 The packet made two passes over long routes, and was 1.6 s old. The promises allow that drop, and the simulator's judge does not. Nothing was changed for it. The seed passes again only because its history has shifted, so another can fail in the same way.

@@ -8,4 +8,6 @@
 
 **Fix.** The rack reports its uptime, and the leader compares that with its own record of serials. The gap stays if another leader laid the routes, since their clocks cannot be compared.
 
+That the old process never had the routes would not be enough. A gap is due if the rack had no process at some time since they were laid, for nobody counted what its hosts sent then. A switch could record which boot its first invitation found.
+
 **Test.** `test_a_rack_that_restarts_unheard_in_a_planned_stop_leaves_no_gap` in `tests/rollout/test_waiting_packets.py`.
