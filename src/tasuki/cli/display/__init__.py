@@ -3,6 +3,7 @@
 from tasuki.cli.display.contents import entries, tables
 from tasuki.cli.display.deployments import (
     Overview,
+    deleted,
     deployment,
     differences,
     drops,
@@ -33,6 +34,7 @@ from tasuki.cli.display.hardware import (
     machines,
     move,
 )
+from tasuki.cli.display.own_traffic import own_packets, quotas
 from tasuki.cli.display.programs import counters, drop_sample, explanation, registers, trace
 from tasuki.cli.display.room import capacity
 from tasuki.cli.display.timeline import audit, events
@@ -44,6 +46,7 @@ __all__ = [
     "audit",
     "capacity",
     "counters",
+    "deleted",
     "deployment",
     "differences",
     "drain_progress",
@@ -63,9 +66,11 @@ __all__ = [
     "maintenance_plan",
     "move",
     "overview",
+    "own_packets",
     "packets",
     "plain",
     "plan",
+    "quotas",
     "refusal",
     "registers",
     "rollout",

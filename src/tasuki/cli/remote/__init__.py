@@ -4,7 +4,9 @@ import typer
 
 from tasuki.cli.remote import (
     capacity,
+    capturing,
     connect,
+    deleting,
     deployments,
     entries,
     fabric,
@@ -19,11 +21,13 @@ from tasuki.cli.remote import (
 
 app = typer.Typer()
 app.add_typer(deployments.app)
+app.add_typer(deleting.app)
 app.add_typer(connect.app)
 app.add_typer(page.app)
 app.add_typer(rollout.app, name="rollout", rich_help_panel=deployments.PANEL)
 app.add_typer(entries.app, name="entries", rich_help_panel=deployments.PANEL)
 app.add_typer(programs.app)
+app.add_typer(capturing.app)
 app.add_typer(fabric.app)
 app.add_typer(timeline.app)
 app.add_typer(capacity.app)
