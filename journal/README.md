@@ -260,6 +260,7 @@ One that is *superseded in part* says at its top by what.
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 - [Fresh seeds after order at a port](runs/fresh-seeds-after-order-at-a-port.md)
 - [Faults aimed at rides and rings](runs/faults-aimed-at-rides.md)
+- [State and counts under stress](runs/state-and-counts-under-stress.md)
 
 ## Bugs
 
