@@ -64,6 +64,14 @@ async def test_a_lane_needs_every_steered_shard(start_rig):
     assert len(await rig.all_delivered()) == 1
 
 
+async def test_a_steered_shard_that_is_known_to_be_lost_stops_no_other(start_rig):
+    rig = await start_rig()
+    await rig.flip(steered(1, deliver_to=rig.deliver_to))
+    rig.kill("d")
+    await rig.traffic(4)
+    assert len(await rig.all_delivered()) == 4
+
+
 async def test_a_leaf_that_runs_the_last_segment_needs_any_one_other_switch(start_rig):
     rig = await start_rig()
     await rig.flip(stateless(1, deliver_to=rig.deliver_to))
@@ -91,7 +99,8 @@ async def test_new_routes_take_the_packets_that_wait_for_a_lease(start_rig):
     with rig.stopped("d"):
         assert await stays_at_the_rack(rig)
         rig.nodes["west"].commit("tenant", (1, 2))
-        assert [packet.generation for packet in await rig.all_delivered()] == [2]
+        await until(lambda: not at_the_rack(rig))
+    assert [packet.generation for packet in await rig.all_delivered()] == [2]
 
 
 async def test_a_rack_that_leaves_first_sends_what_waits_for_a_lease(start_rig):
