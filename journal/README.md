@@ -31,6 +31,7 @@ One that is *superseded in part* says at its top by what.
 - [Starting an edit from the last split](decisions/edits-from-the-last-split.md)
 - [Compiling an edit](decisions/compiling-an-edit.md)
 - [Trying an edit's segments side by side](decisions/trials-side-by-side.md)
+- [A head start for an edit](decisions/a-head-start-for-an-edit.md)
 - [Drafts](decisions/drafts.md)
 - [Fitting freeRtr](decisions/fitting-freertr.md)
 - [A second generator, as a guard against overfitting](decisions/a-second-generator.md)
@@ -264,6 +265,7 @@ One that is *superseded in part* says at its top by what.
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 - [Fresh seeds after order at a port](runs/fresh-seeds-after-order-at-a-port.md)
 - [Faults aimed at rides and rings](runs/faults-aimed-at-rides.md)
+- [State and counts under stress](runs/state-and-counts-under-stress.md)
 
 ## Bugs
 
