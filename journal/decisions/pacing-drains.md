@@ -41,3 +41,16 @@ While the fabric is busy they get a quarter of both: one searcher, and 0.75 gene
 | **A quarter, by the same measured rate** | Chosen. |
 
 That was not enough in overload. A better split still flipped in the middle of it, which held a whole backlog and overflowed the hold. So no optional rollout begins within 10 s of a packet being shed.
+
+## Opening the window
+
+Once bystanders rode out and backlogs stayed native, the window was what a drain waited for. Its last copies were loaded after 3.8 s, and their flips then trickled on for 3 s more.
+These are single runs of `line_rate`, 36 s at 3 Mpps on 32 virtual cores, of which the host stole one to three. The code had leases and [a window for each lane](a-window-for-each-lane.md).
+
+| generations under way, at most | `kestrel`: the drain | slowest edit | lost | `--tangled`: the drain | slowest edit | lost |
+|---|---|---|---|---|---|---|
+| 6 | 6.4 s | 2.2 s | 0 | 8.3 s | 4.2 s | 1.4% |
+| 14 | 6.8 s | 3.0 s | 0 | | | |
+| no limit | 4.0 s | 2.2 s | 0 | 10.0 s | 5.8 s | 0 |
+
+The runs differ as much as the settings do, but none shows that the window saves a packet. So it is now 256, which only a drain among hundreds of tenants meets. Returns from detours still go two at a time.

@@ -6,6 +6,7 @@ from tasuki.rollout import AdminState, SituationJob, packet_counts
 from tasuki.rollout.counts.accounts import inside
 from tasuki.rollout.draining import rehearsal
 from tasuki.rollout.hardware import outages
+from tasuki.rollout.routing.relocations import relocations
 from tasuki.rollout.view import giving_up
 from tasuki.rollout.wishes import intent
 from tests.rollout.scenario import Scenario, small_clos
@@ -290,8 +291,11 @@ def test_the_switches_of_a_machine_that_is_off_are_drained_with_one_rehearsal():
 
 
 def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_on_another_switch():
-    """Reports come at once here, so a second of the five is left for them."""
-    cluster = with_a_pod_given_up()
+    """Reports come at once here, so a second of the five is left for them.
+
+    No status shows packets in flight. These are in flight only for the tick in which they change buffers.
+    """
+    cluster, were_in_flight = with_a_pod_given_up(), False
     for segment in "yzvwqr":
         assert cluster.submit("a", 2 * segment, racks=(2, 0)) is None
         for _ in range(30):
@@ -299,7 +303,10 @@ def test_packets_with_no_path_are_shown_in_time_although_each_edit_buffers_them_
             counts, packets = packet_counts(cluster.leader.state)["a"], cluster.promises.packets
             pathless = [each for each in packets if (each.endpoint, each.to_port) == ("pod2-rack0", 2)]
             ages_s = [cluster.now_s - each.sent_s for each in pathless]
-            assert counts["no_path"] + counts["waiting"] >= sum(age_s > 4 for age_s in ages_s)
+            are_hidden = counts["no_path"] + counts["waiting"] < sum(age_s > 4 for age_s in ages_s)
+            are_relocated = any(relocations(cluster.leader.state.current("a").routing))
+            assert not are_hidden or (are_relocated and not were_in_flight)
+            were_in_flight = are_hidden
             assert counts["no_path"] + counts["switch_failure"] >= sum(age_s > 20 for age_s in ages_s)
 
 

@@ -50,8 +50,12 @@ class Policy:
 
     pace_above_pps: float = 300_000
     """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
-    paced_generations: int = 6
-    """No paced generation is laid while this many generations are under way."""
+    paced_generations: int = 256
+    """No paced generation is laid while this many generations are under way.
+
+    A drain of `kestrel` never has so many. At 6 it takes fewer cores at once and 1.6 times as long, which
+    saves no packet. Lower it only if no core is spare. See journal/decisions/pacing-drains.md.
+    """
     paced_returns: int = 2
     """The lower limit for a return from a detour, which nobody waits for."""
     longest_turn_s: float = 2.0
