@@ -41,3 +41,25 @@ On the whole machine, `kestrel` at 3 Mpps for 45 s with 14 edits and a drain, th
   a few hundred frames of 17 bytes can fill a socket too.
 - **No new way to fail.** The sender uses a ring only once the receiver has mapped it. So a process that is out of descriptors or address space stays on its socket, and loses nothing.
 - **Memory.** An empty ring starts again at its beginning. Every 5 s it gives back all beyond twice what it has lately used.
+
+## How large a ring is
+
+A ring first held 4 MB, as a socket does. That is 35 ms of the largest tenant of `kestrel`, so its packets overflowed whenever a switch was one batch late. They then went through the socket,
+and next through the outbox, on fresh pages. The tenant that was furthest behind had the dearest packets.
+
+One tenant of `medium` was offered 1.6 million packets a second for 18 s on five cores, with [windows](a-window-for-each-lane.md). The rows were run in turn, on a busy machine.
+
+| ring | delivered, million a second |
+|---|---|
+| 4 MB | 0.64 |
+| 16 MB | 0.86 |
+| **32 MB**, chosen | 1.07, 0.96 |
+
+A ring that is empty starts at its beginning, so only a link with a backlog touches more memory than before. The price is that a switch which is killed while it is far behind loses more:
+up to 36 MB for each link and not 8, since those packets have left the outbox from which they could take a backup. Windows keep that to about half a second of a lane's packets.
+
+## Longer trains to hosts: not kept
+
+A rack sends a host's packets on eight sockets, and ends a train at each change of size. [A patch](shared-rings-trains.patch) lets a packet join any train of its size that no later packet of its flow has passed,
+and hands the kernel each train in one piece. With three tenants at 150,000 packets a second, the racks' sending in the kernel fell from 330 to 250 ns a packet, and their copying rose by 40.
+That is under 1% of a packet's cost, for thirty more lines.

@@ -12,7 +12,7 @@ import struct
 
 from tasuki.emulator.datapath import frames
 
-HEADER_BYTES, RING_BYTES = 64 << 10, 4 << 20
+HEADER_BYTES, RING_BYTES = 64 << 10, 32 << 20
 GIVEN_BYTES, TAIL, IS_MAPPED = range(3)
 PLACE = struct.Struct("=QI")
 

@@ -4,8 +4,9 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
-/* A ring holds as much as a link's socket does. Its header and what it never gives back are whole pages of any size. */
-enum { RING_BYTES = 4 << 20, HEADER_BYTES = 64 << 10, FILE_BYTES = HEADER_BYTES + RING_BYTES };
+/* A ring holds a busy link's backlog of a fifth of a second, since what overflows it is copied four more times.
+ * Its header and what it never gives back are whole pages of any size. */
+enum { RING_BYTES = 32 << 20, HEADER_BYTES = 64 << 10, FILE_BYTES = HEADER_BYTES + RING_BYTES };
 enum { LEAST_ROOM_BYTES = 64 << 10, KEPT_BYTES = 64 << 10 };
 
 struct RingHeader {
