@@ -182,6 +182,7 @@ One that is *superseded in part* says at its top by what.
 - [A restore keeps tokens, numbers and the audit trail](decisions/what-a-restore-keeps.md)
 - [An etcd that hides its quota, or is far away](decisions/an-etcd-of-ones-own.md)
 - [The page holds a session, and never a token](decisions/signing-in-to-the-page.md)
+- [What a tenant and an operator need every day](decisions/what-a-tenant-needs-every-day.md)
 - [A deployment as one P4Runtime switch](decisions/one-big-switch.md), *superseded in part*
 - [The leader keeps running sums, and orders its routes](decisions/running-sums-and-route-orders.md)
 - [The leader wakes only what waits](decisions/waking-only-what-waits.md)

@@ -5,6 +5,7 @@ import json
 import os
 import pty
 import shutil
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -23,7 +24,7 @@ from tasuki.rollout.model.deployment_records import KEPT_VERSIONS, Deleted, Rema
 from tasuki.rollout.view.observed import Observed
 from tasuki.rollout.wishes import trash
 from tests.api.test_entries import LAST, chain, row
-from tests.support.cluster import FABRIC, body, deployment
+from tests.support.cluster import FABRIC, body, deployment, running_rig
 from tests.support.waiting import eventually
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -71,11 +72,11 @@ def test_plan_and_diff_show_the_lines_of_source_that_changed(rig, command, tmp_p
     (file := tmp_path / "mine.json").write_text(json.dumps(keys))
     command(f"apply {file} --wait")
     header.write_text("// Tuesday\n")
-    source.write_text(source.read_text() + "// The end.\n")
+    source.write_text("// Every line moves down.\n" + source.read_text())
     assert "+// Tuesday" in command(f"plan {file}")
     command(f"apply {file} --wait")
     shown = [line.strip() for line in command("rollout diff mine").splitlines()]
-    assert {"~ source mine.p4", "+// The end.", "-// Monday"} <= set(shown)
+    assert {"~ source mine.p4", "+// Every line moves down.", "-// Monday"} <= set(shown)
     assert [each.is_cosmetic for each in rig.client.versions("mine")] == [False, True]
 
 
@@ -119,6 +120,26 @@ def test_an_undone_deletion_has_every_write_that_was_answered(app):
     app.client.undelete("app")
     present = rows(app.client)
     assert [each for each in answered if each not in present] == []
+
+
+def test_an_undo_that_a_leaders_death_cuts_short_serves_only_once_it_has_all_rows(tmp_path):
+    """The file is long enough to be stored in chunks, and the written rows take many writes."""
+    written, *given = ([row(f"step{table}", key, 5) for key in range(2, 16_000)] for table in range(1, 6))
+    with running_rig(tmp_path / "state") as rig, ThreadPoolExecutor() as pool:
+        client, leader = rig.client, rig.client.cluster().leader
+        rig.deploy("app", rig.vni(), size=16_000, entries={"table_entries": [*itertools.chain(*given)]})
+        assert client.row_chunks("app", 1).chunks
+        client.write("app", insert=written)
+        before = rows(client)
+        client.delete("app")
+        with Client.from_state(tmp_path / "state") as undoer:
+            undoing = pool.submit(undoer.undelete, "app")
+            while not (undoing.done() or client.deployments()):
+                pass
+            rig.cluster.signal(signal.SIGKILL, leader)
+            client.wait_until_live("app", undoing.result().version)
+        assert (rows(client), client.deleted()) == (before, [])
+        assert [each.has_served for each in client.versions("app")][:-1] in ([], [False])
 
 
 def test_a_deletion_stays_undoable_while_its_name_or_its_vni_is_taken(app):

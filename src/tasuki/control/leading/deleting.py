@@ -15,7 +15,7 @@ from tasuki.control.leading.leader import Leader
 from tasuki.control.persistence.store_room import require_room, room_for_deleted_bytes
 from tasuki.digests import digest
 from tasuki.entries.items import encode
-from tasuki.errors import InputError, NotFoundError, QuotaError, UnavailableError, UnsupportedError
+from tasuki.errors import InputError, NotFoundError, QuotaError, UnavailableError
 from tasuki.rollout import Caller, Deployment, Situation, State, version_key
 from tasuki.rollout.model.deployment_records import Deleted, Remains
 from tasuki.rollout.model.heritage import HeritageChangedError
@@ -27,15 +27,10 @@ Change = Callable[[Callable[[Situation], State]], Awaitable[State]]
 
 
 async def delete(leader: Leader, name: str, caller: Caller, change: Change) -> None:
-    """A deletion must free a full store, and end a damaged deployment. It then keeps nothing."""
     while deployment := leader.state.named(name):
         async with leader.entries.being_deleted(deployment):
             with contextlib.suppress(HeritageChangedError):
-                try:
-                    rows = await _written_rows(leader, deployment, caller.tenant)
-                    require_room(leader.term, deployment.tenant or None, len(rows))
-                except (InputError, NotFoundError, QuotaError, UnsupportedError):
-                    rows = None
+                rows = await _rows_to_keep(leader, deployment, caller.tenant)
                 async with leader.blobs.holding({digest(rows): rows} if rows else {}):
                     await change(partial(_delete, leader, deployment, rows, caller.name))
                 return
@@ -53,6 +48,19 @@ def remains_of(state: State, deployment: Deployment, written_rows: bytes) -> Rem
         state.string_types.get(deployment.id, {}),
         deployment.kept_versions,
     )
+
+
+async def _rows_to_keep(leader: Leader, deployment: Deployment, tenant: str | None) -> bytes | None:
+    """A deletion must free a full store, and end a damaged deployment. It then keeps nothing."""
+    try:
+        rows = await _written_rows(leader, deployment, tenant)
+    except (InputError, NotFoundError):
+        return None
+    try:
+        require_room(leader.term, deployment.tenant or None, len(rows))
+    except QuotaError:
+        return None
+    return rows
 
 
 async def _written_rows(leader: Leader, deployment: Deployment, tenant: str | None) -> bytes:
