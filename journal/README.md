@@ -31,6 +31,7 @@ One that is *superseded in part* says at its top by what.
 - [Starting an edit from the last split](decisions/edits-from-the-last-split.md)
 - [Compiling an edit](decisions/compiling-an-edit.md)
 - [Trying an edit's segments side by side](decisions/trials-side-by-side.md)
+- [A head start for an edit](decisions/a-head-start-for-an-edit.md)
 - [Drafts](decisions/drafts.md)
 - [Fitting freeRtr](decisions/fitting-freertr.md)
 - [A second generator, as a guard against overfitting](decisions/a-second-generator.md)
@@ -74,11 +75,13 @@ One that is *superseded in part* says at its top by what.
 - [A backbone, and a pool of uncrossed switches](decisions/a-backbone-and-a-pool.md)
 - [A leader that only decides](decisions/a-leader-that-only-decides.md)
 - [What is left of the walks over everything](decisions/walks-over-everything.md)
+- [One planner among 600 tenants](decisions/one-planner-among-600-tenants.md)
 - [What leaves the leader's thread](decisions/what-leaves-the-leaders-thread.md)
 - [Owners of deployments](decisions/owners-of-deployments.md), *designed, and not built*
 - [A busy leader on tight links](decisions/busy-and-tight.md)
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
+- [Repairs beside edits](decisions/repairs-beside-edits.md)
 - [Who rides out an outage, and when the switch returns](decisions/who-rides-out-an-outage.md)
 - [Riding out an outage on the backups](decisions/riding-out-an-outage.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
@@ -152,6 +155,7 @@ One that is *superseded in part* says at its top by what.
 - [What a flip costs at line rate](decisions/flips-at-line-rate.md)
 - [Reading trains, and still counting every datagram](decisions/trains.md)
 - [A packet costs no more when the machine is behind](decisions/backlogs-stay-native.md)
+- [The backlog of a slow way waits at its rack](decisions/a-window-for-each-lane.md)
 - [Who loses when there is too much traffic](decisions/excess-and-overload.md)
 - [Loading a large bank while the switch forwards](decisions/loading-a-bank.md)
 - [Rows in chunks, and batches in runs](decisions/rows-in-chunks.md)
@@ -255,12 +259,14 @@ One that is *superseded in part* says at its top by what.
 - [The documents, held against the product](runs/the-documents-against-the-product.md)
 - [Machines that are given up, and lost](runs/machines-given-up-and-lost.md)
 - [`kestrel` on eleven machines](runs/kestrel-on-eleven-machines.md)
+- [`kestrel` on many machines, with native backlogs](runs/kestrel-on-many-machines-with-native-backlogs.md)
 - [Breaking the register log](runs/breaking-the-register-log.md)
 - [Full fabrics on a real cluster](runs/full-fabrics.md)
 - [A tenant tries edits of types](runs/a-tenant-tries-edits-of-types.md)
 - [What the fixes cost the main job](runs/what-the-fixes-cost-the-main-job.md)
 - [Fresh seeds after order at a port](runs/fresh-seeds-after-order-at-a-port.md)
 - [Faults aimed at rides and rings](runs/faults-aimed-at-rides.md)
+- [State and counts under stress](runs/state-and-counts-under-stress.md)
 
 ## Bugs
 
