@@ -27,8 +27,10 @@ class Policy:
 
     tick_s: float = 0.25
     """The planner looks this often even with no news, so that the other timers can expire."""
-    settled_in_a_tick: int = 64
+    settled_in_a_tick: int = 12
     """On each tick the planner looks at this many of the settled deployments, unless something has failed."""
+    settled_while_hindered: int = 64
+    """The higher number that applies while something waits for room, or the fabric is changing."""
     save_counts_every_s: float = 1.0
     """A change to nothing but the nodes' counts waits this long for a save, and is shown only then."""
     longest_batching_s: float = 0.5
@@ -48,8 +50,12 @@ class Policy:
 
     pace_above_pps: float = 300_000
     """While more packets than this enter the fabric, a drain's generations take turns: see `pace.py`."""
-    paced_generations: int = 6
-    """No paced generation is laid while this many generations are under way."""
+    paced_generations: int = 256
+    """No paced generation is laid while this many generations are under way.
+
+    A drain of `kestrel` never has so many. At 6 it takes fewer cores at once and 1.6 times as long, which
+    saves no packet. Lower it only if no core is spare. See journal/decisions/pacing-drains.md.
+    """
     paced_returns: int = 2
     """The lower limit for a return from a detour, which nobody waits for."""
     longest_turn_s: float = 2.0

@@ -6,7 +6,7 @@ or to the leader's own moves. A tenant whose quota was lowered may keep what it 
 Reprogramming has no quota, but a queue: a tenant that edits without pause waits for tenants that edit less.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from functools import partial
@@ -16,7 +16,7 @@ from tasuki.fabric import Fabric, Service
 from tasuki.place import TOLERANCE_MBPS, Chain, Load, Occupancy, Placement
 from tasuki.rollout.model.deployment_records import Release, Version
 from tasuki.rollout.model.indexed import inverted
-from tasuki.rollout.model.plans import unsettled_deployments
+from tasuki.rollout.model.plans import awaiting_flips
 from tasuki.rollout.model.retention import owner_of_author
 from tasuki.rollout.model.room import Wanted
 from tasuki.rollout.model.totals import owner_of
@@ -102,6 +102,29 @@ class Quota:
                 f"link, which leaves {self._allowed_mbps([link])[link]:,.1f} there. {_ASK} `link_share`."
             )
 
+    def uses(self) -> list[tuple[str, str, float, float]]:
+        """List each limit's name, the right that sets it, what the other deployments use, and the most."""
+        rights, others, capacity_mbps = self._rights, self._others, self._fabric.capacity_mbps
+        held, reserved = (
+            sum(map(_room_taken, others), Counter[str]()),
+            defaultdict[tuple[str, str], float](float),
+        )
+        for releases in others:
+            for link in {link for each in releases for link in each.placement.load} & capacity_mbps.keys():
+                reserved[link] += _load_taken(releases, link) / capacity_mbps[link]
+        room = _room_of(self._fabric).items()
+        return [
+            ("deployments", "most_deployments", len(others), rights.most_deployments),
+            ("pairs of ports", "most_port_pairs", sum(map(_pairs_taken, others)), rights.most_port_pairs),
+            *((name, "room_share", held[name], int(rights.room_share * total)) for name, total in room),
+            (
+                "share of its fullest link",
+                "link_share",
+                max(reserved.values(), default=0.0),
+                rights.link_share,
+            ),
+        ]
+
     def overdrawn_link(self, placement: Placement) -> tuple[str, str] | None:
         for link, allowed_mbps in self._allowed_mbps(placement.load).items():
             if placement.load[link] > allowed_mbps + 2 * TOLERANCE_MBPS:
@@ -177,7 +200,7 @@ def deployments_that_wait(situation: Situation) -> set[str]:
     back by an edit that has stalled, and no edit is held back for long.
     """
     state, policy, now_s = situation.state, situation.policy, situation.now_s
-    flipping = [each for each in unsettled_deployments(state) if state.awaits_flip(each)]
+    flipping = [plan.deployment for plan in awaiting_flips(state).values()]
     if len({each.tenant for each in flipping}) < 2:
         return set()
     busy = {tenant for tenant in {each.tenant for each in flipping} if _is_busy(situation, tenant)}
