@@ -3,6 +3,9 @@
 import string
 import time
 from dataclasses import replace
+from itertools import permutations
+
+import pytest
 
 from tasuki.fabric import Demand, Port, Refusal, Service, StageUse, pack
 from tasuki.place import Chain, Network, Occupancy, first_limits, gate, place
@@ -117,7 +120,7 @@ def test_a_drain_frees_a_switch_for_a_large_segment_without_the_long_search_for_
             len(world.leader.state.current("a").hosts[0]) == 2
             and world.deployment("a").target == world.deployment("a").serving > before
         ),
-        within_s=6,
+        within_s=5,
     )
     assert not world.deployment("a").stuck
     world.expect_nothing_lost()
@@ -127,7 +130,7 @@ def test_a_drain_of_a_crowded_fabric_does_not_wait_for_the_long_search_for_room(
     world = packed_in_pairs([9] * 17)
     delay_jobs(world, 60, lambda job: isinstance(job, RoomJob))
     drain_a_host_of(world, "a", within_s=1)
-    world.until(lambda: world.deployment("a").stuck, within_s=40)
+    world.until(lambda: world.deployment("a").stuck, within_s=9)
     world.expect_nothing_lost()
 
 
@@ -159,3 +162,24 @@ def test_an_edit_waits_for_its_room_through_outages_of_25_s():
     ticket = world.send_version("a", world.build("a", "x", blocks=6))
     world.until(lambda: ticket in world.leader.answers, within_s=60)
     assert isinstance(world.leader.answers[ticket], Receipt)
+
+
+@pytest.mark.parametrize("blocks", list(permutations((3, 6, 9))))
+def test_an_edit_that_just_fits_its_own_hosts_is_placed_whatever_the_order_of_its_segments(blocks):
+    """Others leave 3, 6 and 9 blocks a stage on the three pairs of hosts, and nothing elsewhere."""
+    world = Scenario(small_clos(pods=5))
+    switches = sorted(world.fabric.switches)
+
+    def chain_of(letter: str, sizes: tuple[int, ...]) -> Chain:
+        chains = [
+            world.build("a", "-" * index + letter, blocks=size, pps=1).chain
+            for index, size in enumerate(sizes)
+        ]
+        return replace(chains[0], segments=tuple(each.segments[-1] for each in chains))
+
+    left = dict(zip(switches, (3, 3, 6, 6, 9, 9), strict=False))
+    others = Occupancy(stages={each: (StageUse(0, 10 - left.get(each, 0)),) * 2 for each in switches})
+    old, new = chain_of("x", (9, 6, 3)), chain_of("y", blocks)
+    serving = old, place(world.network, old, others)
+    placement = place(world.network, new, others, previous=serving, serving=serving)
+    assert not gate(world.fabric, new, placement, others, serving=serving)

@@ -121,7 +121,7 @@ def search(
             if is_for_carving := site.is_crowded and _lacks_only_room(reasons):
                 break
         placement = quick.in_turns(view)
-        if placement is None and is_for_carving:
+        if placement is None and is_for_carving and (placement := quick.by_best_fit(view)) is None:
             break
         if placement is None and thorough:
             allowed = Effort(thorough_effort_ms, effort)

@@ -12,6 +12,7 @@ import numpy as np
 
 from tasuki.fabric import SwitchModel, free_room
 from tasuki.place.hosts import Room, Site, idle_share_is_low, totals
+from tasuki.place.hosts.best_fit import largest_first, take_best_fits
 from tasuki.place.model import Chain, ChainSegment
 from tasuki.place.network import Mask
 from tasuki.split.result import Carving
@@ -23,7 +24,6 @@ _CHOICE = 1.5
 
 _USABLE_SHARE = 0.9
 _FULL_SHARE = 0.85
-_MOST_PACKINGS = 16
 _MOST_GROWTH = 1.1
 _HOSTS_PER_COPY = 0.8
 
@@ -36,10 +36,9 @@ def plan_carving(site: Site, model: SwitchModel, *, spares_idle_switches: bool) 
     """
     room, segments = Room(site, may_relay=True), site.chain.segments
     usable = site.open & ~site.idle if spares_idle_switches else site.open
-    largest_first = sorted(
-        range(len(segments)), key=lambda index: -segments[index].needs.totals().sram_blocks
-    )
-    homeless = [index for index in largest_first if not _take_hosts(site, room, segments[index], usable)]
+    homeless = [
+        index for index in largest_first(site.chain) if not _take_hosts(site, room, segments[index], usable)
+    ]
     choices = [(homeless, choice) for choice in (_CHOICE, 1.0, 0.5)] if homeless else []
     if spares_idle_switches:
         # Where the scraps cannot take all, the largest segments go to idle switches after all.
@@ -83,16 +82,7 @@ def fills_a_switch(segment: ChainSegment, model: SwitchModel) -> bool:
 def _take_hosts(site: Site, room: Room, segment: ChainSegment, usable: Mask) -> bool:
     """Book the copies that a segment lacks, each on the fullest switch, and say whether all found room."""
     lacking = site.chain.service.copies - int(room.serving_hosts(segment).sum())
-    fullness = np.where(usable, room.fullness(segment, evicting=True), np.inf)
-    roomiest = np.argsort(fullness, kind="stable")[: min(_MOST_PACKINGS, (fullness <= 1).sum())]
-    found = 0
-    for number in roomiest[::-1]:
-        if found >= lacking:
-            break
-        if copy := room.offer(segment, site.network.switches[number], may_be_late=found > 0, may_evict=True):
-            room.take(segment, copy)
-            found += 1
-    return found >= lacking
+    return len(take_best_fits(site, room, segment, usable, lacking)) >= lacking
 
 
 def _scrap_for(

@@ -9,6 +9,7 @@ import numpy as np
 from tasuki.fabric import Reason, Refusal
 from tasuki.place import blockers
 from tasuki.place.hosts import Chooser, Prices, Room, Shortage, Site, Tactics, succeed_in_turns
+from tasuki.place.hosts.best_fit import largest_first, take_best_fits
 from tasuki.place.model import Copies, Copy, Placed, Placement, each_copy, fewest_copies, single_failures
 from tasuki.place.network import Vector, View
 from tasuki.place.routes import Traffic
@@ -95,6 +96,19 @@ class QuickSearch:
         room = Room(self._site)
         copies = succeed_in_turns(self._site, room, self._keep_copies(room))
         found = propose(self._site, view, copies, self._effort) if copies else None
+        return found if isinstance(found, Placement) else None
+
+    def by_best_fit(self, view: View) -> Placement | None:
+        """Packs the chain as the plan of a carving does, so that what needs no carving is placed."""
+        site, room = self._site, Room(self._site, may_relay=True)
+        copies = self._keep_copies(room)
+        for index in largest_first(self._chain):
+            row, wanted = copies[index], self._chain.service.copies
+            usable = site.open & ~site.network.mask(copy.switch for copy in row)
+            row += take_best_fits(site, room, self._chain.segments[index], usable, wanted - len(row))
+            if len(row) < wanted:
+                return None
+        found = propose(site, view, tuple(map(tuple, copies)), self._effort, layouts=room.layouts)
         return found if isinstance(found, Placement) else None
 
     def _keep_copies(self, room: Room) -> list[list[Copy]]:
