@@ -82,6 +82,7 @@ One that is *superseded in part* says at its top by what.
 - [Routes leave a drain's switches while its copies move](decisions/a-drain-is-one-plan.md)
 - [Pacing a drain under load](decisions/pacing-drains.md)
 - [Repairs beside edits](decisions/repairs-beside-edits.md)
+- [Stripes for placers](decisions/stripes-for-placers.md), which were not kept
 - [Who rides out an outage, and when the switch returns](decisions/who-rides-out-an-outage.md)
 - [Riding out an outage on the backups](decisions/riding-out-an-outage.md)
 - [Every final answer binds its idempotency key](decisions/refusals-bind-their-keys.md)
