@@ -1,7 +1,8 @@
 /* The thread that moves a node's packets. tasuki.emulator.datapath says what it does and why that is safe.
  * tests/emulator/datapath/twin has the same in Python, with the same names.
  *
- *   datapath.c   the thread, its lock, and what Python sees
+ *   datapath.c   the thread, its rounds and its lock
+ *   datapath_methods.c  what Python sees
  *   links.c      sessions with neighbours: frames, liveness and capacity
  *   sending.c    what goes over a link, and when
  *   outboxes.h   what waits for a link
@@ -36,6 +37,10 @@ enum { WITHIN_DEMAND, BEYOND_DEMAND, CLASS_COUNT };
 enum { DEMAND_PACKETS, DEMAND_BYTES, LIMITS };
 /* What an epoll event is about. */
 enum { OF_TIMER, OF_LINK, OF_INTAKE };
+
+typedef struct {
+    u32 kind, subject, length;
+} UpcallHeader;
 
 typedef struct {
     double per_s, depth, level, at;
@@ -138,7 +143,13 @@ static inline void refill(Bucket *self, double now, double depth) {
     if (!link) \
         return PyErr_Format(PyExc_IndexError, "there is no link %lld", number)
 
-/* datapath.c */
+/* datapath.c. The first three are called without the lock. */
+bool start_thread(Datapath *);
+void take_lock(Datapath *);
+bool try_lock(Datapath *);
+void give_lock(Datapath *);
+void serve_what_is_ready(Datapath *);
+void shrink_if_idle(Datapath *);
 void read_clock(Datapath *);
 void upcall(Datapath *, u32 kind, u32 subject, Frame body);
 void watch_socket(Datapath *, int operation, int socket, u32 events, u16 of, u32 index, u16 session);
